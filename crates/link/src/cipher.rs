@@ -8,6 +8,8 @@ use ccm::aead::{Aead, KeyInit};
 use ccm::consts::U8;
 use snow::HandshakeState;
 
+use crate::broadcast::STUB_TAG_BYTES;
+
 pub const TAG_BYTES: usize = 8;
 /// A key is given up after this many, so the chance that it ever passes a forgery is 2^-40. That costs a stranger three
 /// days of a whole 20 kbps channel, and the link one handshake.
@@ -21,6 +23,11 @@ pub struct Keys {
     sending: [u8; 32],
     receiving: [u8; 32],
     failed_tags: u32,
+}
+
+fn stub_tag(key: &[u8; 32], number: u64, digest: &[u8; 32]) -> [u8; STUB_TAG_BYTES] {
+    let mut hasher = blake3::Hasher::new_keyed(&blake3::derive_key("echelon 1 broadcast stub", key));
+    *hasher.update(&number.to_be_bytes()).update(digest).finalize().as_bytes().first_chunk().expect("a hash is longer")
 }
 
 impl Keys {
@@ -43,6 +50,15 @@ impl Keys {
         let plain = Cipher::new(&self.receiving.into()).decrypt(&number.to_be_bytes().into(), sealed).ok();
         self.failed_tags += u32::from(plain.is_none());
         plain
+    }
+
+    /// The tag that makes a broadcast with this digest our frame of this number.
+    pub fn stub_tag(&self, number: u64, digest: &[u8; 32]) -> [u8; STUB_TAG_BYTES] {
+        stub_tag(&self.sending, number, digest)
+    }
+
+    pub fn is_stub_tag(&self, number: u64, digest: &[u8; 32], tag: [u8; STUB_TAG_BYTES]) -> bool {
+        u32::from_ne_bytes(stub_tag(&self.receiving, number, digest)) == u32::from_ne_bytes(tag)
     }
 
     /// Whether too many tags have failed for it to open anything more.

@@ -5,6 +5,7 @@
 //!
 //! The radio decides when a frame may go, and how long it may be: that is a [`Grant`]. The caller decides what is in it.
 
+mod broadcast;
 mod channel;
 mod cipher;
 mod directory;
@@ -26,6 +27,7 @@ mod terms;
 
 pub use cipher::FAILED_TAGS_MAX;
 pub use directory::Directory;
+pub use endpoint::nets::{LETTER_OVERHEAD_BYTES_MAX, broadcast_overhead_bytes};
 pub use endpoint::{Endpoint, Incoming, Refusal, Transmit};
 pub use estimate::Estimate;
 pub use hails::Reach;

@@ -18,10 +18,13 @@ const RESTING_FRAMES: usize = 4;
 /// On a lossy link most acknowledgments are lost too, so they are waited for this much longer.
 const LOSSY_PATIENCE: Time = 3 * SECOND;
 
+/// On a net, the peer's next turn nearly always tells what was lost. Failing that, a frame is waited for this long.
+const PERIODS_AWAITED: Time = 4;
+
 /// Over a longer hold, as across an outage, the two clocks drift apart by more than a trip takes.
 pub const TIMED_FOR: Time = 30 * SECOND;
 /// A longer trip has met a pause or a deep queue, at one end or the other.
-const SHARP_WITHIN: Time = 5 * SECOND;
+pub const SHARP_WITHIN: Time = 5 * SECOND;
 
 /// What became of a frame. One that is given up as lost stays lost, even if its acknowledgment comes after all.
 #[derive(Debug, PartialEq, Eq)]
@@ -121,7 +124,9 @@ impl<T> Outgoing<T> {
         let sample = if ack.floor() > self.confirmed { ack.floor()..highest } else { self.confirmed..highest + 1 };
         let share = sample.clone().filter(|&number| ack.covers(number)).count() as f64 / sample.count() as f64;
         link.outward.record(frame.at - self.confirmed_at, highest + 1 - self.confirmed, share);
-        if sharp && ack.held() < TIMED_FOR {
+        if link.is_on_net {
+            link.trips.record(now, (now - earliest).min(link.period));
+        } else if sharp && ack.held() < TIMED_FOR {
             self.time(now, ack, known, link, channel);
         }
         (self.confirmed, self.confirmed_at) = (highest + 1, frame.at);
@@ -174,13 +179,25 @@ impl<T> Outgoing<T> {
     /// While frames keep going out, a later acknowledgment will tell of the earlier ones, so they wait for it.
     pub fn timeout(&self, link: &Estimate) -> Option<Time> {
         let (first, last) = (self.awaited.front()?, self.awaited.back()?);
+        if link.is_on_net {
+            return Some(first.sent_at + PERIODS_AWAITED * link.period + patience(link));
+        }
         Some((last.due + patience(link)).min(first.due + 4 * patience(link)))
     }
 
     pub fn give_up_overdue(&mut self, now: Time, link: &Estimate) {
         while self.timeout(link).is_some_and(|timeout| timeout <= now) {
-            let Awaited { number, token, .. } = self.awaited.pop_front().expect("a timeout has a frame");
-            self.fates.push_back(Fate { number, delivered: false, token });
+            self.give_up(1);
         }
+    }
+
+    /// Gives up the oldest frames, so many at most.
+    pub fn give_up(&mut self, count: usize) {
+        let lost = self.awaited.drain(..count.min(self.awaited.len()));
+        self.fates.extend(lost.map(|Awaited { number, token, .. }| Fate { number, delivered: false, token }));
+    }
+
+    pub fn awaited(&self) -> usize {
+        self.awaited.len()
     }
 }

@@ -1,9 +1,9 @@
-//! A node's radios, and where a packet came from. This file alone knows that an address is one of IP.
+//! A node's radios, and where a packet came from. This file alone knows whether an address is one of IP or of a net.
 
 use std::fmt;
 use std::net::SocketAddr;
 
-use echelon_incident::Radio;
+use echelon_incident::{NodeId, Radio};
 
 use crate::Time;
 use crate::channel::Channel;
@@ -26,28 +26,47 @@ impl RadioId {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Address {
     pub radio: RadioId,
-    socket: SocketAddr,
+    sender: Sender,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sender {
+    Socket(SocketAddr),
+    /// By its own account.
+    Station(NodeId),
 }
 
 impl Address {
     pub fn udp(radio: RadioId, socket: SocketAddr) -> Self {
-        Self { radio, socket }
+        Self { radio, sender: Sender::Socket(socket) }
     }
 
-    /// For the driver, to send to.
+    pub fn on_net(radio: RadioId, station: NodeId) -> Self {
+        Self { radio, sender: Sender::Station(station) }
+    }
+
+    /// `None` unless it is on a net.
+    pub fn station(self) -> Option<NodeId> {
+        if let Sender::Station(station) = self.sender { Some(station) } else { None }
+    }
+
+    /// For the driver, to send to. A station on a net has the unspecified address.
     pub fn socket(self) -> SocketAddr {
-        self.socket
+        if let Sender::Socket(socket) = self.sender { socket } else { ([0; 4], 0).into() }
     }
 
     /// What the medium adds to every packet to or from here.
     pub fn header_bytes(self) -> usize {
-        if self.socket.ip().to_canonical().is_ipv4() { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES }
+        if self.socket().ip().to_canonical().is_ipv4() { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES }
     }
 }
 
 impl fmt::Display for Address {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.socket.fmt(formatter)
+        match self.sender {
+            Sender::Socket(socket) => socket.fmt(formatter),
+            Sender::Station(_) => formatter.write_str("the net"),
+        }
     }
 }
 
@@ -81,7 +100,7 @@ impl Radios {
 
     pub fn estimate_of(&self, peer: Address, kbps: Option<f64>) -> Estimate {
         let (settings, period) = self.towards(peer, kbps);
-        Estimate { period, ..Estimate::new(settings) }
+        Estimate { period, is_on_net: peer.station().is_some(), ..Estimate::new(settings) }
     }
 
     /// A peer that has yet to answer may be on the slowest radio, at an address with the longest headers.

@@ -102,6 +102,10 @@ impl Received {
     /// For our frame with this number.
     pub fn acknowledge(&mut self, now: Time, number: u64, ask: Ask) -> Ack {
         (self.ack_due, self.acknowledged) = (None, self.expected);
+        self.ack(now, number, ask)
+    }
+
+    pub fn ack(&self, now: Time, number: u64, ask: Ask) -> Ack {
         let (expected, highest_at) = self.owned;
         let earlier = u32::try_from(self.expected - expected + 1).map_or(0, |shift| self.accepted.unbounded_shr(shift));
         let held = now - highest_at;

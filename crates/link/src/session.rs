@@ -4,11 +4,12 @@
 //! An age is counted from a bound on when its frame was built: the departure of the last frame that it acknowledges,
 //! plus the time that the peer held that. Queues and pauses can only make an age look older.
 
-use crate::channel::Channel;
+use crate::broadcast::{NetKey, STUB_BYTES, Sharing};
+use crate::channel::{Channel, Departure};
 use crate::cipher::{Keys, TAG_BYTES};
 use crate::estimate::Estimate;
 use crate::marks::Marks;
-use crate::outgoing::{Fate, Outgoing, TIMED_FOR, patience};
+use crate::outgoing::{Fate, Outgoing, SHARP_WITHIN, TIMED_FOR, patience};
 use crate::packet::{Ack, Ask, Packet, ShortNumber};
 use crate::received::Received;
 use crate::{MILLISECOND, Time, retry};
@@ -61,11 +62,14 @@ pub struct Session<T> {
     pub(crate) marks: Marks,
     sent_bytes: u64,
     received_bytes: u64,
+    /// Only on a net.
+    sharing: Option<Box<Sharing>>,
 }
 
 impl<T> Session<T> {
     pub(crate) fn new(keys: Keys, estimate: Estimate, began: Time, now: Time) -> Self {
         Self {
+            sharing: estimate.is_on_net.then(Box::default),
             keys,
             began,
             outgoing: Outgoing::new(began),
@@ -118,11 +122,12 @@ impl<T> Session<T> {
 
     pub(crate) fn seal(&mut self, now: Time, channel: &mut Channel, payload: &[u8], ask: Ask, token: T) -> Vec<u8> {
         let number = self.outgoing.next_number;
-        let mut plain = self.received.acknowledge(now, number, ask).to_bytes();
+        let ack = self.received.acknowledge(now, number, ask);
+        let mut plain = self.ack_bytes(ack);
         plain.extend_from_slice(payload);
         let sealed = self.keys.seal(number, &plain);
         self.marks.sent(&sealed);
-        let bytes = Packet::Sealed(ShortNumber::new(number, number - self.outgoing.confirmed), &sealed).to_bytes();
+        let bytes = Packet::Sealed(self.short_number(), &sealed).to_bytes();
         let is_bare_ack = ask == Ask::Never && now < self.grant(channel).free_at;
         let departure = channel.sent(now, &self.estimate, bytes.len(), is_bare_ack);
         self.outgoing.sent(&self.estimate, departure, ask, token);
@@ -149,12 +154,14 @@ impl<T> Session<T> {
         self.received_bytes += (sealed.len() + 1 + channel.header_bytes()) as u64;
         channel.heard(now, &self.estimate, sealed.len() + 1, skipped.unwrap_or(0));
         match skipped {
-            Some(skipped) => self.estimate.inward.record(gap, skipped + 1, 1.0 / (skipped + 1) as f64),
+            Some(skipped) => self.count_skipped(gap, skipped),
             None => self.outgoing.reorders = true,
         }
         let answered = self.outgoing.acknowledged(now, ack, &mut self.estimate, channel);
         let (built_at, sharp) = answered.unwrap_or((self.began, false));
-        if ack.highest().is_some() && ack.held() < TIMED_FOR {
+        if let Some(sharing) = &mut self.sharing {
+            sharing.acknowledged(ack);
+        } else if ack.highest().is_some() && ack.held() < TIMED_FOR {
             let air_time = channel.air_time(sealed.len());
             self.received.trip = now - built_at - air_time;
             if let Some(skipped) = skipped.filter(|_| self.estimate.is_lossy()) {
@@ -165,10 +172,95 @@ impl<T> Session<T> {
             }
         }
         self.received.told(self.outgoing.confirmed);
-        if self.estimate.is_lossy() && skipped.is_some() && !payload.is_empty() {
+        if self.estimate.is_lossy() && skipped.is_some() && !payload.is_empty() && !self.is_on_net() {
             self.received.keep_telling(self.outgoing.next_number);
         }
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
+    }
+
+    /// A net has no queue to measure.
+    fn ack_bytes(&self, mut ack: Ack) -> Vec<u8> {
+        ack.arrived.take_if(|_| self.is_on_net());
+        ack.to_bytes()
+    }
+
+    fn short_number(&self) -> ShortNumber {
+        ShortNumber::new(self.outgoing.next_number, self.outgoing.unconfirmed().0)
+    }
+
+    /// What the next frame adds to its payload, if it is sealed now.
+    pub(crate) fn overhead_bytes(&self, now: Time) -> usize {
+        let ack = self.ack_bytes(self.received.ack(now, self.outgoing.next_number, Ask::Now));
+        Packet::Sealed(self.short_number(), &ack).to_bytes().len() + TAG_BYTES
+    }
+
+    pub fn is_on_net(&self) -> bool {
+        self.sharing.is_some()
+    }
+
+    pub(crate) fn sharing(&self) -> Option<&Sharing> {
+        self.sharing.as_deref()
+    }
+
+    pub(crate) fn sharing_mut(&mut self) -> Option<&mut Sharing> {
+        self.sharing.as_deref_mut()
+    }
+
+    /// Whether no later frame has come.
+    pub(crate) fn is_latest(&self, number: u64) -> bool {
+        number + 1 == self.received.expected
+    }
+
+    /// A stub has room for only a short number, and draws no reset from a peer that has restarted.
+    pub(crate) fn can_take_stub(&self, key: &NetKey) -> bool {
+        let is_short = matches!(self.short_number(), ShortNumber::Bits7(_));
+        is_short && !self.is_reset && self.sharing().is_some_and(|sharing| sharing.has(key))
+    }
+
+    /// Makes the broadcast with this digest our next frame.
+    pub(crate) fn stub(&mut self, now: Time, digest: &[u8; 32], ask: Ask, token: T) -> [u8; STUB_BYTES] {
+        let number = self.outgoing.next_number;
+        self.outgoing.sent(&self.estimate, Departure { at: now, ..Departure::default() }, ask, token);
+        self.sent_bytes += STUB_BYTES as u64;
+        let [a, b, c, d] = self.keys.stub_tag(number, digest);
+        [number as u8 & 0x7f, a, b, c, d]
+    }
+
+    /// `None` for a copy of one that has come before.
+    pub(crate) fn open_stub(
+        &mut self,
+        now: Time,
+        age_ms: u32,
+        [low, tag @ ..]: [u8; STUB_BYTES],
+        masked: &[u8],
+    ) -> Result<Option<Frame>, Unreadable> {
+        let number = ShortNumber::Bits7(low).expand(self.received.expected);
+        let (tie, built_at) = self.sharing().and_then(|sharing| sharing.date(age_ms)).ok_or(Unreadable::Foreign)?;
+        if !self.keys.is_stub_tag(number, &tie.digest(masked), tag) {
+            return Err(Unreadable::Foreign);
+        }
+        let (skipped, gap) = (number.checked_sub(self.received.expected), now - self.received.highest_at);
+        if !self.received.admit(now, number, Ask::Later) {
+            return Ok(None);
+        }
+        self.heard_at = now;
+        skipped.into_iter().for_each(|skipped| self.count_skipped(gap, skipped));
+        let (built_at, payload) = (built_at.min(now), tie.mask(masked));
+        Ok(Some(Frame { number, built_at, sharp: now - built_at <= SHARP_WITHIN, payload }))
+    }
+
+    fn count_skipped(&mut self, gap: Time, skipped: u64) {
+        self.estimate.inward.record(gap, skipped + 1, 1.0 / (skipped + 1) as f64);
+    }
+
+    /// How many frames have yet to learn their fate.
+    pub fn awaited(&self) -> usize {
+        self.outgoing.awaited()
+    }
+
+    /// Takes them all for lost, as the peer has had its turn to acknowledge them.
+    pub fn give_up(&mut self) {
+        self.outgoing.give_up(usize::MAX);
     }
 
     /// Treats the frame that has just come as lost after all.

@@ -30,6 +30,8 @@ pub struct Estimate {
     pub(crate) inward: Delivery,
     pub(crate) trips: RoundTrip,
     pub(crate) period: Time,
+    /// A net's rate is shared out in turns, so no delay there says anything of it.
+    pub(crate) is_on_net: bool,
 }
 
 impl Estimate {
@@ -40,6 +42,7 @@ impl Estimate {
             inward: Delivery::new(),
             trips: RoundTrip::default(),
             period: 0,
+            is_on_net: false,
         }
     }
 
