@@ -1,10 +1,13 @@
 //! One node's side of all its links: opening sessions, and finding the session of each packet.
 
+pub mod nets;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use echelon_incident::{Credentials, Incident, NodeId, Radio};
 
+use crate::broadcast::NetKey;
 use crate::directory::Directory;
 use crate::dismissal::{Piece, Pieces};
 use crate::hails::{Hails, Reach};
@@ -86,6 +89,7 @@ pub struct Endpoint<T> {
     /// How many resets each address has earned since its last hello.
     unheeding: BTreeMap<Address, u32>,
     dismissals: Pieces,
+    net_key: Option<Box<NetKey>>,
 }
 
 impl<T> Endpoint<T> {
@@ -101,6 +105,7 @@ impl<T> Endpoint<T> {
             mismatch: None,
             unheeding: BTreeMap::new(),
             dismissals: Pieces::default(),
+            net_key: None,
         }
     }
 
@@ -151,6 +156,7 @@ impl<T> Endpoint<T> {
 
     pub fn forget(&mut self, peer: NodeId) {
         self.links.remove(&peer);
+        self.net_key.take_if(|key| key.holders.contains(peer.0));
         self.retries.forget(peer);
     }
 

@@ -11,6 +11,7 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
+use crate::broadcast::Secret;
 use crate::cipher::Keys;
 use crate::directory::Directory;
 use crate::packet::WIRE_VERSION;
@@ -98,6 +99,10 @@ impl Identity {
     fn builder(&mut self, pattern: &str) -> Result<Builder<'_>, snow::Error> {
         let resolver = Box::new(Seeded(self.random.random()));
         Builder::with_resolver(pattern.parse()?, resolver).prologue(&self.prologue)?.local_private_key(&self.secret)
+    }
+
+    pub fn draw_secret(&mut self) -> Secret {
+        self.random.random()
     }
 
     pub fn draw_ticket(&mut self) -> Ticket {

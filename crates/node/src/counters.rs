@@ -22,6 +22,8 @@ counters! {
     /// Damaged, forged, or from a session that is gone.
     packets_unreadable,
     packets_replayed,
+    /// Frames on a net that were damaged, or another program's.
+    net_frames_foreign,
     handshakes_refused,
     sessions_opened,
     /// Sessions that were ended because too many packets had failed under their key.

@@ -1,7 +1,7 @@
 //! What passes between a node and whatever drives it.
 
 use echelon_api::{ApiError, Reply};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Role};
 pub use echelon_link::{Address, Cause, Mismatch, RadioId};
 
 /// Microseconds on a clock that never goes back and keeps running through a pause. Its origin may be anything,
@@ -18,6 +18,11 @@ pub enum Output {
     Send {
         peer: NodeId,
         heard_at: Option<Address>,
+        bytes: Vec<u8>,
+    },
+    /// Hand a frame to the radio in this role now. Frames that come together must go behind one key-up.
+    Frame {
+        role: Role,
         bytes: Vec<u8>,
     },
     /// Write these atomically, in order, with an fsync, then call `handle_persisted`. One batch is out at a time.

@@ -148,11 +148,10 @@ impl Scenario {
 
     /// All that the nodes are told.
     pub fn settings(&self) -> Settings {
-        let mtu = self.net.as_ref().map_or(self.link.mtu, |nets| nets.conditions.pair.mtu.min(self.link.mtu));
         Settings {
             neighbours: self.neighbours,
             posts_kbps: self.posts_kbps,
-            radio: LinkConditions { mtu, ..self.link }.radio(),
+            radio: self.link.radio(),
             net: self.net.as_ref().map(Nets::told),
             ..Settings::default()
         }

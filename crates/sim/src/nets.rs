@@ -1,32 +1,33 @@
-//! The nets of a world, and the way that its nodes use them.
-//!
-//! A node has no protocol for a net yet. So each of its datagrams goes as one frame, by carrier sense alone, and only its addressee
-//! takes it. That is what IP over a packet radio does.
+//! The nets of a world.
 
 use std::collections::VecDeque;
 
 use echelon_incident::NodeId;
-use echelon_radio::{Medium, RadioId, Reception, Role, Tuning};
-use echelon_scenario::{Chart, Micros, NetReading, Nets};
-use rustc_hash::FxHashMap;
+use echelon_radio::{Access, Medium, RadioId, Reception, Role, Tuning};
+use echelon_scenario::{Micros, NetReading, Nets};
+use rustc_hash::FxHashSet;
 
-use crate::air::Packet;
+/// A frame as a node gives it to one of its radios, or gets it from one.
+pub(crate) struct NetFrame {
+    pub(crate) at: Micros,
+    pub(crate) node: NodeId,
+    pub(crate) role: Role,
+    pub(crate) bytes: Vec<u8>,
+}
 
 pub(crate) struct NetAir {
     nets: Nets,
     medium: Medium,
-    /// The head of each radio's net.
-    heads: FxHashMap<RadioId, u32>,
+    /// The others are on no net, as the standby radio of a unit with no sibling is.
+    tuned: FxHashSet<RadioId>,
     /// In time order.
     pub(crate) retunings: VecDeque<(Micros, RadioId, Tuning)>,
-    /// In this window, in any order.
-    pub(crate) sent: Vec<Packet>,
 }
 
 impl NetAir {
     pub(crate) fn new(nets: Nets, seed: u64) -> Self {
-        let (heads, retunings, sent) = Default::default();
-        Self { medium: Medium::new(seed, nets.conditions), nets, heads, retunings, sent }
+        let (tuned, retunings) = Default::default();
+        Self { medium: Medium::new(seed, nets.conditions), nets, tuned, retunings }
     }
 
     /// A frame's fate is known only at its end, so no window may be longer than this.
@@ -38,47 +39,28 @@ impl NetAir {
         self.medium.next_event().unwrap_or(Micros::MAX)
     }
 
-    pub(crate) fn carries(&self, tree: &Chart, packet: &Packet) -> bool {
-        let lowest = packet.from.max(packet.to);
-        lowest.0 < tree.node_count() && self.nets.carries(tree.tier(lowest))
-    }
-
-    /// Sends what is in `sent`, and gives the arrivals of the frames that have ended by `now`, the end of the window.
-    pub(crate) fn carry(&mut self, now: Micros) -> Vec<Packet> {
-        let mut sent = std::mem::take(&mut self.sent);
-        sent.sort_by_key(|packet| packet.at);
-        for Packet { at, from, to, bytes, .. } in sent {
+    /// Sends a window's frames, which may be in any order. Gives the arrivals of those that have ended by `now`, its end.
+    pub(crate) fn carry(&mut self, mut sent: Vec<NetFrame>, now: Micros) -> Vec<NetFrame> {
+        sent.sort_by_key(|frame| frame.at);
+        for NetFrame { at, node, role, bytes } in sent {
             self.retune_until(at);
-            if let Some(radio) = self.radio_towards(from, to) {
-                _ = self.medium.send(at, radio, bytes, to.0);
+            let radio = RadioId { station: node.0, role };
+            if self.tuned.contains(&radio) {
+                _ = self.medium.send(at, radio, bytes, 0);
             }
         }
         self.retune_until(now);
-        let taken = self.medium.receptions(now).filter(|reception| reception.to.station == reception.label);
-        let packet = |Reception { at, from, to, bytes, .. }| Packet {
-            at,
-            from: NodeId(from.station),
-            to: NodeId(to.station),
-            dialled: false,
-            bytes,
-        };
-        taken.map(packet).collect()
+        let frame = |Reception { at, to, bytes, .. }| NetFrame { at, node: NodeId(to.station), role: to.role, bytes };
+        self.medium.receptions(now).map(frame).collect()
     }
 
     fn retune_until(&mut self, until: Micros) {
         while let Some((at, radio, tuning)) = self.retunings.pop_front_if(|&mut (at, ..)| at <= until) {
-            self.heads.insert(radio, tuning.net);
+            self.tuned.insert(radio);
             self.medium.tune(at, radio, tuning);
+            // As the daemon sets its modems.
+            self.medium.set_access(at, radio, Access { persistence: u8::MAX, slot: 0 });
         }
-    }
-
-    /// The sender's radio on a net on which a path may join the two.
-    fn radio_towards(&self, from: NodeId, to: NodeId) -> Option<RadioId> {
-        let [senders, receivers] = [from, to].map(|node| Role::ALL.map(|role| RadioId { station: node.0, role }));
-        senders.into_iter().find(|sender| {
-            let is_joined = |to: &RadioId| to.role != sender.role && self.heads.get(to) == self.heads.get(sender);
-            self.heads.contains_key(sender) && receivers.iter().any(is_joined)
-        })
     }
 
     pub(crate) fn reading(&mut self, now: Micros, node: NodeId) -> NetReading {

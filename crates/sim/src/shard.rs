@@ -112,8 +112,8 @@ impl Shard {
     }
 
     /// Takes the packets that stay within the shard over their links.
-    pub(crate) fn carry(&mut self, end: Micros, seating: &Seating, is_on_net: impl Fn(&Packet) -> bool) {
-        let stays = |packet: &mut Packet| seating.common_shard(packet.from, packet.to).is_some() && !is_on_net(packet);
+    pub(crate) fn carry(&mut self, end: Micros, seating: &Seating) {
+        let stays = |packet: &mut Packet| seating.common_shard(packet.from, packet.to).is_some();
         self.air.sent.extend(self.effects.sent.extract_if(.., stays));
         self.air.carry(end);
         for Packet { at, from, to, bytes, .. } in self.air.arrivals.drain(..) {

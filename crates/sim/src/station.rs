@@ -7,13 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use echelon_api::Request;
-use echelon_incident::{Authority, Credentials, Incident, NodeId, Tier};
+use echelon_incident::{Authority, Credentials, Incident, NodeId, Role, Tier};
 use echelon_node::{Address, DiskError, Node, Output, RadioId, Write};
 use echelon_scenario::{CallId, Chart, Generator, Ids, Micros, Outcome, SECOND, SnapshotId, StartDisk, generator};
 use rand::Rng;
 
 use crate::air::Packet;
 use crate::disk::{Pages, SharedDisk, Twins};
+use crate::nets::NetFrame;
 use crate::read_errors::ReadErrors;
 use crate::running::as_node;
 
@@ -45,6 +46,7 @@ pub(crate) enum Event {
         from: NodeId,
         bytes: Vec<u8>,
     },
+    Frame(Role, Vec<u8>),
     Call(CallId, Box<Request>),
     /// The fsync of the station's batch with this number is over.
     Synced(u64),
@@ -70,6 +72,7 @@ pub(crate) struct Effects {
     /// For the same station.
     pub(crate) later: Vec<(Micros, Event)>,
     pub(crate) sent: Vec<Packet>,
+    pub(crate) frames: Vec<NetFrame>,
     pub(crate) outcomes: Vec<(Micros, CallId, Outcome)>,
     pub(crate) twins: Twins,
 }
@@ -163,6 +166,9 @@ impl Station {
         if let (Event::Datagram { from, bytes }, Some(_)) = (&event, &self.thief) {
             self.pass_to_thief(now, Event::Datagram { from: *from, bytes: bytes.clone() }, provision, effects);
         }
+        if let (Event::Frame(role, bytes), Some(_)) = (&event, &self.thief) {
+            self.pass_to_thief(now, Event::Frame(*role, bytes.clone()), provision, effects);
+        }
         match (event, &mut self.process) {
             (Event::Steal, _) => self.steal(now, provision, effects),
             (Event::ForThief(event), _) => self.pass_to_thief(now, *event, provision, effects),
@@ -188,8 +194,8 @@ impl Station {
             }
             (event, Some(Process { backlog: Some(backlog), calls, .. })) => {
                 match event {
-                    Event::Datagram { .. } if backlog.datagrams == SOCKET_DATAGRAMS => return,
-                    Event::Datagram { .. } => backlog.datagrams += 1,
+                    Event::Datagram { .. } | Event::Frame(..) if backlog.datagrams == SOCKET_DATAGRAMS => return,
+                    Event::Datagram { .. } | Event::Frame(..) => backlog.datagrams += 1,
                     Event::Call(id, _) => drop(calls.insert(id)),
                     _ => {}
                 }
@@ -197,6 +203,10 @@ impl Station {
             }
             (Event::Datagram { from, bytes }, Some(process)) => {
                 as_node(self.slot, || process.node.handle_datagram(process.clock(now), address(from), &bytes));
+                self.drain(now, provision, effects);
+            }
+            (Event::Frame(role, bytes), Some(process)) => {
+                as_node(self.slot, || process.node.handle_frame(process.clock(now), role, &bytes));
                 self.drain(now, provision, effects);
             }
             (Event::Call(id, request), Some(process)) => {
@@ -250,8 +260,10 @@ impl Station {
         };
         // A daemon tries again before it gives up on a store.
         let node = open().or_else(|_| self.read_errors.suspend(open));
+        let mut node = node.unwrap_or_else(|error| panic!("it refused a disk that it wrote itself: {error}"));
+        as_node(self.slot, || Role::ALL.into_iter().for_each(|role| node.attach_radio(role)));
         self.process = Some(Process {
-            node: node.unwrap_or_else(|error| panic!("it refused a disk that it wrote itself: {error}")),
+            node,
             started: now,
             clock_at_start,
             timer: Micros::MAX,
@@ -307,6 +319,9 @@ impl Station {
                 Output::Send { peer, heard_at, bytes } => {
                     let to = heard_at.map(node_at).or_else(|| provision.ids.slot(peer)).unwrap_or(peer);
                     effects.sent.push(Packet { at: now, from: self.slot, to, dialled: heard_at.is_none(), bytes });
+                }
+                Output::Frame { role, bytes } => {
+                    effects.frames.push(NetFrame { at: now, node: self.slot, role, bytes })
                 }
                 Output::Persist(batch) => {
                     assert!(process.batch.replace(batch).is_none(), "it had two batches out at once");

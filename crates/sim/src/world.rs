@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use crate::Error;
 use crate::air::{Air, Packet};
 use crate::disk::Pages;
-use crate::nets::NetAir;
+use crate::nets::{NetAir, NetFrame};
 use crate::seating::{Seat, Seating};
 use crate::shard::Shard;
 use crate::station::{Event, Provision, Station};
@@ -189,12 +189,10 @@ impl World {
     /// Runs the next window, up to `end` at most as [`window_end`](Self::window_end) gave it.
     pub(crate) fn step(&mut self, end: Micros) -> Result<(), Error> {
         let is_capturing = self.captured.is_some();
-        let tree = &self.provision.chart;
-        let is_on_net = |packet: &Packet| self.nets.as_ref().is_some_and(|nets| nets.carries(tree, packet));
         let run = |shard: &mut Shard| {
             shard.run(end, &self.provision);
             let captured = shard.effects.sent.iter().take_while(|_| is_capturing).map(Datagram::from).collect();
-            shard.carry(end, &self.seating, is_on_net);
+            shard.carry(end, &self.seating);
             captured
         };
         let captured: Vec<Vec<Datagram>> = self.shards.par_iter_mut().with_max_len(1).map(run).collect();
@@ -208,8 +206,10 @@ impl World {
 
         self.shards.iter_mut().for_each(|shard| self.air.sent.append(&mut shard.effects.sent));
         if let Some(nets) = &mut self.nets {
-            nets.sent = self.air.sent.extract_if(.., |packet| nets.carries(tree, packet)).collect();
-            self.air.arrivals.extend(nets.carry(end));
+            let sent = self.shards.iter_mut().flat_map(|shard| shard.effects.frames.drain(..)).collect();
+            for NetFrame { at, node, role, bytes } in nets.carry(sent, end) {
+                self.schedule(at.max(end), node, Event::Frame(role, bytes));
+            }
         }
         self.air.carry(end);
         for Packet { at, from, to, bytes, .. } in std::mem::take(&mut self.air.arrivals) {

@@ -64,6 +64,7 @@ pub struct Access {
     /// The head of the net that the radio should be on, and of the one that it is on.
     home: NodeId,
     net: NodeId,
+    caller: NodeId,
     /// When a call of that net was last heard, and when anything of its head's rounds was.
     called_at: Time,
     head_heard_at: Time,
@@ -102,6 +103,7 @@ impl Access {
             role,
             home,
             net: home,
+            caller: home,
             called_at: now,
             head_heard_at: now,
             need: Need::None,
@@ -182,9 +184,14 @@ impl Access {
         self.roll.misses(station)
     }
 
-    /// Whether a station that is heard now has had the chance to hear all our bursts.
-    pub fn has_burst_landed(&self, now: Time) -> bool {
-        now > self.burst_until + 2 * self.timing.delay
+    /// Whether a station has been heard in a turn since it was last expected.
+    pub fn has_answered(&self, station: NodeId) -> bool {
+        self.roll.has_answered(station)
+    }
+
+    /// Whose call of this net was last heard.
+    pub fn caller(&self) -> NodeId {
+        self.caller
     }
 
     /// Whether this is a standby that has to do its head's work.
@@ -242,6 +249,7 @@ impl Access {
     /// Finds our turn in a call, or else its door.
     fn follow(&mut self, now: Time, caller: NodeId, call: &Call) {
         (self.called_at, self.period) = (now, Time::from(call.period.max(1)) * PERIOD_STEP);
+        self.caller = caller;
         self.put_off_blind_knock(now);
         let place = call.turns.iter().position(|&(station, _)| station == self.me);
         let before = call.turns[..place.unwrap_or(call.turns.len())].iter();

@@ -33,6 +33,11 @@ impl Load {
         self.frames_max.saturating_sub(self.passes[0].len())
     }
 
+    /// For a caller, whose burst may always take one frame more for what must go.
+    pub fn make_room(&mut self) {
+        self.frames_max = self.frames_max.max(self.passes[0].len() + 1);
+    }
+
     /// The longest letter to this addressee that still fits in one frame.
     pub fn room(&self, to: Option<NodeId>) -> usize {
         let left = self.passes[0].iter().map(|&(_, left)| left).max().unwrap_or(0);

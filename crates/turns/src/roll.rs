@@ -86,9 +86,13 @@ impl Roll {
     pub fn hear(&mut self, now: Time, frame: &Frame, length: usize) {
         self.add(frame.from);
         let Some(station) = self.stations.get_mut(&frame.from) else { return };
-        (station.heard_at, station.misses, station.is_awaited) = (now, 0, false);
+        (station.heard_at, station.misses) = (now, 0);
+        station.is_awaited &= station.turn_at.is_none_or(|at| now < at);
         (station.wish, station.has_more) = (frame.wish, frame.has_more);
-        let error = station.turn_at.take().map(|at| (now - at - self.timing.key_up - self.timing.air(length)).abs());
+        let error = station
+            .turn_at
+            .take_if(|at| *at <= now)
+            .map(|at| (now - at - self.timing.key_up - self.timing.air(length)).abs());
         // A frame that is further out has waited for a carrier, or was a knock.
         if let Some(error) = error.filter(|&error| error < GUARD_MAX && !frame.letters.is_empty()) {
             self.jitter += (error.min(2 * self.jitter + 4 * GUARD_MIN) - self.jitter) / 8;
@@ -103,6 +107,10 @@ impl Roll {
 
     pub fn release(&mut self, id: NodeId) {
         self.stations.entry(id).and_modify(|station| station.watched_until = LONG_AGO);
+    }
+
+    pub fn has_answered(&self, id: NodeId) -> bool {
+        self.stations.get(&id).is_some_and(|station| !station.is_awaited)
     }
 
     /// `None` for one that is absent.
@@ -140,7 +148,8 @@ impl Roll {
     /// The turns from this time on were no fair chance to be heard.
     pub fn excuse(&mut self, from: Time) {
         for station in self.stations.values_mut() {
-            station.misses -= u8::from(station.turn_at.take().is_some_and(|at| at >= from));
+            let is_excused = station.turn_at.take().is_some_and(|at| at >= from);
+            station.misses = station.misses.saturating_sub(is_excused.into());
         }
     }
 

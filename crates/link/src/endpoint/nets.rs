@@ -71,7 +71,9 @@ impl<T> Endpoint<T> {
         let digest = tie.map(|tie| tie.digest(&masked)).unwrap_or_default();
         let mut bytes = Vec::new();
         for (peer, ask, token) in frames {
-            bytes.extend(self.session_mut(peer).map(|session| session.stub(now, &digest, ask, token)).unwrap_or_default());
+            bytes.extend(
+                self.session_mut(peer).map(|session| session.stub(now, &digest, ask, token)).unwrap_or_default(),
+            );
         }
         // With no heading the frames count as lost.
         let heading = heading.map(|heading| postcard::to_stdvec(&heading).expect("numbers serialise"));
@@ -85,7 +87,8 @@ impl<T> Endpoint<T> {
         match incoming {
             Incoming::Frame { peer, opened, is_first, frame } => {
                 let (tie, payload): (Option<Tie>, _) = postcard::take_from_bytes(&frame.payload).unwrap_or_default();
-                let sharing = self.session_mut(peer).filter(|it| it.is_latest(frame.number)).and_then(Session::sharing_mut);
+                let sharing =
+                    self.session_mut(peer).filter(|it| it.is_latest(frame.number)).and_then(Session::sharing_mut);
                 tie.into_iter().zip(sharing).for_each(|(tie, sharing)| sharing.take(tie, frame.built_at));
                 Incoming::Frame { peer, opened, is_first, frame: Frame { payload: payload.to_vec(), ..frame } }
             }
@@ -96,7 +99,8 @@ impl<T> Endpoint<T> {
 
     pub fn receive_broadcast(&mut self, now: Time, peer: NodeId, bytes: &[u8]) -> Incoming {
         let parts = postcard::take_from_bytes::<Heading>(bytes).ok().and_then(|(heading, rest)| {
-            let (stubs, masked) = rest.split_at_checked(usize::try_from(heading.to.len()).ok()?.checked_mul(STUB_BYTES)?)?;
+            let (stubs, masked) =
+                rest.split_at_checked(usize::try_from(heading.to.len()).ok()?.checked_mul(STUB_BYTES)?)?;
             Some((heading, stubs.as_chunks::<STUB_BYTES>().0, masked))
         });
         let Some((heading, stubs, masked)) = parts else { return Incoming::Refused(Refusal::Malformed, None) };

@@ -69,6 +69,7 @@ pub struct Composer<'a> {
     /// Whether the leading class may send again what is still on its way.
     may_repeat: bool,
     capacity: usize,
+    is_capacity_fixed: bool,
     payload: Vec<u8>,
     /// What the next item may take from the last.
     last_item: Option<LastItem>,
@@ -95,6 +96,7 @@ impl<'a> Composer<'a> {
             frame,
             may_repeat,
             capacity,
+            is_capacity_fixed: false,
             payload,
             last_item: None,
             sent,
@@ -103,8 +105,58 @@ impl<'a> Composer<'a> {
         }
     }
 
-    /// It goes first, and fits any frame. Most ask for no acknowledgment.
+    pub fn fix_capacity(&mut self, bytes: usize) {
+        (self.capacity, self.is_capacity_fixed) = (bytes, true);
+    }
+
+    fn resize(&mut self, frame_bytes: usize) {
+        if !self.is_capacity_fixed {
+            self.capacity = capacity_within(&self.records, frame_bytes);
+        }
+    }
+
+    /// Whether every item either fits an empty frame, or is long enough to be cut. A short turn on a net may have to leave one.
+    fn is_full_size(&self) -> bool {
+        self.capacity >= capacity_within(&self.records, FRAME_BYTES)
+    }
+
+    pub fn add_urgent(&mut self) {
+        self.add_orders();
+        self.add_first_receipts();
+        [Class::Maydays, Class::Urgent].into_iter().for_each(|class| self.add_waiting(class));
+    }
+
+    pub fn add_all(&mut self, lead: Option<Class>) {
+        self.add_advert();
+        match lead {
+            Some(Class::Orders) => self.add_orders(),
+            Some(Class::Maydays) => {
+                self.add_first_receipts();
+                self.add_past_flood();
+            }
+            _ => {}
+        }
+        self.add_by_shares(lead);
+    }
+
+    /// So much waits on an advert that no backlog of orders may hold it up.
+    fn add_advert(&mut self) {
+        if self.exchange.outbox.waiting(Class::Roster).next() == Some(Key::Advert) {
+            self.add_key(Class::Roster, Key::Advert);
+        }
+    }
+
+    /// They are a few bytes, and no flood of maydays may hide who has an order.
+    fn add_first_receipts(&mut self) {
+        let receipts = self.exchange.outbox.waiting(Class::Urgent).find(|key| matches!(key, Key::Receipts(..)));
+        receipts.into_iter().for_each(|key| _ = self.add_key(Class::Urgent, key));
+    }
+
+    /// It goes first, and fits any frame of full size. Most ask for no acknowledgment.
     pub fn add_presence(&mut self, report: Report) {
+        if !self.is_full_size() && postcard::to_stdvec(&report).is_ok_and(|bytes| bytes.len() >= self.capacity) {
+            return;
+        }
         let is_tracked = self.exchange.presence.sent(
             self.records.now,
             self.records.is_upstream,
@@ -146,17 +198,14 @@ impl<'a> Composer<'a> {
 
     /// On a lossy link, copies of what is periodic would make every frame longer, and so the tries fewer.
     pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool, is_lossy: bool) {
-        // So much waits on an advert that no backlog of orders may hold it up.
-        if self.exchange.outbox.waiting(Class::Roster).next() == Some(Key::Advert) {
-            self.add_key(Class::Roster, Key::Advert);
-        }
+        self.add_advert();
         let is_crowded = self.exchange.telemetry.is_crowded();
         if !matches!(lead, Some(Class::Orders | Class::Maydays)) {
             let riding = [(Class::Maydays, is_crowded), (Class::Urgent, repeats_criticals)];
             riding.into_iter().filter(|&(_, rides)| rides).for_each(|(class, _)| self.add_overdue_events(class));
         }
         if lead.is_some_and(|class| self.has_backlog(class)) && !is_lossy {
-            self.capacity = capacity_within(&self.records, BULK_FRAME_BYTES);
+            self.resize(BULK_FRAME_BYTES);
         }
         // A lost verdict would cost a comparison a round trip. Another copy costs a few bytes.
         if lead == Some(Class::Roster) && self.exchange.scheduler.repeat_at.is_some() {
@@ -167,9 +216,7 @@ impl<'a> Composer<'a> {
             // These frames stay lean, as every byte in them is time.
             Some(Class::Orders) => self.add_orders(),
             Some(Class::Maydays) => {
-                // They are a few bytes, and no flood of maydays may hide who has an order.
-                let receipts = self.exchange.outbox.waiting(Class::Urgent).find(|key| matches!(key, Key::Receipts(..)));
-                receipts.into_iter().for_each(|key| _ = self.add_key(Class::Urgent, key));
+                self.add_first_receipts();
                 self.add_past_flood();
                 self.add_eagerly(Class::Maydays, |_| true);
                 // A crowd calls so often that lean frames would age everyone's position.
@@ -252,7 +299,7 @@ impl<'a> Composer<'a> {
 
     /// A command is of no use until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
     /// time: those with an evacuation waiting, or else the highest.
-    fn add_orders(&mut self) {
+    pub fn add_orders(&mut self) {
         let outbox = &self.exchange.outbox;
         let mut issuers = self.evacuating_issuers();
         if issuers.is_empty() {
@@ -286,11 +333,11 @@ impl<'a> Composer<'a> {
 
     /// Fills a frame of the size for orders, and returns the last key that it took.
     fn add_in_order(&mut self, keys: impl IntoIterator<Item = (Class, Key)>) -> Option<(Class, Key)> {
-        self.capacity = capacity_within(&self.records, ORDERS_FRAME_BYTES);
+        self.resize(ORDERS_FRAME_BYTES);
         self.add_until_cut(keys)
     }
 
-    fn add_until_cut(&mut self, keys: impl IntoIterator<Item = (Class, Key)>) -> Option<(Class, Key)> {
+    pub fn add_until_cut(&mut self, keys: impl IntoIterator<Item = (Class, Key)>) -> Option<(Class, Key)> {
         let (messages, mut last) = (self.exchange.outbox.message_count(), None);
         for (class, key) in keys {
             // Once a long record has been cut, its pieces go before another is.
@@ -440,7 +487,8 @@ impl<'a> Composer<'a> {
         }
         // The item's tag and length take three bytes at most.
         let room = (self.capacity - self.payload.len()).saturating_sub(3);
-        let must = self.payload.is_empty() && self.exchange.outbox.message_count() < MESSAGES_MAX;
+        let must =
+            self.payload.is_empty() && self.is_full_size() && self.exchange.outbox.message_count() < MESSAGES_MAX;
         let Records { replica, recent, saver, now, .. } = self.records;
         let encoded = self.exchange.telemetry.encode(replica, recent, |id| saver.is_unnamed(id), now, room, must);
         let Some((bytes, devices)) = encoded else { return };

@@ -10,7 +10,7 @@ use super::Framing;
 use super::compose::{Composer, Sent};
 use super::records::Records;
 use super::turn::{Carries, Role, Turn};
-use crate::peer::Class;
+use crate::peer::{Class, Key, Peer};
 use crate::presence::Audience;
 use crate::wire::Item;
 
@@ -25,18 +25,37 @@ pub(super) struct Filled {
     pub token: Arc<Vec<Sent>>,
 }
 
-impl Framing<'_> {
+impl<'a> Framing<'a> {
     /// What is to go to a peer now, as far as the grant allows. If nothing, the error says when to ask again.
     pub(super) fn wants(&mut self, id: NodeId, grant: Grant) -> Result<Turn, Option<Time>> {
-        let (role, session) = self.role(id).zip(self.endpoint.session(id)).ok_or(None)?;
-        let exchange = self.peers.exchange_mut(id).ok_or(None)?;
-        if exchange.spare_until.take_if(|until| *until <= self.now).is_some() && !role.is_upstream {
-            exchange.outbox.drop_records();
-        }
+        let role = self.role(id).ok_or(None)?;
+        self.drop_lapsed_offers(id);
+        let (session, exchange) = self.endpoint.session(id).zip(self.peers.exchange_mut(id)).ok_or(None)?;
         Turn::take(self.now, role, exchange, session, grant)
     }
 
-    fn role(&self, id: NodeId) -> Option<Role> {
+    /// What was offered to a spare link goes only while it is fresh.
+    pub(super) fn drop_lapsed_offers(&mut self, id: NodeId) {
+        let Some(Peer { is_upstream, exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
+        if exchange.spare_until.take_if(|until| *until <= self.now).is_some() && !*is_upstream {
+            exchange.outbox.drop_records();
+        }
+    }
+
+    fn records(&self, is_upstream: bool, room_bytes: usize) -> Records<'a> {
+        let (replica, replicator, saver, now) = (self.replica, self.replicator, self.saver, self.now);
+        let (recent, custody, hearsay) = (replicator.recent(), replicator.custody(), replicator.hearsay());
+        Records { replica, recent, custody, saver, hearsay, now, is_upstream, room_bytes }
+    }
+
+    /// How long a key's item for this peer is.
+    pub(super) fn item_bytes(&self, id: NodeId, key: Key) -> usize {
+        let Some(Peer { is_upstream, exchange: Some(exchange), .. }) = self.peers.get(&id) else { return 0 };
+        let item = self.records(*is_upstream, 0).read(exchange, key).ok().flatten();
+        item.map_or(0, |item| postcard::to_stdvec(&item).expect("an item serialises").len())
+    }
+
+    pub(super) fn role(&self, id: NodeId) -> Option<Role> {
         let (now, is_device) = (self.now, self.is_device);
         // A link that is only watched takes no maydays, so it gets no news of presence that could overtake them.
         let tells_watched = self.peers.get(&id)?.is_watched
@@ -64,28 +83,22 @@ impl Framing<'_> {
         let holds_back = self.saver.unread.is_some() || self.peers.holds_back_from(id, self.replica, self.me, now);
         let mark = holds_back.then_some(Item::HeldBack);
         let mark = mark.map(|item| postcard::to_stdvec(&item).expect("an item serialises")).unwrap_or_default();
+        let records = self.records(self.peers.get(&id)?.is_upstream, room_bytes - mark.len());
         let (peer, number) = (self.peers.get_mut(&id)?, self.endpoint.session(id)?.next_number());
-        let (leads_up, is_upstream, is_alive) = (!peer.is_attached(), peer.is_upstream, peer.is_alive);
+        let (leads_up, is_alive) = (!peer.is_attached(), peer.is_alive);
         let exchange = peer.exchange.as_deref_mut()?;
         let audience = if leads_up { Audience::Above } else { Audience::Below };
         let report =
             turn.has_presence.then(|| self.presence.report(self.replica, now, exchange, audience, turn.is_lossy));
-        let (replica, recent, saver) = (self.replica, self.replicator.recent(), self.saver);
-        let room_bytes = room_bytes - mark.len();
-        let records = Records {
-            replica,
-            recent,
-            custody: self.replicator.custody(),
-            saver,
-            hearsay: self.replicator.hearsay(),
-            now,
-            is_upstream,
-            room_bytes,
-        };
         let mut composer = Composer::new(records, exchange, number, turn.may_repeat);
+        turn.fill_bytes.into_iter().for_each(|bytes| composer.fix_capacity(bytes - mark.len()));
         report.flatten().into_iter().for_each(|report| composer.add_presence(report));
         match turn.carries {
             Carries::Nothing => {}
+            Carries::Keys(keys) => _ = composer.add_until_cut(keys),
+            Carries::Orders => composer.add_orders(),
+            Carries::Urgent => composer.add_urgent(),
+            Carries::All(lead) => composer.add_all(lead),
             Carries::Deadlines => composer.add_by_deadline(),
             Carries::Probe => composer.probe(is_alive),
             Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_lossy),

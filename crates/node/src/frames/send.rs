@@ -18,8 +18,10 @@ const ADDRESS_KEPT_FOR: Time = 5 * SECOND;
 const HURRIED_HELLOS: u32 = 64;
 
 impl Framing<'_> {
-    pub(crate) fn transmit(&mut self, Transmit { peer, heard_at, bytes }: Transmit) {
-        self.outputs.push_back(Output::Send { peer, heard_at, bytes });
+    pub(crate) fn transmit(&mut self, packet: Transmit) {
+        if let Some(Transmit { peer, heard_at, bytes }) = self.answer_on_net(packet) {
+            self.outputs.push_back(Output::Send { peer, heard_at, bytes });
+        }
     }
 
     /// The neighbours whose links have something to do, after any answers to hellos that are due again.
@@ -32,8 +34,12 @@ impl Framing<'_> {
 
     /// Sends what is due on one link, and sets when to look at it again.
     pub fn send(&mut self, id: NodeId) {
-        let hello_at = self.send_hello(id);
-        let frame_at = self.send_frame(id);
+        let (hello_at, frame_at) = if self.is_on_net(id) {
+            self.peers.nets.iter_mut().for_each(|nets| nets.is_stirred = true);
+            (None, None)
+        } else {
+            (self.send_hello(id), self.send_frame(id))
+        };
         let fate_at = self.endpoint.session(id).and_then(|session| session.fate_due());
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.wake_at = [hello_at, frame_at, fate_at].into_iter().flatten().min().unwrap_or(Time::MAX);

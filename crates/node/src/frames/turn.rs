@@ -113,6 +113,13 @@ pub enum Carries {
     Deadlines,
     /// With the class that leads, if any is due.
     Records(Option<Class>),
+    /// These keys, as far as they fit. This and the rest are for nets, where nothing goes again until it is known to be lost.
+    Keys(Vec<(Class, Key)>),
+    Orders,
+    /// Orders, maydays, receipts and critical events.
+    Urgent,
+    /// Every class, as a turn is too dear to leave half empty.
+    All(Option<Class>),
 }
 
 /// A frame that is to go now. By default it is a bare acknowledgment.
@@ -131,6 +138,8 @@ pub struct Turn {
     pub is_probe: bool,
     /// Whether it is worth sending with nothing in it.
     pub goes_empty: bool,
+    /// The room for items, if a net's turn has fixed it.
+    pub fill_bytes: Option<usize>,
 }
 
 impl Turn {
@@ -245,6 +254,7 @@ impl Turn {
             has_presence: role.tells_presence && (is_lossy || !is_lean),
             is_probe: has_come(unconfirmed_at) || has_come(probe_at),
             goes_empty: has_come(probe_at) || has_come(session.ack_due()),
+            fill_bytes: None,
         })
     }
 }

@@ -18,7 +18,12 @@ impl Node {
     }
 
     pub(super) fn receive_datagram(&mut self, from: Address, bytes: &[u8]) {
-        match self.endpoint.receive(self.now, from, bytes) {
+        let incoming = self.endpoint.receive(self.now, from, bytes);
+        self.take_incoming(incoming);
+    }
+
+    pub(super) fn take_incoming(&mut self, incoming: Incoming) {
+        match incoming {
             Incoming::Frame { peer, opened, is_first, frame } => {
                 if opened {
                     self.open_exchange(peer);

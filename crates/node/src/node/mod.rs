@@ -2,6 +2,7 @@
 
 mod check;
 mod datagrams;
+mod nets;
 mod parts;
 mod revocations;
 mod start;
@@ -284,6 +285,7 @@ impl Node {
             self.replicator().offer_strays(id);
             self.framer().send(id);
         }
+        self.framer().poll_nets();
     }
 
     fn start_batch(&mut self) {

@@ -7,11 +7,13 @@ mod backlog;
 mod cue;
 mod held_back;
 mod key;
+mod nets;
 mod outbox;
 mod pieces;
 
 pub use cue::Cue;
 pub use key::{Class, Key, Part};
+pub use nets::{Net, Nets, share_net};
 pub use outbox::Outbox;
 pub use pieces::Pieces;
 use std::collections::{BTreeMap, VecDeque};
@@ -99,6 +101,7 @@ pub struct Exchange {
     /// When each unit's summary was last queued, and a hash of its totals then.
     pub summaries_sent: BTreeMap<NodeId, (Time, u64)>,
     pub scheduler: Scheduler,
+    pub on_net: Option<Box<nets::OnNet>>,
 }
 
 impl Exchange {
@@ -233,6 +236,8 @@ impl Peer {
 #[derive(Default)]
 pub struct Peers {
     all: BTreeMap<NodeId, Peer>,
+    /// `None` for a node with no radio on a net.
+    pub nets: Option<Box<Nets>>,
     /// Those whose latest frame said that old maydays are still to come.
     holding_back: IdSet,
     /// The units below whose last session ended so, each with when. A new start can't know what its callers had yet to send.
@@ -287,7 +292,7 @@ impl Peers {
 
     /// When a link next has something to do.
     pub fn due(&self) -> Option<Time> {
-        self.all.values().map(|peer| peer.wake_at).min()
+        self.all.values().map(|peer| peer.wake_at).chain(self.nets.as_ref().and_then(|nets| nets.due())).min()
     }
 }
 

@@ -149,8 +149,15 @@ impl Outbox {
 
     /// A long record that keeps changing is cut again only once its last pieces have crossed, or it would fill the link.
     pub fn waiting(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
-        let may_go = |key| !self.is_in_pieces(key) && !self.follows_clearings(key);
-        self.of_class(class).filter_map(move |(key, carried)| (carried.is_none() && may_go(key)).then_some(key))
+        self.of_class(class).filter_map(move |(key, carried)| (carried.is_none() && self.may_go(key)).then_some(key))
+    }
+
+    pub fn is_waiting(&self, class: Class, key: Key) -> bool {
+        self.keys.get(&(class, key)) == Some(&None) && self.may_go(key)
+    }
+
+    fn may_go(&self, key: Key) -> bool {
+        !self.is_in_pieces(key) && !self.follows_clearings(key)
     }
 
     /// A card can put its device's old maydays back on a list, so it waits until their clearings have crossed.

@@ -147,6 +147,9 @@ impl Routing<'_> {
             dialled.extend(hosts.flat_map(|&(crew, _)| self.crews_beside(crew)));
             dialled.extend(self.earlier_crews().into_iter().filter(|_| !reaches_post));
         }
+        if self.is_child_on_net() {
+            dialled = self.units_on_net().filter(|&crew| self.is_strange(crew)).collect();
+        }
         let has_answered = |crew: NodeId| {
             self.endpoint.session(crew).is_some_and(|session| session.confirmed_at() >= at_home_at + lost_after)
         };

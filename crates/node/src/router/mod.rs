@@ -5,6 +5,7 @@ mod former_units;
 mod hosts;
 mod islands;
 mod neighbours;
+mod nets;
 mod old_ways;
 mod periods;
 mod retree;
@@ -49,6 +50,7 @@ pub struct Routing<'a> {
 impl Routing<'_> {
     pub fn tick(&mut self) {
         self.review_periods();
+        self.review_nets();
         self.review_peers();
         self.review_old_ways();
         self.review_former_units();

@@ -78,7 +78,8 @@ impl Routing<'_> {
     }
 
     fn is_searching(&self) -> bool {
-        (self.seeks_unit_above() || self.former_units_missed().next().is_some())
+        !self.is_child_on_net()
+            && (self.seeks_unit_above() || self.former_units_missed().next().is_some())
             && !self.replica.amendments.shut_out().contains(self.me.0)
     }
 

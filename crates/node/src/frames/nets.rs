@@ -1,0 +1,236 @@
+//! Fills the air that a net's scheduler grants. As on a private link, nothing is queued: each letter is made from the present state.
+//!
+//! Turns also say what was lost. A caller acknowledges a station's letters no later than the call that gives it its next turn, and
+//! a station acknowledges the caller's in every turn. Whatever is unacknowledged by then goes again.
+
+mod broadcasts;
+mod letters;
+mod needs;
+
+use echelon_crdt::{MILLISECOND, Receipts, SECOND, Time};
+use echelon_incident::{NodeId, Role};
+use echelon_link::{Address, Transmit};
+use echelon_turns::{Grant, Need, Size};
+
+use self::letters::Takes;
+use super::Framing;
+use crate::Output;
+use crate::peer::{Class, Exchange, Net, Peer, share_net};
+
+/// A child turns to the standby once its head has sent it nothing for this long, and two periods more.
+const LOST_AFTER: Time = 6 * SECOND;
+/// How long a roll call may keep all else off a caller's bursts.
+const BULK_HELD_FOR: Time = 2_500 * MILLISECOND;
+/// Broadcasts of the roster leave so many frames of a burst for letters.
+const FRAMES_FOR_LETTERS: usize = 2;
+
+/// One transmission that is being filled.
+struct Sending<'a> {
+    net: &'a mut Net,
+    grant: Grant,
+    /// The neighbours that it can reach, those that have gone longest without a letter first.
+    peers: Vec<NodeId>,
+}
+
+impl Framing<'_> {
+    pub(super) fn is_on_net(&self, id: NodeId) -> bool {
+        share_net(self.incident, self.me, id)
+    }
+
+    /// Keeps a packet that belongs to no session for the next turn. Gives it back if it is for a private link.
+    pub(super) fn answer_on_net(&mut self, packet: Transmit) -> Option<Transmit> {
+        let station = packet.heard_at.and_then(Address::station);
+        if station.is_none() && (packet.heard_at.is_some() || !self.is_on_net(packet.peer)) {
+            return Some(packet);
+        }
+        let nets = self.peers.nets.as_mut()?;
+        nets.is_stirred = true;
+        let role = if station.is_some() { nets.hearing } else { Role::Head };
+        nets.get_mut(role)?.answer(station.unwrap_or(packet.peer), packet.bytes);
+        None
+    }
+
+    /// After each letter that is proved to be a neighbour's.
+    pub fn note_letter(&mut self, role: Role, id: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        exchange.on_net.get_or_insert_default().heard_on = Some(role);
+        let has_answered = self.peers[&id].exchange.as_ref().is_some_and(|with| self.has_answered_orders(with));
+        let Some(net) = self.peers.nets.as_mut().and_then(|nets| nets.get_mut(role)) else { return };
+        if id == net.access.net() {
+            net.served_at = self.now;
+        }
+        if has_answered {
+            net.access.release(id);
+        }
+        if net.access.has_answered(id) {
+            self.give_up(id);
+        }
+    }
+
+    /// Whether the peer has its orders, and all on its side who are likely to confirm the last have done so.
+    fn has_answered_orders(&self, exchange: &Exchange) -> bool {
+        let order = exchange.on_net.as_ref().and_then(|on_net| on_net.last_order);
+        let order =
+            order.filter(|_| !exchange.interest.is_device()).and_then(|id| self.replica.commands().get_key_value(&id));
+        let is_awaited = order.is_some_and(|(id, entry)| {
+            let target = entry.header.target;
+            let all = if self.incident.tree.is_unit(target) {
+                self.replica.members(target)
+            } else {
+                [target.0].into_iter().collect()
+            };
+            let applied = self.replica.receipts.get(id).and_then(|receipts| receipts.rung(Receipts::APPLIED));
+            let lacks = |&device: &u32| applied.is_none_or(|applied| !applied.contains(device));
+            all.intersection(exchange.interest.members())
+                .iter()
+                .filter(lacks)
+                .any(|it| self.replica.is_present(NodeId(it)))
+        });
+        !is_awaited && !exchange.outbox.has_any(Class::Orders, |_| true)
+    }
+
+    /// Sends whatever the nets' schedulers have air for now.
+    pub fn poll_nets(&mut self) {
+        let now = self.now;
+        let is_due = |nets: &mut Box<crate::peer::Nets>| nets.is_stirred || nets.due().is_some_and(|due| due <= now);
+        let Some(mut nets) = self.peers.nets.take_if(is_due) else { return };
+        nets.is_stirred = false;
+        for net in &mut nets.all {
+            self.review_net(net);
+            if let Some(grant) = net.access.grant(now) {
+                let peers = self.peers_on(net, Some(grant.caller));
+                self.fill_grant(Sending { net, grant, peers });
+                self.review_net(net);
+            }
+        }
+        self.endpoint.set_period(nets.radio, nets.all.iter().map(|net| net.access.period()).max().unwrap_or(0));
+        self.peers.nets = Some(nets);
+    }
+
+    fn review_net(&mut self, net: &mut Net) {
+        let stood_in = std::mem::replace(&mut net.stands_in, net.access.stands_in(self.now));
+        if net.stands_in && !stood_in {
+            let is_child = |&id: &NodeId| id != net.access.net();
+            let children: Vec<NodeId> = self.peers_on(net, None).into_iter().filter(is_child).collect();
+            children.into_iter().for_each(|child| net.access.invite(child));
+        }
+        if net.role == Role::Child {
+            let standby = self.incident.tree.ring_next(net.access.net()).and_then(|id| self.peers.get(&id));
+            let is_unserved = self.now - net.served_at > LOST_AFTER + 2 * net.access.period();
+            net.access.set_lost(is_unserved || standby.is_some_and(|peer| peer.is_upstream));
+        }
+        let need = self.need_of_net(net, true);
+        net.access.set_need(need);
+    }
+
+    /// The radio that reaches a neighbour, if any does.
+    fn role_towards(&self, id: NodeId, peer: &Peer) -> Option<Role> {
+        let tree = &self.incident.tree;
+        match peer.is_dialled && self.is_on_net(id) {
+            true if tree.tier(id) < tree.tier(self.me) => Some(Role::Child),
+            true => Some(Role::Head),
+            false => peer.exchange.as_ref()?.on_net.as_ref()?.heard_on,
+        }
+    }
+
+    fn peers_on(&self, net: &Net, caller: Option<NodeId>) -> Vec<NodeId> {
+        let head = net.access.net();
+        let standby = (net.role == Role::Child).then(|| self.incident.tree.ring_next(head)).flatten();
+        let is_there = |id: NodeId| match net.role {
+            Role::Child => [Some(head), standby, caller].contains(&Some(id)),
+            Role::Head => net.access.misses(id).is_some(),
+            Role::Standby => true,
+        };
+        let letter_at = |peer: &Peer| Some(peer.exchange.as_ref()?.on_net.as_ref()?.letter_at);
+        let ours =
+            self.peers.iter().filter(|&(&id, peer)| is_there(id) && self.role_towards(id, peer) == Some(net.role));
+        let mut peers: Vec<_> = ours.map(|(&id, peer)| (Some(id) != caller, letter_at(peer), id)).collect();
+        peers.sort_unstable();
+        peers.into_iter().map(|(.., id)| id).collect()
+    }
+
+    /// Takes all that a neighbour has not acknowledged for lost.
+    fn give_up(&mut self, id: NodeId) {
+        self.endpoint.session_mut(id).into_iter().for_each(|session| session.give_up());
+        self.settle_frames(id);
+    }
+
+    fn fill_grant(&mut self, mut sending: Sending) {
+        sending.peers.iter().for_each(|&id| self.drop_lapsed_offers(id));
+        let has_rest = match sending.grant.size {
+            Some(size) => self.fill_turn(&mut sending, size),
+            None => {
+                self.fill_burst(&mut sending);
+                false
+            }
+        };
+        let Sending { net, grant, peers } = sending;
+        let need = self.need_of_net(net, false);
+        net.access.set_need(need);
+        let frames = net.access.send(self.now, grant, has_rest);
+        self.counters.frames_sent += frames.len() as u64;
+        self.outputs.extend(frames.into_iter().map(|bytes| Output::Frame { role: net.role, bytes }));
+        for id in peers {
+            let due = self.endpoint.session(id).and_then(|session| session.fate_due());
+            self.peers.get_mut(&id).zip(due).into_iter().for_each(|(peer, due)| peer.wake_at = peer.wake_at.min(due));
+        }
+    }
+
+    /// Returns whether anything found no room.
+    fn fill_turn(&mut self, sending: &mut Sending, size: Size) -> bool {
+        let (caller, peers) = (sending.grant.caller, sending.peers.clone());
+        self.give_up(caller);
+        self.add_handshakes(sending);
+        // What is for the other unit is rare, and the caller's could fill every turn.
+        if size > Size::Short {
+            let is_starved =
+                |id: &&NodeId| **id != caller && self.now - self.letter_at(**id) > 2 * sending.net.access.period();
+            let starved: Vec<NodeId> = peers.iter().filter(is_starved).copied().collect();
+            starved.into_iter().for_each(|id| _ = self.add_due_letter(sending, id, Takes::All));
+        }
+        self.add_letter(sending, caller, if size > Size::Short { Takes::All } else { Takes::Urgent }, true);
+        for id in peers.iter().copied().filter(|_| size > Size::Short) {
+            while self.add_due_letter(sending, id, Takes::All) {}
+        }
+        self.need_of_net(sending.net, false) > Need::None || peers.iter().any(|&id| self.has_readings(id))
+    }
+
+    fn fill_burst(&mut self, sending: &mut Sending) {
+        let (now, peers) = (self.now, sending.peers.clone());
+        if sending.grant.load.frames_left() == 0 {
+            return;
+        }
+        for &id in &peers {
+            // An order has so many copies that one unheard turn more likely means that the answer was lost.
+            let has_orders =
+                self.peers[&id].exchange.as_ref().is_some_and(|with| with.outbox.has_any(Class::Orders, |_| true));
+            let is_silent = has_orders && matches!(sending.net.access.misses(id), Some(3 | 5));
+            if is_silent || sending.net.access.has_answered(id) {
+                self.give_up(id);
+            }
+        }
+        let has_orders = self.add_orders(sending);
+        let is_lean = has_orders || sending.net.access.is_in_roll_call(now);
+        let is_lean = is_lean && now - sending.net.bulk_at < BULK_HELD_FOR + sending.net.access.period();
+        if !(has_orders && is_lean) {
+            self.add_handshakes(sending);
+        }
+        if !is_lean {
+            sending.net.bulk_at = now;
+            self.align_summaries(sending);
+            let classes = [Class::Maydays, Class::Urgent, Class::Roster, Class::Archive];
+            let is_cut_short =
+                classes.map(|class| self.add_broadcasts(sending, class, FRAMES_FOR_LETTERS)).contains(&true);
+            let takes = if is_cut_short { Takes::Own } else { Takes::All };
+            while peers.iter().filter(|&&id| self.add_due_letter(sending, id, takes)).count() > 0 {}
+        }
+        let called = sending.net.access.plan(now, &mut sending.grant);
+        for id in peers {
+            let due = self.endpoint.session(id).and_then(|session| session.ack_due());
+            if due.is_some_and(|due| called.contains(&id) || (due <= now && !is_lean)) {
+                sending.grant.load.make_room();
+                self.add_letter(sending, id, Takes::Nothing, true);
+            }
+        }
+    }
+}

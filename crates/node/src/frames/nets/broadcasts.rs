@@ -1,0 +1,171 @@
+//! What a caller says once to several of its stations.
+//!
+//! Each station keeps its own outbox, and has its own frame composed. Frames that come out the same are then sent as one. So no
+//! station is given a record, or a form of one, that a private link would not have given it.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{IdSet, SECOND, Time};
+use echelon_incident::NodeId;
+use echelon_link::broadcast_overhead_bytes;
+use echelon_turns::Letter;
+
+use super::Sending;
+use super::letters::{AWAITED_MAX, Takes};
+use crate::frames::Framing;
+use crate::frames::fill::Filled;
+use crate::frames::turn::{Carries, Turn};
+use crate::peer::{Class, Key, Part};
+
+/// At 30% loss, one station in 400 misses all the copies of an order's first burst.
+const FIRST_COPIES: usize = 5;
+const LATER_COPIES: usize = 2;
+/// How many frames of different orders go in one burst.
+const ORDER_FRAMES_MAX: usize = 3;
+/// How long after an order its stations are asked for receipts in every round, in the net's periods.
+const ROLL_CALL_PERIODS: Time = 3;
+const ROLL_CALL_MIN: Time = 4 * SECOND;
+/// More than any frame takes.
+const KEYS_MAX: usize = 48;
+/// A longer record would seldom arrive whole. It goes to each station in pieces, which are acknowledged one by one.
+const RECORD_FRAMES_MAX: usize = 4;
+
+/// Whether its item is likely to be the same for every station.
+pub(super) fn is_shareable(key: Key) -> bool {
+    !matches!(key, Key::Advert | Key::Message(_) | Key::Gap(_) | Key::Watermark | Key::Confirmation(_))
+}
+
+impl Framing<'_> {
+    /// Returns whether there were any.
+    pub(super) fn add_orders(&mut self, sending: &mut Sending) -> bool {
+        let (mut owed, mut copies) = (Vec::new(), LATER_COPIES);
+        let until = self.now + ROLL_CALL_MIN.max(ROLL_CALL_PERIODS * sending.net.access.period());
+        for &id in &sending.peers {
+            let is_reserve = self.is_held_in_reserve(sending.net, id);
+            let Some(exchange) = self.peers.exchange_mut(id) else { continue };
+            if is_reserve || !exchange.outbox.has_waiting(Class::Orders) {
+                continue;
+            }
+            owed.push(id);
+            let on_net = exchange.on_net.get_or_insert_default();
+            let awaited = |key| if let Key::Command(id, Part::Body | Part::Cancel) = key { Some(id) } else { None };
+            let Some(order) = exchange.outbox.waiting(Class::Orders).filter_map(awaited).last() else { continue };
+            if on_net.order_bursts == 0 {
+                copies = FIRST_COPIES;
+                sending.net.access.expect(id, until);
+            }
+            (on_net.order_bursts, on_net.last_order) = (on_net.order_bursts.saturating_add(1), Some(order));
+        }
+        let floor = sending.grant.load.frames_left().saturating_sub(ORDER_FRAMES_MAX);
+        while sending.grant.load.frames_left() > floor
+            && self.add_broadcast(sending, Class::Orders, copies) == Some(true)
+        {}
+        for &id in &owed {
+            let is_owed = |framing: &Self| {
+                framing.peers[&id].exchange.as_ref().is_some_and(|it| it.outbox.has_waiting(Class::Orders))
+            };
+            while sending.grant.load.frames_left() > floor
+                && is_owed(self)
+                && self.try_letter(sending, id, Takes::Urgent, false, Some(copies.min(LATER_COPIES + 1))).is_some()
+            {
+            }
+        }
+        !owed.is_empty()
+    }
+
+    /// Each station's summaries fall due at times of its own. When one's do, the others get theirs early.
+    pub(super) fn align_summaries(&mut self, sending: &Sending) {
+        let mut due = BTreeMap::new();
+        let children: Vec<NodeId> = sending.peers.iter().copied().filter(|&id| self.can_share(sending, id)).collect();
+        for exchange in children.iter().filter_map(|id| self.peers[id].exchange.as_ref()) {
+            let is_new = |&(&unit, &(at, _)): &(&NodeId, &(Time, u64))| {
+                self.now - at < SECOND + sending.net.access.period()
+                    && exchange.outbox.is_waiting(Class::Roster, Key::Summary(unit))
+            };
+            due.extend(exchange.summaries_sent.iter().filter(is_new).map(|(&unit, &sent)| (unit, sent)));
+        }
+        for id in children {
+            let Some(exchange) = self.peers.exchange_mut(id) else { continue };
+            for unit in Vec::from_iter(exchange.summaries_needed(&self.incident.tree)) {
+                if let Some((sent, due)) = exchange.summaries_sent.get_mut(&unit).zip(due.get(&unit))
+                    && sent.0 < due.0
+                {
+                    *sent = *due;
+                    exchange.outbox.mark(Class::Roster, Key::Summary(unit));
+                }
+            }
+        }
+    }
+
+    /// Returns whether some had to be left for the next burst.
+    pub(super) fn add_broadcasts(&mut self, sending: &mut Sending, class: Class, frames_kept: usize) -> bool {
+        // Each class has at least one, so that none starves.
+        loop {
+            match self.add_broadcast(sending, class, 1) {
+                None => return false,
+                Some(true) if sending.grant.load.frames_left() > frames_kept => {}
+                Some(_) => return self.audience(sending, class).is_some(),
+            }
+        }
+    }
+
+    fn can_share(&self, sending: &Sending, id: NodeId) -> bool {
+        sending.net.access.misses(id).is_some() && self.endpoint.can_broadcast_to(self.now, id)
+    }
+
+    /// Of the records that are next for some station, the one that most are waiting for, and those stations.
+    fn audience(&mut self, sending: &Sending, class: Class) -> Option<(Key, Vec<NodeId>)> {
+        let has_window =
+            |id| self.endpoint.session(id).is_some_and(|it| class == Class::Orders || it.awaited() < AWAITED_MAX);
+        let mut able: Vec<NodeId> =
+            sending.peers.iter().copied().filter(|&id| self.can_share(sending, id) && has_window(id)).collect();
+        able.sort_unstable();
+        for &id in &able {
+            self.peers.exchange_mut(id).into_iter().for_each(|exchange| _ = exchange.outbox.next_waiting(class));
+        }
+        let outboxes = || able.iter().filter_map(|&id| Some((id, &self.peers[&id].exchange.as_ref()?.outbox)));
+        let mut firsts: Vec<Key> =
+            outboxes().filter_map(|(_, outbox)| outbox.waiting(class).find(|&key| is_shareable(key))).collect();
+        firsts.sort_unstable();
+        firsts.dedup();
+        let with_audience =
+            |key| (key, outboxes().filter(|(_, it)| it.is_waiting(class, key)).map(|(id, _)| id).collect::<Vec<_>>());
+        firsts.into_iter().rev().map(with_audience).max_by_key(|(_, all)| all.len()).filter(|(_, all)| all.len() > 1)
+    }
+
+    /// `None` if no record is worth one. Otherwise says whether it found room.
+    fn add_broadcast(&mut self, sending: &mut Sending, class: Class, copies: usize) -> Option<bool> {
+        let (first, audience) = self.audience(sending, class)?;
+        let overhead = broadcast_overhead_bytes(&audience.iter().map(|id| id.0).collect::<IdSet>());
+        let (load, item_bytes) = (&sending.grant.load, sending.net.item_bytes());
+        // One byte is for the mark that maydays are held back.
+        let least =
+            1 + Some(self.item_bytes(audience[0], first)).filter(|&bytes| bytes <= RECORD_FRAMES_MAX * item_bytes)?;
+        if least + overhead > load.room_in_parts(None) {
+            return Some(false);
+        }
+        let is_cut = least + overhead > load.room(None);
+        let fill_bytes = Some(load.room(None).saturating_sub(overhead).max(least));
+        let outboxes = || audience.iter().filter_map(|id| self.peers[id].exchange.as_ref()).map(|with| &with.outbox);
+        let is_for_all = |&key: &Key| is_shareable(key) && outboxes().all(|outbox| outbox.is_waiting(class, key));
+        let keys =
+            outboxes().next()?.waiting(class).skip_while(|&key| key < first).take(8 * KEYS_MAX).filter(is_for_all);
+        let keys: Vec<_> = keys.take(KEYS_MAX).map(|key| (class, key)).collect();
+
+        let mut alike: BTreeMap<Vec<u8>, Vec<_>> = BTreeMap::new();
+        for id in audience {
+            let carries = if class == Class::Orders && !is_cut { Carries::Orders } else { Carries::Keys(keys.clone()) };
+            let turn = Turn { carries, is_bulk: true, fill_bytes, ..Turn::default() };
+            if let Some(Filled { payload, ask, token }) = self.compose(id, turn, item_bytes) {
+                alike.entry(payload).or_default().push((id, ask, token));
+                sending.net.access.expect(id, self.now);
+            }
+        }
+        let has_sent = !alike.is_empty();
+        for (payload, frames) in alike {
+            let bytes = self.endpoint.seal_broadcast(self.now, &payload, frames);
+            sending.grant.load.add(Letter { to: None, bytes }, if is_cut { copies.max(LATER_COPIES) } else { copies });
+        }
+        has_sent.then_some(true)
+    }
+}

@@ -1,0 +1,143 @@
+//! What goes to one neighbour on a net.
+
+use echelon_crdt::{SECOND, Time};
+use echelon_incident::NodeId;
+use echelon_link::{Ask, LETTER_OVERHEAD_BYTES_MAX};
+use echelon_turns::{Letter, Need};
+
+use super::Sending;
+use super::broadcasts::is_shareable;
+use crate::frames::Framing;
+use crate::frames::fill::Filled;
+use crate::frames::turn::{Carries, Turn};
+use crate::peer::{Class, Net};
+
+/// An acknowledgment tells of nine frames, so no more than this many go without one.
+pub(super) const AWAITED_MAX: usize = 7;
+/// A caller sends a letter this short twice, as its loss would cost a whole turn.
+const DOUBLED_BYTES_MAX: usize = 60;
+/// Less room than this is not worth another letter.
+const ROOM_BYTES_MIN: usize = 24;
+/// A hello that is not for the caller is answered in a later turn, if that unit is there at all.
+const HELLO_PERIODS_MAX: Time = 30 * SECOND;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Takes {
+    Nothing,
+    Urgent,
+    /// All but what a broadcast could take.
+    Own,
+    All,
+}
+
+impl Net {
+    /// The longest item that any letter is sure to take.
+    pub(super) fn item_bytes(&self) -> usize {
+        self.access.letter_bytes() - LETTER_OVERHEAD_BYTES_MAX
+    }
+}
+
+impl Framing<'_> {
+    pub(super) fn add_handshakes(&mut self, Sending { net, grant, peers }: &mut Sending) {
+        let copies = if grant.size.is_none() { 2 } else { 1 };
+        while let Some(answer) = net.answers.pop_front_if(|it| it.bytes.len() <= grant.load.room_in_parts(it.to)) {
+            answer.to.into_iter().for_each(|to| net.access.expect(to, self.now));
+            grant.load.add(answer, copies);
+        }
+        for &id in peers.iter() {
+            let hello = self.is_hello_due(net, id).then(|| self.endpoint.dial(self.now, id)).flatten();
+            let fits = |bytes: &Vec<u8>| bytes.len() <= grant.load.room_in_parts(Some(id));
+            let Some(bytes) = hello.map(|(hello, _)| hello.bytes).filter(fits) else { continue };
+            grant.load.add(Letter { to: Some(id), bytes }, 1);
+            net.access.expect(id, self.now);
+            if let Some((due, sent)) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut()) {
+                *sent = sent.saturating_add(1);
+                let wait = (2 * net.access.period() * Time::from(*sent)).min(HELLO_PERIODS_MAX);
+                *due = self.now + if id == grant.caller { 1 } else { wait };
+            }
+        }
+    }
+
+    /// Returns whether a letter was worth sending, and found room.
+    pub(super) fn add_due_letter(&mut self, sending: &mut Sending, id: NodeId, takes: Takes) -> bool {
+        let owes_key = self.owes_net_key(sending, id);
+        let Some((role, session)) = self.role(id).zip(self.endpoint.session(id)) else { return false };
+        let Some(exchange) = &self.peers[&id].exchange else { return false };
+        let is_reserve = self.is_held_in_reserve(sending.net, id);
+        let has_records = self.need_of_peer(sending.net, id, false) > Need::None
+            || (!is_reserve && Class::ALL.into_iter().any(|class| exchange.has_fresh(class, role.is_upstream)))
+            || (role.tells_presence && exchange.presence.due_at <= self.now);
+        let must_go = self.letter_at(id) < self.now
+            && (self.is_probe_due(id, false)
+                || (owes_key && session.awaited() == 0)
+                || (sending.grant.size.is_some() && session.ack_due().is_some()));
+        let has_room = sending.grant.load.room(Some(id)) >= LETTER_OVERHEAD_BYTES_MAX + ROOM_BYTES_MIN;
+        (must_go || has_records)
+            && has_room
+            && session.awaited() < AWAITED_MAX
+            && self.add_letter(sending, id, takes, must_go)
+    }
+
+    /// Only a net's children get broadcasts.
+    fn owes_net_key(&mut self, sending: &Sending, id: NodeId) -> bool {
+        let tree = &self.incident.tree;
+        sending.net.role != echelon_incident::Role::Child
+            && tree.tier(id) > tree.tier(self.me)
+            && self.endpoint.owes_net_key(self.now, id)
+    }
+
+    /// Returns whether one went.
+    pub(super) fn add_letter(&mut self, sending: &mut Sending, id: NodeId, takes: Takes, goes_empty: bool) -> bool {
+        self.try_letter(sending, id, takes, goes_empty, None).is_some()
+    }
+
+    pub(super) fn try_letter(
+        &mut self,
+        sending: &mut Sending,
+        id: NodeId,
+        takes: Takes,
+        goes_empty: bool,
+        copies: Option<usize>,
+    ) -> Option<()> {
+        let (now, role) = (self.now, self.role(id)?);
+        let room =
+            sending.grant.load.room(Some(id)).checked_sub(self.endpoint.letter_overhead_bytes(now, id)? + 1)? + 1;
+        let is_whole = matches!(takes, Takes::Own | Takes::All);
+        let owes_key = is_whole && self.owes_net_key(sending, id);
+        let is_probe = owes_key || (takes != Takes::Nothing && self.is_probe_due(id, id == sending.grant.caller));
+        let turn = |framing: &mut Self| {
+            let exchange = framing.peers.exchange_mut(id)?;
+            let carries = match takes {
+                Takes::Nothing => Carries::Nothing,
+                Takes::Urgent => Carries::Urgent,
+                Takes::Own => {
+                    let of_class = |class| exchange.outbox.waiting(class).map(move |key| (class, key));
+                    Carries::Keys(
+                        Class::ALL.into_iter().flat_map(of_class).filter(|&(_, key)| !is_shareable(key)).collect(),
+                    )
+                }
+                Takes::All => {
+                    let due = Class::ALL.map(|class| exchange.has_fresh(class, role.is_upstream));
+                    Carries::All(exchange.scheduler.shares.choose_lead(|class| due[class as usize]))
+                }
+            };
+            let has_presence = is_whole && role.tells_presence;
+            Some(Turn { carries, has_presence, is_probe, is_bulk: true, fill_bytes: Some(room), ..Turn::default() })
+        };
+        // The first try may only have cut a long record into pieces.
+        let (first, item_bytes) = (turn(self)?, sending.net.item_bytes());
+        let Filled { payload, ask, token } = self.compose(id, first, item_bytes).or_else(|| {
+            let second = Turn { goes_empty, ..turn(self)? };
+            self.compose(id, second, item_bytes)
+        })?;
+        let key_room = if owes_key { room.saturating_sub(payload.len()) } else { 0 };
+        let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
+        let is_doubled = sending.grant.size.is_none() && bytes.len() <= DOUBLED_BYTES_MAX;
+        sending.grant.load.add(Letter { to: Some(id), bytes }, copies.unwrap_or(1 + usize::from(is_doubled)));
+        if ask > Ask::Never {
+            sending.net.access.expect(id, now);
+        }
+        self.peers.exchange_mut(id)?.on_net.get_or_insert_default().letter_at = now;
+        Some(())
+    }
+}

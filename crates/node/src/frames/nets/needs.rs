@@ -1,0 +1,100 @@
+//! How much a node wants a net's air.
+
+use echelon_crdt::{LONG_AGO, SECOND, Time};
+use echelon_incident::{NodeId, Role};
+use echelon_turns::Need;
+
+use crate::frames::Framing;
+use crate::peer::{Class, Exchange, Key, Net, Part};
+
+/// A station asks its caller for an acknowledgment once it has had none for this long. That also proves it present.
+const CONFIRMED_FOR: Time = 2 * SECOND;
+
+impl Exchange {
+    /// Whether a class has anything that is not yet on its way.
+    pub(super) fn has_fresh(&self, class: Class, is_upstream: bool) -> bool {
+        self.outbox.has_waiting(class)
+            || match class {
+                Class::Readings => self.readings_in_pieces.is_empty() && self.telemetry.ready(1) > 0,
+                Class::Backfill => {
+                    self.may_backfill(is_upstream)
+                        && self.telemetry.has_backfill()
+                        && self.outbox.has_room_for_backfill()
+                }
+                _ => false,
+            }
+    }
+}
+
+impl Framing<'_> {
+    /// A station learns of a loss only in its next turn, so between turns what is `unacknowledged` counts too.
+    pub(super) fn need_of_net(&self, net: &Net, unacknowledged: bool) -> Need {
+        let of_peer = |id| {
+            let need = self.need_of_peer(net, id, unacknowledged && id == net.access.net());
+            need.max(if self.is_hello_due(net, id) { Need::Soon } else { Need::None })
+        };
+        let answers = (!net.answers.is_empty()).then_some(Need::Soon);
+        self.peers_on(net, None).into_iter().map(of_peer).chain(answers).max().unwrap_or_default()
+    }
+
+    /// A spare link spends air of its own on second copies of orders and receipts. A net has none to spare until its head fails.
+    pub(super) fn is_held_in_reserve(&self, net: &Net, id: NodeId) -> bool {
+        let is_called =
+            net.access.misses(id).is_some() && self.incident.tree.tier(id) > self.incident.tree.tier(self.me);
+        self.peers[&id].is_spare() && !is_called && !(net.role == Role::Child && id == net.access.caller())
+    }
+
+    pub(super) fn need_of_peer(&self, net: &Net, id: NodeId, unacknowledged: bool) -> Need {
+        let peer = &self.peers[&id];
+        let Some(exchange) = peer.exchange.as_ref().filter(|_| self.endpoint.session(id).is_some()) else {
+            return Need::None;
+        };
+        let (outbox, is_reserve) = (&exchange.outbox, self.is_held_in_reserve(net, id));
+        let has = |class: Class, that: fn(Key) -> bool| {
+            let counts =
+                |key| that(key) && !(is_reserve && matches!(key, Key::Command(..) | Key::Receipts(..) | Key::Gap(_)));
+            outbox.owes_criticals(class)
+                || if unacknowledged { outbox.has_any(class, counts) } else { outbox.waiting(class).any(counts) }
+        };
+        let is_first_burst = exchange.on_net.as_ref().is_none_or(|on_net| on_net.order_bursts == 0);
+        if is_first_burst && has(Class::Orders, |key| matches!(key, Key::Command(_, Part::Body | Part::Cancel))) {
+            Need::Order
+        } else if has(Class::Maydays, |_| true) || has(Class::Urgent, |key| !matches!(key, Key::Receipts(..))) {
+            Need::Urgent
+        } else if Class::ALL
+            .into_iter()
+            .any(|class| has(class, |key| !key.is_periodic() && !matches!(key, Key::MaydayFix(_))))
+            || exchange.has_fresh(Class::Backfill, peer.is_upstream)
+        {
+            Need::Soon
+        } else {
+            Need::None
+        }
+    }
+
+    /// The standby is dialled once the head has been, or has failed to answer.
+    pub(super) fn is_hello_due(&self, net: &Net, id: NodeId) -> bool {
+        let has_turn = net.role != Role::Child
+            || [net.access.net(), net.access.caller()].contains(&id)
+            || (self.now >= net.served_at && self.incident.settings.neighbours);
+        has_turn
+            && self.peers[&id].hello.is_some_and(|(due, _)| due <= self.now)
+            && !self.replica.amendments.shut_out().contains(self.me.0)
+    }
+
+    pub(super) fn has_readings(&self, id: NodeId) -> bool {
+        self.peers[&id].exchange.as_ref().is_some_and(|with| with.has_fresh(Class::Readings, true))
+    }
+
+    pub(super) fn letter_at(&self, id: NodeId) -> Time {
+        self.peers[&id].exchange.as_ref().and_then(|with| with.on_net.as_ref()).map_or(LONG_AGO, |it| it.letter_at)
+    }
+
+    /// Whether the next letter should ask for an acknowledgment, whatever is in it.
+    pub(super) fn is_probe_due(&self, id: NodeId, is_caller: bool) -> bool {
+        let Some(session) = self.endpoint.session(id).filter(|session| session.awaited() == 0) else { return false };
+        let vigilance = self.peers[&id].vigilance(self.now - session.heard_at());
+        let quiet = if is_caller { Some(CONFIRMED_FOR) } else { vigilance.map(|(quiet, _)| quiet + 2 * CONFIRMED_FOR) };
+        quiet.is_some_and(|quiet| self.now - session.confirmed_at() > quiet)
+    }
+}

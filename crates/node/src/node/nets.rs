@@ -1,0 +1,73 @@
+//! Hands the frames of a shared net to its scheduler, and the letters in them to the link layer.
+
+use echelon_crdt::{LONG_AGO, MILLISECOND, SECOND, Time};
+use echelon_incident::{Duplex, Radio, Role};
+use echelon_link::{Address, Incoming};
+use echelon_turns::{Access, Heard, Letter};
+use rand::Rng;
+
+use super::Node;
+use crate::Micros;
+use crate::peer::{Net, Nets};
+
+/// How often a station that has asked for nothing has a turn. A device's turn costs as much air as eight of its readings.
+const ROUTINE_OF_DEVICES: Time = 3 * SECOND;
+const ROUTINE_OF_CREWS: Time = 1_200 * MILLISECOND;
+/// A child that has just come to a net gives its head this much longer to serve it, as many may have come at once.
+const JOINING_FOR: Time = 10 * SECOND;
+
+impl Node {
+    /// Says that the node has a radio in this role, whether or not it is plugged in just now. One for which the incident has no use
+    /// is ignored. The radio must key up as soon as the channel is clear, and not by chance.
+    pub fn attach_radio(&mut self, role: Role) {
+        let (tree, settings, me, now) = (&self.incident.tree, &self.incident.settings, self.me, self.now);
+        let Some(told) = settings.net.as_ref().filter(|_| settings.allows_radio(tree.tier(me), role)) else { return };
+        let nets = self.peers.nets.get_or_insert_with(|| {
+            let radio = self.endpoint.add_radio(Radio { kbps: told.kbps, mtu: told.mtu, duplex: Duplex::Full });
+            Box::new(Nets { radio, all: Vec::new(), hearing: role, is_stirred: true })
+        });
+        let routine = if tree.is_crew(me) { ROUTINE_OF_DEVICES } else { ROUTINE_OF_CREWS };
+        let home = if role == Role::Child { self.replica.parent() } else { settings.net_of(tree, me, role) };
+        let mut access = Access::new(told, me, role, home.unwrap_or(me), routine, self.random.random(), now);
+        if role == Role::Head {
+            let children = if tree.is_crew(me) { self.replica.members(me) } else { tree.child_set(me) };
+            children.iter().for_each(|child| access.invite(echelon_incident::NodeId(child)));
+        }
+        self.endpoint.set_period(nets.radio, access.period());
+        nets.all.retain(|net| net.role != role);
+        nets.all.reserve_exact(1);
+        let (answers, served_at) = (Default::default(), now + JOINING_FOR);
+        nets.all.push(Net { role, access, answers, served_at, bulk_at: LONG_AGO, stands_in: false });
+    }
+
+    /// For whatever the radio in this role has heard.
+    pub fn handle_frame(&mut self, now: Micros, role: Role, bytes: &[u8]) {
+        self.advance(now);
+        let (tree, now) = (&self.incident.tree, self.now);
+        let Some(nets) = &mut self.peers.nets else { return };
+        nets.hearing = role;
+        let radio = nets.radio;
+        let Some(net) = nets.get_mut(role) else { return };
+        let before = net.access.net();
+        let may_serve = |head| tree.is_unit(head) && tree.tier(head) == tree.tier(before);
+        let Some(Heard { from, letters }) = net.access.hear(now, bytes, may_serve) else {
+            self.counters.net_frames_foreign += 1;
+            return;
+        };
+        if net.access.net() != before {
+            net.served_at = now + JOINING_FOR;
+            self.router().choose_neighbours();
+        }
+        for Letter { to, bytes } in letters {
+            let incoming = match to {
+                Some(_) => self.endpoint.receive_letter(now, Address::on_net(radio, from), &bytes),
+                None => self.endpoint.receive_broadcast(now, from, &bytes),
+            };
+            let peer =
+                if let Incoming::Frame { peer, .. } | Incoming::Opened(peer) = incoming { Some(peer) } else { None };
+            self.take_incoming(incoming);
+            peer.into_iter().for_each(|peer| self.framer().note_letter(role, peer));
+            self.pass_on_changes();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! A node's radios on shared nets, and which neighbours each one reaches.
+
+use std::collections::VecDeque;
+
+use echelon_crdt::{CommandId, Time};
+use echelon_incident::{Incident, NodeId, Role};
+use echelon_link::RadioId;
+use echelon_turns::{Access, Letter};
+
+pub struct Net {
+    pub role: Role,
+    pub access: Access,
+    /// Welcomes, resets and the like, which belong to no session and so can't be made again from its state.
+    pub answers: VecDeque<Letter>,
+    /// When the net's head last sent this child anything.
+    pub served_at: Time,
+    /// When a burst last took more than what is urgent.
+    pub bulk_at: Time,
+    /// Whether this standby has begun to call its head's children.
+    pub stands_in: bool,
+}
+
+impl Net {
+    /// Anyone can draw an answer, so the oldest gives way.
+    const ANSWERS_MAX: usize = 32;
+
+    pub fn answer(&mut self, to: NodeId, bytes: Vec<u8>) {
+        let letter = Letter { to: Some(to), bytes };
+        self.answers.retain(|other| *other != letter);
+        self.answers.drain(..(self.answers.len() + 1).saturating_sub(Self::ANSWERS_MAX));
+        self.answers.push_back(letter);
+    }
+}
+
+pub struct Nets {
+    /// To the link layer they are all one radio, so a session outlasts a move from one to another.
+    pub radio: RadioId,
+    pub all: Vec<Net>,
+    /// The radio that the frame in hand came on.
+    pub hearing: Role,
+    /// Whether what the neighbours are owed may have changed.
+    pub is_stirred: bool,
+}
+
+impl Nets {
+    pub fn get(&self, role: Role) -> Option<&Net> {
+        self.all.iter().find(|net| net.role == role)
+    }
+
+    pub fn get_mut(&mut self, role: Role) -> Option<&mut Net> {
+        self.all.iter_mut().find(|net| net.role == role)
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.all.iter().map(|net| net.access.due()).min()
+    }
+}
+
+/// What a session on a net has sent lately.
+#[derive(Default)]
+pub struct OnNet {
+    /// The radio that its last frame came on.
+    pub heard_on: Option<Role>,
+    /// How many bursts have carried orders since it last had none to send, and the last of those.
+    pub order_bursts: u8,
+    pub last_order: Option<CommandId>,
+    pub letter_at: Time,
+}
+
+/// Whether two nodes have no link of their own, so that only a net can join them.
+pub fn share_net(incident: &Incident, one: NodeId, other: NodeId) -> bool {
+    let tree = &incident.tree;
+    incident.settings.net.as_ref().is_some_and(|net| net.carries(tree.tier(one).max(tree.tier(other))))
+}

@@ -1,0 +1,30 @@
+//! A child on a net has one radio, and is not told where its knob stands. So it seeks no one. It dials the head of the net that it
+//! hears, and that head's standby.
+
+use echelon_incident::{NodeId, Role};
+
+use super::Routing;
+
+impl Routing<'_> {
+    pub(super) fn is_child_on_net(&self) -> bool {
+        self.incident.settings.allows_radio(self.incident.tree.tier(self.me), Role::Child)
+    }
+
+    /// The units that this child's radio reaches.
+    pub(super) fn units_on_net(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let head = self.peers.nets.as_ref().and_then(|nets| nets.get(Role::Child)).map(|net| net.access.net());
+        let standby = head.and_then(|head| self.incident.tree.ring_next(head));
+        head.into_iter().chain(standby.filter(|_| self.incident.settings.neighbours))
+    }
+
+    /// Tells each radio which net the tree puts it on.
+    pub(super) fn review_nets(&mut self) {
+        for net in self.peers.nets.iter_mut().flat_map(|nets| &mut nets.all) {
+            let home = match net.role {
+                Role::Child => self.replica.parent(),
+                role => self.incident.settings.net_of(&self.incident.tree, self.me, role),
+            };
+            net.access.set_home(home.unwrap_or(self.me));
+        }
+    }
+}
