@@ -175,6 +175,7 @@ impl Driver {
         while let Some(output) = node.poll_output(now()) {
             match output {
                 Output::Send { peer, heard_at, bytes } => self.send(peer, heard_at.map(Address::socket), &bytes),
+                Output::Frame { role, bytes } => self.modems.queue(role, bytes),
                 Output::Persist(batch) => {
                     if let Err(refusal) = storage.submit(batch) {
                         self.finish_batch(node, Err(refusal));

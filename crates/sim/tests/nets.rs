@@ -1,4 +1,4 @@
-//! Scenarios on nets, from the file to the report. Nodes take a channel by carrier sense alone, so these radios are fast.
+//! Scenarios on nets, from the file to the report.
 
 use echelon_incident::Tier;
 use echelon_scenario::{Report, Scenario};
@@ -8,7 +8,7 @@ const ORDER: &str = "{ at_s = 30, do = 'command', nodes = 'ic', label = 'everyon
 
 fn play(net: &str, steps: &[&str]) -> Report {
     let (top, steps) = ("shape = '1x2x2x3'\nduration_s = 100\nload = { moves_per_h = 0 }", steps.join(", "));
-    let text = format!("{top}\nstep = [{ORDER}, {steps}]\nnet = {{ tiers = ['crew', 'strike'], kbps = 1000, {net} }}");
+    let text = format!("{top}\nstep = [{ORDER}, {steps}]\nnet = {{ tiers = ['crew', 'strike'], {net} }}");
     let report = run(&text.parse::<Scenario>().unwrap(), &Options::default()).unwrap();
     assert!(report.ok, "{report}");
     report

@@ -43,7 +43,7 @@ fn call(node: &mut Node, store: &mut Store, request: Request) -> Reply {
                 node.handle_persisted(clock::now(), Ok(()));
             }
             Output::Reply(_, reply) => return reply.unwrap(),
-            Output::Send { .. } => {}
+            Output::Send { .. } | Output::Frame { .. } => {}
         }
     }
 }

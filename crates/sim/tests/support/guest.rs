@@ -46,6 +46,7 @@ impl Guest {
         let mut reply = None;
         for output in self.solo.drain() {
             match output {
+                Output::Frame { .. } => unreachable!("it has no radio on a net"),
                 Output::Send { peer, heard_at, bytes } => self.outgoing.push((destination(peer, heard_at), bytes)),
                 Output::Reply(_, outcome) => reply = Some(outcome),
                 Output::Persist(_) => unreachable!("it saves its own batches"),
