@@ -260,6 +260,8 @@ pub struct Sighting {
     /// Of the position; null if this node can't know.
     pub age_ms: Option<u64>,
     pub readings: Readings,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -413,6 +413,7 @@ impl Model {
             let (sent, event) = self.latest(device, at);
             let Position { lat, lon } = event.position.unwrap();
             let properties = Sighting {
+                doubts: Vec::new(),
                 device: event.origin.clone(),
                 age_ms: Some((at - sent) / 1000),
                 readings: event.readings.clone(),

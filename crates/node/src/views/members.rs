@@ -73,6 +73,7 @@ impl Rows for Positions {
             device: view.name(device),
             age_ms: view.age_ms(fix.at),
             readings: view.readings(&latest.readings),
+            doubts: view.doubt_of_position(device, fix).into_iter().collect(),
         };
         self.features.push(Feature { geometry: api::Point { coordinates: [lon, lat] }, properties });
     }

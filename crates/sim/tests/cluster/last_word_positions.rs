@@ -63,12 +63,13 @@ fn a_position_is_in_doubt_while_no_one_can_put_two_lost_disks_in_order() {
     cluster.run_for(3 * MINUTE);
     let codes = |cluster: &mut Cluster| {
         let Ok(Reply::Maydays(list)) = cluster.call("ic", Request::Maydays(Default::default())) else { panic!() };
-        let doubts = list.maydays[0].doubts.clone();
+        let doubts =
+            [&cluster.at("ic").position(DEVICE).unwrap().properties.doubts[..], &list.maydays[0].doubts].concat();
         Vec::from_iter(doubts.into_iter().map(|doubt| doubt.code))
     };
     for _ in 0..2 {
         assert_eq!(cluster.at("ic").latitude(DEVICE), Some(OLD));
-        assert_eq!(codes(&mut cluster), ["maybe_elsewhere"]);
+        assert_eq!(codes(&mut cluster), ["maybe_elsewhere"; 2]);
         cluster.restart("ic", StartDisk::Kept);
         cluster.run_for(MINUTE);
     }
