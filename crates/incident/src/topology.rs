@@ -13,6 +13,7 @@
 mod changes;
 mod ids;
 mod overlay;
+mod pool;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ use crate::{DEPUTY_NAME, IdSet, Incident, Listing, NodeId, Tier, Tree};
 pub struct Topology {
     founding: Arc<Tree>,
     overlay: Arc<Overlay>,
+    pool: Arc<pool::Pool>,
     deputy_key: Option<[u8; 32]>,
 }
 
@@ -42,7 +44,7 @@ impl Tier {
 
 impl From<Arc<Tree>> for Topology {
     fn from(founding: Arc<Tree>) -> Self {
-        Self { founding, overlay: Arc::default(), deputy_key: None }
+        Self { founding, overlay: Arc::default(), pool: Arc::default(), deputy_key: None }
     }
 }
 

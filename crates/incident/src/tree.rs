@@ -1,6 +1,6 @@
 //! The five-tier tree as `init` numbers it. Nodes see it only through a [`Topology`](crate::Topology).
 //!
-//! Units never move; a device starts in its home crew and may join any other.
+//! A device starts in its home crew and may join any other.
 //!
 //! After the tree's own ids come each crew's *spare* ids, for devices that are enrolled later. So any node can tell
 //! where such a device belongs, and pass its records on, before the news of its enrolment has come.

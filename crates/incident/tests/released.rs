@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_incident::{Amendment, Authority, Edit, Newcomer, NodeId};
+use echelon_incident::{Act, Amendment, Authority, Edit, IdSet, Newcomer, NodeId, Tier, Topology, Tree, TreeChange};
 
 /// Signatures are deterministic, so each text also pins what was signed and how the keys are derived.
 #[test]
@@ -21,4 +21,27 @@ fn amendments_and_an_enrolled_key_have_their_released_bytes() {
     // As a disk holds it: the variant, the device and the signature.
     let revocation = [&[1, 9][..], &revocation.to_bytes()].concat();
     assert_eq!(format!("{}\n{}\n", enrolled.to_text(), hex::encode(revocation)), include_str!("released.txt"));
+}
+
+/// The key holds one change of each kind, as a disk does.
+#[test]
+fn changes_to_the_tree_and_an_added_relays_key_have_their_released_bytes() {
+    let ic = Authority::from_seed([1; 32]).credentials(NodeId::IC);
+    let mut tree = Topology::from(Arc::new(Tree::from_shape("2x1x1x1".parse().unwrap())));
+    let unit = tree.free_unit_id(NodeId::IC, Tier::Strike, 7).unwrap();
+    let (addition, relay) = ic.for_new_unit(unit, NodeId(1), "Engines", Some("192.0.2.7:1".into()));
+    let acts: [&dyn Fn(&Topology) -> Act; 4] = [
+        &|_| addition.clone(),
+        &|tree| tree.act_to_move(unit, NodeId(2)),
+        &|_| Act::Address("192.0.2.8:1".into()),
+        &|tree| tree.act_to_retire(IdSet::of(unit.0), IdSet::of(7), true),
+    ];
+    for act in acts {
+        tree = tree.with_changes([Arc::new(TreeChange::sign(&tree, unit, act(&tree), &ic, &[]))]);
+    }
+    let relay = relay.to_start_in(&tree);
+    assert_eq!(
+        (relay.tree_changes.len(), &blake3::hash(relay.to_text().as_bytes()).to_hex()[..16]),
+        (4, "2009ae5b942f132e")
+    );
 }

@@ -12,7 +12,9 @@ impl Topology {
     /// With these too, which are well formed and genuine.
     pub fn with_changes(&self, changes: impl IntoIterator<Item = impl Into<Held>>) -> Self {
         let mut held = self.overlay.held.clone();
-        changes.into_iter().for_each(|change| overlay::join(&mut held, change.into()));
+        for Held { change, saved_by } in changes.into_iter().map(Into::into) {
+            overlay::join(&mut held, Held { change: self.pool.share(change), saved_by });
+        }
         Self { overlay: Arc::new(Overlay::new(held, self.deputy_id())), ..self.clone() }
     }
 
@@ -189,8 +191,9 @@ impl Topology {
 
     /// The units that are not retired, though their parents are.
     pub fn stranded(&self) -> impl Iterator<Item = NodeId> + '_ {
-        let is_stranded = |&&(unit, parent): &&_| self.is_retired(parent) && !self.is_retired(unit);
-        self.overlay.parents.iter().filter(is_stranded).map(|&(unit, _)| unit)
+        let units = Vec::from_iter(self.retired().minus(&self.devices()).iter().map(NodeId));
+        let below = units.into_iter().filter(|&unit| !self.is_crew(unit)).flat_map(|unit| self.children(unit));
+        below.filter(|&unit| !self.is_retired(unit))
     }
 }
 
@@ -220,8 +223,7 @@ impl Topology {
     pub fn losers(&self) -> impl Iterator<Item = &Arc<TreeChange>> {
         self.changes().iter().map(|it| &it.change).filter(|change| match &change.act {
             Act::Move { .. } if self.is_retired(change.unit) => {
-                self.overlay.void.contains(&change.id())
-                    && self.retirements_of(change.unit).all(|retirement| !retirement.seen.contains(&change.version()))
+                self.retirements_of(change.unit).all(|retirement| !retirement.seen.contains(&change.version()))
             }
             Act::Move { parent, .. } => self.parent(change.unit) != Some(*parent),
             Act::Address(address) => !self.is_retired(change.unit) && self.address(change.unit) != Some(address),

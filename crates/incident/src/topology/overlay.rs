@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::{Act, IdSet, NodeId, Retirees, TreeChange, TreeChangeId};
+use crate::{Act, IdSet, NodeId, Retirees, TreeChange};
 
 /// A change, with those who are known to have saved it, of the nodes that it [awaits](TreeChange::awaited).
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,8 +34,6 @@ pub(super) struct Overlay {
     pub also_under: Vec<(NodeId, NodeId)>,
     /// Each unit that has yet to save its move, with the parent that it last knew of.
     pub in_transit: Vec<(NodeId, NodeId)>,
-    /// The moves that a retirement has beaten.
-    pub void: Vec<TreeChangeId>,
     /// Units and devices.
     pub retired: IdSet,
     /// Those of them that may not know it yet.
@@ -65,15 +63,6 @@ pub(super) fn join(held: &mut Vec<Held>, Held { change, saved_by }: Held) {
     }
 }
 
-/// A retirement beats a move that it had not seen, of a unit that it takes or to a parent that it takes.
-fn beats(retirement: &TreeChange, Retirees { units, left, .. }: &Retirees, moved: &TreeChange) -> bool {
-    if units.contains(moved.unit.0) {
-        !retirement.seen.contains(&moved.version())
-    } else {
-        moved.parents().next().is_some_and(|parent| units.contains(parent.0)) && !left.contains(moved.unit.0)
-    }
-}
-
 impl Overlay {
     pub fn new(mut held: Vec<Held>, deputy: NodeId) -> Self {
         held.shrink_to_fit();
@@ -85,16 +74,17 @@ impl Overlay {
             overlay.retired.insert_all(&taken);
         }
         overlay.leaving = overlay.retired.minus(&told);
-        for moved in held.iter().map(|it| &it.change).filter(|change| change.is_move()) {
-            let is_touched = moved.parents().take(1).chain([moved.unit]).any(|unit| overlay.retired.contains(unit.0));
-            if is_touched && retirements.iter().any(|(it, retirees)| beats(&it.change, retirees, moved)) {
-                overlay.void.push(moved.id());
-            }
-        }
+        let retired = overlay.retired.clone();
         // The deputy is no one's child.
         overlay.adds_deputy = held[of_unit(&held, deputy)].iter().any(|it| it.change.name().is_some());
-        let by_unit = held.chunk_by(|one, next| one.change.unit == next.change.unit);
-        by_unit.filter(|of_unit| of_unit[0].change.unit != deputy).for_each(|of_unit| overlay.place(of_unit));
+        let units = held.chunk_by(|one, next| one.change.unit == next.change.unit);
+        for of_unit in units.filter(|of_unit| of_unit[0].change.unit != deputy) {
+            let unit = of_unit[0].change.unit.0;
+            let unaware = || retirements.iter().filter(|(_, it)| !it.units.contains(unit) && !it.left.contains(unit));
+            overlay.place(of_unit, |parent| {
+                retired.contains(parent.0) && unaware().any(|(_, it)| it.units.contains(parent.0))
+            });
+        }
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
         overlay.children.sort_unstable();
         overlay.also_under.sort_unstable();
@@ -102,30 +92,30 @@ impl Overlay {
         Self { held, ..overlay }
     }
 
-    /// Takes all the changes of one unit.
-    fn place(&mut self, held: &[Held]) {
+    /// Takes all the changes of one unit. A parent `is_closed` to it if that was retired by a post which had never known it there.
+    fn place(&mut self, held: &[Held], is_closed: impl Fn(NodeId) -> bool) {
         let placings = || held.iter().filter(|it| it.change.parents().next().is_some());
-        let stands = |it: &Held| !self.void.contains(&it.change.id());
+        let stands = |it: &Held| !(it.change.is_move() && it.change.parents().take(1).any(&is_closed));
         let Some(winner) = placings().max_by_key(|it| (it.change.is_move(), stands(it), it.change.version())) else {
             return;
         };
-        // A move that is void leaves the unit where it was.
+        // A retirement beats a move, which then leaves the unit where it was.
         let (unit, parent) = (winner.change.unit, winner.change.parents().nth(usize::from(!stands(winner))));
         let Some(parent) = parent else { return };
-        if !(stands(winner) && winner.saved_by.contains(unit.0)) {
-            for change in placings().map(|it| &it.change) {
-                let Act::Move { bound, .. } = change.act else { continue };
-                let others = change.parents().take(1 + bound as usize).filter(|&other| other != parent);
-                self.also_under.extend(others.map(|other| (unit, other)));
-            }
-        }
-        if let Act::Move { bound, .. } = winner.change.act
-            && stands(winner)
-            && winner.saved_by.is_empty()
-        {
-            self.in_transit.extend(winner.change.parents().nth(bound as usize).map(|from| (unit, from)));
-        }
         self.parents.push((unit, parent));
         self.placed.insert(unit.0);
+        if !winner.saved_by.is_empty() && placings().all(stands) {
+            return;
+        }
+        for it in placings() {
+            let Act::Move { bound, .. } = it.change.act else { continue };
+            // No one is told whether a unit has heard that its move has lost, so it may believe in any earlier parent.
+            let may_have_lost = it.change.parents().take(1 + bound as usize).any(&is_closed);
+            let others = it.change.parents().take(if may_have_lost { usize::MAX } else { 1 + bound as usize });
+            self.also_under.extend(others.filter(|&other| other != parent).map(|other| (unit, other)));
+            if it == winner && stands(it) && it.saved_by.is_empty() {
+                self.in_transit.extend(it.change.parents().nth(bound as usize).map(|from| (unit, from)));
+            }
+        }
     }
 }

@@ -3,6 +3,9 @@
 //! Every node gets every change. But a comparison takes those of a side's own chain with its orders, and those of its division
 //! with its roster. No one waits for the rest.
 
+#[cfg(test)]
+mod model;
+
 use echelon_crdt::{Action, CommandId, Entry, IdSet};
 use echelon_incident::{Held, NodeId, Topology, TreeChange, name};
 
