@@ -76,8 +76,8 @@ impl Heard {
         self.lacking(replica).iter().map(NodeId).filter(is_nearest).filter(bears).collect()
     }
 
-    /// The relays out of reach whose children have all been heard by other ways.
-    fn bypassed(&self, replica: &Replica, detoured: &IdSet, is_ready: bool) -> IdSet {
+    /// The `silent` relays whose children have all been heard by other ways.
+    fn bypassed(&self, replica: &Replica, silent: &IdSet, detoured: &IdSet, is_ready: bool) -> IdSet {
         let (tree, own) = (replica.tree(), replica.unit_of(self.me));
         let is_bypassed = |&unit: &NodeId| {
             let children = match tree.is_crew(unit) {
@@ -90,10 +90,10 @@ impl Heard {
                 && (!children.is_empty() || (is_ready && self.is_surely_empty(replica, unit)))
                 && children.minus(&self.nodes).minus(detoured).is_empty()
         };
-        let silent = self.lacking(replica).minus(replica.reach());
         // A post takes the word of all the divisions for the other's, and the rest of the incident takes that post's.
         let has_all_divisions = |_: &NodeId| tree.serving_children(tree.top()).minus(&self.nodes).is_empty();
-        let other_post = tree.other_post(self.me).filter(|post| silent.contains(post.0)).filter(has_all_divisions);
+        let is_away = |&post: &NodeId| !self.has(post) && !replica.reach().contains(post.0);
+        let other_post = tree.other_post(self.me).filter(is_away).filter(has_all_divisions);
         let relays = silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed);
         relays.chain(other_post).map(|unit| unit.0).collect()
     }
@@ -177,7 +177,8 @@ impl Recovering<'_> {
                 self.progress.heard.note_manned(self.replica, self.now);
             }
             let devices = self.proved_in_touch().intersection(&self.incident.tree.devices());
-            self.hear_of(&self.progress.heard.bypassed(self.replica, &devices, self.progress.ready));
+            let silent = self.long_silent();
+            self.hear_of(&self.progress.heard.bypassed(self.replica, &silent, &devices, self.progress.ready));
         }
     }
 }

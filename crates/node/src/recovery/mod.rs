@@ -9,6 +9,7 @@ mod fence;
 mod heard;
 mod late_copies;
 mod own_card;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod word;
@@ -21,6 +22,7 @@ use echelon_incident::NodeId;
 pub use fence::Fence;
 use heard::Heard;
 use late_copies::LateCopies;
+use silence::Silence;
 
 use crate::change::{Change, Changes};
 use crate::disk::Saver;
@@ -65,6 +67,7 @@ pub struct Progress {
     /// Since when it has compared them with any, and had a way to `ic`.
     host_awaited_since: Option<Time>,
     watch: Watch,
+    silence: Silence,
 }
 
 /// Times the waits of a node that is catching up. Silence counts against a neighbour only while others could be heard.
@@ -112,6 +115,7 @@ impl Progress {
             may_apply: false,
             host_awaited_since: None,
             watch: Watch::default(),
+            silence: Silence::default(),
         }
     }
 }

@@ -72,7 +72,7 @@ impl Routing<'_> {
         self.route.is_stale |= self.route.is_unsettled
             || self.route.is_poor != self.has_poor_upstream()
             || self.route.has_maydays != self.has_maydays()
-            || self.replica.parent().is_some_and(|crew| self.is_losing_crew(crew));
+            || self.replica.parent().is_some_and(|parent| self.is_losing(parent));
     }
 
     pub fn review_liveness(&mut self, id: NodeId) {

@@ -121,14 +121,16 @@ impl Routing<'_> {
         true
     }
 
-    /// A device looks for another crew before its own gives it up, so that it is never unheard in between.
-    pub(super) fn is_losing_crew(&self, id: NodeId) -> bool {
+    /// A device looks for another crew before its own gives it up, so that it is never unheard in between. A unit that carries no
+    /// one has no extra patience with a lossy uplink, as it would be taken for dead meanwhile (`recovery/silence.rs`).
+    pub(super) fn is_losing(&self, id: NodeId) -> bool {
+        let wait = if self.is_device { LOSING_AFTER } else { DEAD_AFTER };
         let is_in_doubt = |session: &Session<_>| {
-            session.unconfirmed_for(self.now)
-                > LOSING_AFTER.at(self.peers.get(&id).map(Peer::period).unwrap_or_default())
+            session.unconfirmed_for(self.now) > wait.at(self.peers.get(&id).map(Peer::period).unwrap_or_default())
         };
         let is_relied_on = self.replica.parent() == Some(id) || self.is_strange(id);
-        self.is_device && is_relied_on && self.endpoint.session(id).is_some_and(is_in_doubt)
+        let carries = || self.peers.values().any(|peer| peer.is_alive && peer.is_attached());
+        is_relied_on && self.endpoint.session(id).is_some_and(is_in_doubt) && !carries()
     }
 
     fn is_poor(&self, id: NodeId) -> bool {
@@ -148,7 +150,7 @@ impl Routing<'_> {
     fn offer(&self, id: NodeId, peer: &Peer) -> Option<Offer> {
         let Advert { path, beyond, .. } = peer.advert()?;
         let parent = self.replica.parent();
-        let is_poor = self.is_poor(id) || self.is_losing_crew(id) || (beyond.is_poor && Some(id) != parent);
+        let is_poor = self.is_poor(id) || self.is_losing(id) || (beyond.is_poor && Some(id) != parent);
         let (tree, root) = (&self.incident.tree, *path.first()?);
         let offer = Offer {
             root: tree.rank(root),

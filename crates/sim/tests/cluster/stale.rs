@@ -3,6 +3,7 @@
 use crate::support::*;
 use echelon_api::{CommandsQuery, Doubt, MaydaysQuery, Reply, Request, Stale, UnitQuery};
 use echelon_incident::Settings;
+use echelon_radio::LinkOverride;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -128,6 +129,28 @@ fn a_child_on_a_detour_is_heard_only_once_its_records_have_come_round() {
         cluster.mend(ridge);
         cluster.expect("it is current", |cluster| cluster.at(parent).status().unheard.is_empty());
         assert_eq!(cluster.at(parent).standing().len(), 60, "seed {seed}");
+    }
+}
+
+/// It takes some seconds to notice that its uplink has failed, while its children answer the restarted parent at once.
+#[test]
+fn a_relay_whose_children_go_round_it_is_not_taken_for_dead_while_it_finds_its_own_detour() {
+    let cases = [("ic", "d1", [STRIKE, "d1-s2"]), ("d1", STRIKE, [CREW, "d1-s1-c2"]), (STRIKE, CREW, [DEVICE, MATE])];
+    for (seed, (parent, relay, children)) in (1..=30).zip(cases.into_iter().cycle()) {
+        let mut cluster = Cluster::ready("2x2x2x2", seed);
+        children.iter().for_each(|child| _ = cluster.cut_uplink(child, CutDirection::Both));
+        cluster.run_for(MINUTE);
+        // A fade makes it more patient with that link.
+        if seed % 4 == 0 {
+            cluster.change_uplink(relay, LinkOverride { loss: Some(0.85), ..LinkOverride::default() });
+            cluster.run_for(8 * SECOND);
+        }
+        cluster.cut_uplink(relay, CutDirection::Up);
+        cluster.at(relay).issue(notice(relay));
+        cluster.restart(parent, StartDisk::Kept);
+        cluster.expect("it is ready", |cluster| cluster.at(parent).is_ready());
+        cluster.expect("it is current", |cluster| unheard(cluster, parent, parent).is_empty());
+        assert_eq!(cluster.at(parent).standing().len(), 1, "bug 942, seed {seed}");
     }
 }
 
