@@ -54,6 +54,9 @@ pub struct Provenance {
     /// Other capabilities, which may have been set later than the card's. Only its holder can tell, and any write ends the question.
     #[serde(skip)]
     pub maybe_set: Option<Values>,
+    /// How many of its critical events are later tries of others. Any node that has them may raise it.
+    #[serde(skip)]
+    pub later_tries: u32,
 }
 
 impl Provenance {
@@ -61,18 +64,20 @@ impl Provenance {
     const RAISES_MAX: usize = 16;
 }
 
-/// Few cards have been raised or have a question, and the others spend no byte on that.
+/// Few cards have been raised, or have a question or later tries, and the others spend no byte on that.
 #[derive(Serialize, Deserialize)]
 enum Past<P, Raises> {
     Blank,
     Plain(P),
     Raised(P, Raises),
     Asking(P, Raises, Values),
+    Retried(P, Raises, Option<Values>, u32),
 }
 
 fn unless_blank<S: Serializer>(past: &Provenance, serializer: S) -> Result<S::Ok, S::Error> {
     let form = match (&past.raised_from[..], &past.maybe_set) {
         _ if *past == Provenance::default() => Past::Blank,
+        (raises, other) if past.later_tries > 0 => Past::Retried(past, raises, other.clone(), past.later_tries),
         ([], None) => Past::Plain(past),
         (raises, None) => Past::Raised(past, raises),
         (raises, Some(other)) => Past::Asking(past, raises, other.clone()),
@@ -86,6 +91,9 @@ fn or_blank<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Provenance, D:
         Past::Plain(past) => past,
         Past::Raised(past, raised_from) => Provenance { raised_from, ..past },
         Past::Asking(past, raised_from, other) => Provenance { raised_from, maybe_set: Some(other), ..past },
+        Past::Retried(past, raised_from, maybe_set, later_tries) => {
+            Provenance { raised_from, maybe_set, later_tries, ..past }
+        }
     })
 }
 
@@ -194,6 +202,7 @@ impl Card {
 
 impl Join for Card {
     fn join(&mut self, other: &Self) -> bool {
+        let later_tries = self.past.later_tries;
         let has_moved = other.crew_rank() > self.crew_rank();
         if has_moved {
             let set_by = std::mem::take(&mut self.past.set_by);
@@ -204,6 +213,7 @@ impl Join for Card {
         if is_set {
             self.take_capabilities_of(other);
         }
-        has_moved || is_set
+        self.past.later_tries = later_tries.max(other.past.later_tries);
+        has_moved || is_set || self.past.later_tries > later_tries
     }
 }

@@ -151,14 +151,16 @@ fn card() -> impl Strategy<Value = Card> {
         lineage(),
         vec(0..2u64, 0..2),
         option::of(values()),
+        0..3u32,
     )
-        .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set)| Provenance {
+        .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set, later_tries)| Provenance {
             moved_by,
             order,
             visits,
             set_by,
             raised_from,
             maybe_set,
+            later_tries,
         });
     (register_of(crew()), register_of(values()), option::of(name()), past)
         .prop_map(|(crew, capabilities, tag, past)| Card { crew, capabilities, tag, past })

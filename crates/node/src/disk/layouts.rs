@@ -223,11 +223,13 @@ impl Decode<Stored> for Receipts {
     }
 }
 
-/// It ends its row, in its raises and its question if it has any.
+/// It ends its row, in its raises, its question and its later tries if it has any.
 impl Encode<Stored> for Provenance {
     fn encode(&self, out: &mut Vec<u8>) {
         Encode::<Stored>::encode(&(&self.moved_by, self.order, &self.visits, &self.set_by), out);
-        if !self.raised_from.is_empty() || self.maybe_set.is_some() {
+        if self.later_tries > 0 {
+            Encode::<Stored>::encode(&(&self.raised_from, &self.maybe_set, self.later_tries), out);
+        } else if !self.raised_from.is_empty() || self.maybe_set.is_some() {
             Encode::<Stored>::encode(&(&self.raised_from, Tail(self.maybe_set.clone())), out);
         }
     }
@@ -236,8 +238,8 @@ impl Encode<Stored> for Provenance {
 impl Decode<Stored> for Provenance {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let (moved_by, order, visits, set_by) = Decode::<Stored>::decode(bytes)?;
-        let (Tail(raised_from), Tail(maybe_set)) = Decode::<Stored>::decode(bytes)?;
-        Ok(Self { moved_by, order, visits, set_by, raised_from, maybe_set })
+        let (Tail(raised_from), Tail(maybe_set), Tail(later_tries)) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { moved_by, order, visits, set_by, raised_from, maybe_set, later_tries })
     }
 }
 

@@ -1,5 +1,7 @@
 //! Finds the critical events that are tries of one write, by their token.
 
+use std::collections::BTreeSet;
+
 use echelon_crdt::{EventId, EventToken, Sample};
 use echelon_incident::NodeId;
 
@@ -33,6 +35,23 @@ impl Saver {
             self.criticals.iter().filter(|(id, event)| id.device() == device && event.stamp().token == Some(token));
         tries.extend(unsaved.map(|(id, _)| id));
         Ok(tries)
+    }
+
+    /// How many of a device's critical events have the token of another. `None` while any waits to be saved.
+    pub fn later_tries(&self, device: NodeId) -> Result<Option<u32>, DiskError> {
+        if self.criticals.iter().any(|(id, event)| id.device() == device && event.stamp().token.is_some()) {
+            return Ok(None);
+        }
+        let (first, last) = (prefix(device, [0; _]), prefix(device, [u8::MAX; _]));
+        let (mut write, mut tries, mut later) = (Vec::new(), BTreeSet::new(), 0);
+        self.disk.scan(&first, &[&last[..], &[u8::MAX]].concat(), &mut |key, bytes| {
+            if let Some(next) = key.get(..first.len()).filter(|next| *next != write) {
+                (write, tries) = (next.to_vec(), BTreeSet::new());
+            }
+            later += u32::from(decode::<EventId>(bytes).is_ok_and(|id| tries.insert(id)) && tries.len() > 1);
+            true
+        })?;
+        Ok(Some(later))
     }
 
     /// Whether another try of the same write came here before this one.

@@ -353,7 +353,8 @@ impl Replica {
     /// A device's tally of events and its newest values, over all its starts.
     pub fn latest(&self, device: NodeId) -> (u64, Snapshot) {
         let all = self.all_starts(device);
-        (all.events, all.latest)
+        let later_tries = self.cards.get(&device).map_or(0, |card| card.past.later_tries);
+        (all.events.saturating_sub(later_tries.into()), all.latest)
     }
 
     fn all_starts(&self, device: NodeId) -> Past {

@@ -160,6 +160,7 @@ impl Replicating<'_> {
         if self.replica.tracks().get(&id.track).is_some_and(|track| track.criticals.contains(id.number)) {
             return false;
         }
+        self.state.tries_to_count.extend(sample.stamp().token.map(|_| id.device()));
         if source.is_some() {
             // A running start knows all of its own events.
             if id.track == self.own_track {
@@ -205,6 +206,7 @@ impl Replicating<'_> {
 
     /// At every tick.
     pub(super) fn review_criticals(&mut self) {
+        self.count_later_tries();
         self.state.floods.drop_old(self.now);
         self.state.recent.peaks.drop_old(self.now);
         for peer in self.peers.values_mut() {

@@ -16,6 +16,7 @@ mod floods;
 mod gaps;
 mod handover;
 mod hearsay;
+mod later_tries;
 mod leavers;
 mod listed;
 mod lost_moves;

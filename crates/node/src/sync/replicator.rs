@@ -54,6 +54,8 @@ pub struct Replicator {
     // Events.
     pub(super) recent: Recent,
     pub(super) floods: Floods,
+    /// The devices that have had a keyed critical event since their later tries were counted.
+    pub(super) tries_to_count: BTreeSet<NodeId>,
     pub(super) crowded: Crowded,
     pub(super) parked: Parked,
     pub(super) clashes: Clashes,
@@ -80,6 +82,7 @@ impl Replicator {
             issued_on_disk: replica.own_commands().map(|(&id, _)| id).collect(),
             recent,
             floods: Floods::default(),
+            tries_to_count: BTreeSet::new(),
             crowded: Crowded::default(),
             parked: Parked::default(),
             clashes: Clashes::default(),

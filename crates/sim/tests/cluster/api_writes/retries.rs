@@ -233,7 +233,26 @@ fn a_critical_event_has_one_entry_on_every_node() {
     for node in [DEVICE, CREW, "ic"] {
         assert_eq!(cluster.at(node).criticals().len(), 1, "{node}");
     }
-    assert_eq!(cluster.at("ic").summary("ic").events, 2, "both tries have come");
+    assert_eq!([CREW, "d1", "ic"].map(|unit| cluster.at(unit).summary(unit).events), [1; 3]);
+}
+
+#[test]
+fn a_critical_event_counts_once_wherever_its_radio_goes() {
+    const FAR_CREW: &str = "d2-s1-c1";
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    let mut ids = std::collections::BTreeSet::new();
+    for key in ["a", "a", "b", "a"] {
+        cluster.cut(DEVICE);
+        cluster.restart(DEVICE, StartDisk::Empty);
+        ids.insert(id_of(&mut cluster, DEVICE, &keyed(emit(event(EventClass::Critical, Some("spot fire"))), key)));
+        settle(&mut cluster);
+    }
+    assert_eq!((ids.len(), cluster.at(CREW).summary(CREW).events), (4, 2));
+    cluster.call(DEVICE, place(FAR_CREW)).unwrap();
+    settle(&mut cluster);
+    [DEVICE, FAR_CREW, "d2-s1", "d2", "ic"].into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+    settle(&mut cluster);
+    assert_eq!([CREW, FAR_CREW, "d2", "ic"].map(|unit| cluster.at(unit).summary(unit).events), [0, 2, 2, 2]);
 }
 
 #[test]
