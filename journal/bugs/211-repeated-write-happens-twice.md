@@ -38,7 +38,7 @@ These are limits, and all err towards showing a write twice:
 - A sweep ends an order's key once its issuer's disk is lost. A retry after the first try has expired is shown too, as its issuer takes it to stand.
 - A retry with a changed body, before the first try is back, is another write.
 - An enrolment that is repeated before it is back makes a second radio of that name, which is [shown as a clash](../enrolment.md#enrolling-past-an-unheard-team).
-- Telemetry has no token. A summary's count of events has both tries, and two nodes may show one event under different ids.
+- Telemetry has no token. Two nodes may show one critical event under different ids. A summary counted both tries until [922](922-retried-event-counts-twice.md).
 - What an earlier release saved has neither mark nor token.
 
 ## What failed
