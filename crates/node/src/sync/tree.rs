@@ -28,6 +28,11 @@ impl Replicating<'_> {
             return;
         }
         self.answer_source(Some(from), Key::TreeChange(change.id()), false);
+        // Until the sender knows that a move has been saved, the two ends compare it in different sections.
+        if change.is_move() && tree.change(change.id()).is_some_and(|held| !held.saved_by.is_empty()) && !self.is_device
+        {
+            self.answer_source(Some(from), Key::TreeSaved(change.id()), true);
+        }
         // The retirement of a unit elsewhere is not compared, so it goes in answer to any word of that unit.
         let later = tree.changes_of(change.unit).filter(|held| held.supersedes(change));
         for answer in later.chain(tree.retirements_of(change.unit).filter(|_| change.retirees().is_none())) {

@@ -39,9 +39,14 @@ fn it_commands_those_who_were_behind_a_ridge_when_it_was_added_though_ic_has_die
     cluster.expect("all have the cancellation", |cluster| cluster.at("ic2").roll_call(&before).pending.is_empty());
 }
 
+/// With the last two seeds, a radio was told that the move was saved before it could check the move, and never became level.
 #[test]
 fn it_outlasts_the_loss_of_every_other_disk() {
-    let mut cluster = Cluster::awaiting_deputy("2x1x2x2", 1);
+    [1, 93, 104].into_iter().for_each(lose_every_other_disk);
+}
+
+fn lose_every_other_disk(seed: u64) {
+    let mut cluster = Cluster::awaiting_deputy("2x1x2x2", seed);
     let key = add_deputy(&mut cluster);
     expect_agreement(&mut cluster);
     let order = cluster.at("ic2").evacuate("ic");
