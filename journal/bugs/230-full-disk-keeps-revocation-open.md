@@ -18,4 +18,4 @@ That deletion is vital. It is the only one that anything waits for.
 None.
 
 ## Test
-`revoke::an_open_revocation_closes_on_a_disk_that_has_only_its_reserve`.
+`revoke::a_revoked_name_gets_a_new_radio_on_a_disk_that_has_only_its_reserve`.

@@ -389,7 +389,7 @@ fn a_revocation_shuts_out_a_radio_of_that_name_from_a_lost_disk_whenever_it_turn
 }
 
 #[test]
-fn an_open_revocation_closes_on_a_disk_that_has_only_its_reserve() {
+fn a_revoked_name_gets_a_new_radio_on_a_disk_that_has_only_its_reserve() {
     let (mut cluster, _) = with_open_revocation(|cluster| cluster.set_disk_only_reserve("ic", true));
     enrol(&mut cluster, replacement(DEVICE));
 }
