@@ -5,6 +5,7 @@ mod common;
 use std::fs;
 
 use common::{DEVICE, Incident};
+use echelon_daemon::folder::SpareFolder;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -140,6 +141,43 @@ fn assert_answers_alone(archive: &[u8]) {
             incident.stop(node, Signal::TERM);
         }
     }
+}
+
+#[test]
+fn a_released_incident_can_have_its_units_added_moved_and_retired() {
+    let (mut incident, _) = released(include_bytes!("releases/ab17874.tar.gz"));
+    UNITS.into_iter().chain([NEWCOMER]).for_each(|name| incident.start(name));
+    incident.until("status", |status| status["state"] == "ready");
+    let call = |incident: &Incident, node: &str, line: &str, body: &str| -> Value {
+        let mut reply = incident.http(node, line, &[], body);
+        let text = reply.body_mut().read_to_string().unwrap();
+        assert!(reply.status().is_success(), "{line}: {text}");
+        serde_json::from_str(&text).unwrap()
+    };
+    let added = call(&incident, "ic", "POST /v1/units", r#"{"unit": "Engines", "parent": "d1"}"#);
+    let folder = SpareFolder::prepare(&incident.path("incident"), "Engines", None, None).unwrap();
+    let folder = folder.fill_relay(&serde_json::from_value(added).unwrap(), None).unwrap();
+    incident.start("Engines");
+    call(&incident, "ic", "PUT /v1/units/Engines", &json!({"address": folder.bound().unwrap().listen}).to_string());
+    call(&incident, "ic", "PUT /v1/units/d1-s1-c2", r#"{"parent": "Engines"}"#);
+    incident.until("status --node d1-s1-c2", |status| status["parent"] == "Engines");
+    for unit in ["d1-s1", "d1-s1-c1"] {
+        incident.stop(unit, Signal::KILL);
+    }
+    call(&incident, "ic", "DELETE /v1/units/d1-s1?gone=true", "");
+
+    let order = call(&incident, "Engines", "POST /v1/commands", r#"{"kind": "evacuate", "target": "Engines"}"#);
+    let line = format!("GET /v1/commands/{}?names=true", order["id"].as_str().unwrap());
+    common::eventually(|| {
+        let roll: Value =
+            serde_json::from_str(&incident.http("ic", &line, &[], "").body_mut().read_to_string().ok()?).ok()?;
+        roll["applied_names"].as_array()?.contains(&json!(NEWCOMER)).then_some(())
+    });
+    common::eventually(|| {
+        let units = call(&incident, NEWCOMER, "GET /v1/units", "");
+        let names = units["units"].as_array()?.iter().map(|unit| unit["name"].as_str().unwrap());
+        names.eq(["ic", "d1", "Engines", "d1-s1-c2"]).then_some(())
+    });
 }
 
 fn assert_carries_on(archive: &[u8]) {

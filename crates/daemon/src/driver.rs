@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use echelon_api::{Reply, Request};
-use echelon_incident::{Incident, NodeId};
+use echelon_incident::{Incident, NodeId, Topology};
 use echelon_node::{Address, Disk, DiskError, Node, Output, RadioId, RequestId};
 use echelon_store::StoreError;
 pub use modems::{ModemAddress, ModemAddresses, Modems};
@@ -174,7 +174,9 @@ impl Driver {
     fn carry_out(&mut self, node: &mut Node, storage: &Storage) {
         while let Some(output) = node.poll_output(now()) {
             match output {
-                Output::Send { peer, heard_at, bytes } => self.send(peer, heard_at.map(Address::socket), &bytes),
+                Output::Send { peer, heard_at, bytes } => {
+                    self.send(node.tree(), peer, heard_at.map(Address::socket), &bytes)
+                }
                 Output::Frame { role, bytes } => self.modems.queue(role, bytes),
                 Output::Persist(batch) => {
                     if let Err(refusal) = storage.submit(batch) {
@@ -203,16 +205,17 @@ impl Driver {
     }
 
     /// A datagram that can't leave is, to the node, one more that the radio lost.
-    fn send(&mut self, peer: NodeId, heard_at: Option<SocketAddr>, bytes: &[u8]) {
-        let sent = match (heard_at, self.addresses.get(peer)) {
+    fn send(&mut self, tree: &Topology, peer: NodeId, heard_at: Option<SocketAddr>, bytes: &[u8]) {
+        let sent = match (heard_at, self.addresses.to_dial(tree, peer)) {
             (Some(address), _) => self.radio.answer(address, bytes),
             (None, Some(address)) => self.radio.dial(address, bytes),
-            (None, None) => Err(io::Error::other("it has no address in addresses.txt")),
+            (None, None) => {
+                Err(io::Error::other("it has no address in addresses.txt, and no command post has given it one"))
+            }
         };
         if let Err(error) = sent {
             self.unsent += 1;
             if self.unsent.is_power_of_two() {
-                let tree = &self.incident.founding;
                 let unit = tree.is_unit(peer).then(|| tree.name(peer));
                 warn!(%error, unit, count = self.unsent, "datagrams could not be sent");
             }

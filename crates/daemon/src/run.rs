@@ -68,7 +68,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     let book = overrides.addresses.clone().unwrap_or_else(|| folder.addresses_path());
     let mut addresses = AddressBook::read(&book, &incident.founding)?;
     for (name, address) in &overrides.peers {
-        addresses.set(&incident.founding, name, *address)?;
+        addresses.pin(&incident, name, *address)?;
     }
 
     config.radio.extend(overrides.radios.iter().cloned());

@@ -1,10 +1,11 @@
 //! Where each unit is dialled, which need not be where it listens: a radio gateway may stand between.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::path::Path;
 
-use echelon_incident::{DEPUTY_NAME, NodeId, SettingError, Tree, name};
+use echelon_incident::{DEPUTY_NAME, Incident, NodeId, SettingError, Topology, Tree, name};
 
 use super::files::{At, FolderError};
 
@@ -24,17 +25,30 @@ fn entry(address: SocketAddr) -> Entry {
     (address.ip().to_canonical(), address.port(), interface)
 }
 
+fn to_address(entry: Entry) -> SocketAddr {
+    match entry {
+        (IpAddr::V6(ip), port, interface) => SocketAddrV6::new(ip, port, 0, interface).into(),
+        (ip, port, _) => (ip, port).into(),
+    }
+}
+
 /// Devices are never dialled, so they have no entry.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct AddressBook {
     /// By id.
     founders: Vec<Option<Entry>>,
     deputy: Option<(NodeId, Entry)>,
+    /// Those that are given for one run, and hold whatever a post says.
+    pinned: BTreeMap<NodeId, SocketAddr>,
 }
 
 impl AddressBook {
     pub fn from_fn(tree: &Tree, dialled_at: impl FnMut(NodeId) -> SocketAddr) -> Self {
-        Self { founders: tree.units().map(dialled_at).map(entry).map(Some).collect(), deputy: None }
+        Self {
+            founders: tree.units().map(dialled_at).map(entry).map(Some).collect(),
+            deputy: None,
+            pinned: BTreeMap::new(),
+        }
     }
 
     /// An incident that is made with this book has a deputy.
@@ -52,10 +66,7 @@ impl AddressBook {
 
     pub fn get(&self, unit: NodeId) -> Option<SocketAddr> {
         let of_deputy = || self.deputy.filter(|&(deputy, _)| deputy == unit).map(|(_, entry)| entry);
-        Some(match self.founders.get(unit.0 as usize).copied().unwrap_or_else(of_deputy)? {
-            (IpAddr::V6(ip), port, interface) => SocketAddrV6::new(ip, port, 0, interface).into(),
-            (ip, port, _) => (ip, port).into(),
-        })
+        self.founders.get(unit.0 as usize).copied().unwrap_or_else(of_deputy).map(to_address)
     }
 
     /// Where a device with no address of its own must listen, if some unit can't be reached from loopback.
@@ -64,16 +75,23 @@ impl AddressBook {
         Some(if remote.is_ipv4() { (Ipv4Addr::UNSPECIFIED, 0).into() } else { (Ipv6Addr::UNSPECIFIED, 0).into() })
     }
 
-    /// Sets where the unit of this name is dialled.
-    pub fn set(&mut self, tree: &Tree, name: &str, address: SocketAddr) -> Result<(), SettingError> {
-        self.replace(find_unit(tree, name)?, address);
+    /// A post's word takes the place of the file's.
+    pub fn to_dial(&self, tree: &Topology, unit: NodeId) -> Option<SocketAddr> {
+        self.pinned.get(&unit).copied().or_else(|| tree.address(unit)?.parse().ok()).or_else(|| self.get(unit))
+    }
+
+    /// Sets where a unit is dialled in this run. An added unit goes by its code.
+    pub fn pin(&mut self, incident: &Incident, name: &str, address: SocketAddr) -> Result<(), SettingError> {
+        let added = incident.tree.find_code(name).filter(|&unit| incident.tree.is_added(unit));
+        let unit = find_unit(&incident.founding, name).or_else(|problem| added.ok_or(problem))?;
+        self.pinned.insert(unit, to_address(entry(address)));
         Ok(())
     }
 
     /// Reads lines of `NAME ADDRESS`, in UTF-8 or whatever a byte-order mark says. A name may have spaces, and may be
     /// in quotation marks. A unit that is left out is never dialled.
     pub fn read(path: &Path, tree: &Tree) -> Result<Self, FolderError> {
-        let mut book = Self { founders: vec![None; tree.unit_count() as usize], deputy: None };
+        let mut book = Self { founders: vec![None; tree.unit_count() as usize], deputy: None, pinned: BTreeMap::new() };
         let bytes = fs::read(path).at(path)?;
         let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
         for (line, number) in text.trim_end_matches('\u{1a}').lines().flat_map(|line| line.split('\r')).zip(1..) {

@@ -1,11 +1,14 @@
-//! The folder of a device that is enrolled in a running incident.
+//! The folder of a device that is enrolled in a running incident, or of the relay of a unit that is added to it.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use echelon_api::Enrolled;
+use echelon_api::{Enrolled, UnitAdded};
 use echelon_incident::{Credentials, Incident, Tier};
+
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::files::{self, At, FolderError};
 use super::node_folder::Config;
@@ -37,7 +40,7 @@ impl SpareFolder {
             old.or(out.map(|out| NodeFolder(out.to_owned()))).unwrap_or_else(|| NodeFolder::in_incident(dir, name));
         let mut spare = Self { dir: dir.to_owned(), incident, book, folder, predecessor: None, request };
         let path = spare.folder.path();
-        if spare.first_result().is_some() {
+        if spare.first_reply::<IgnoredAny>().is_some() {
             return Ok(spare);
         } else if has_predecessor {
             let busy = "a node of this name is running; give a new device another name, or to replace that radio, \
@@ -57,7 +60,12 @@ impl SpareFolder {
     /// If this very request has made the folder. `ic` must then not be asked: a restored one would take the request for a new
     /// one, and revoke that folder's radio.
     pub fn first_result(&self) -> Option<Enrolled> {
-        let (request, enrolled): (String, Enrolled) =
+        self.first_reply()
+    }
+
+    /// The same, for any kind of request.
+    pub fn first_reply<R: DeserializeOwned>(&self) -> Option<R> {
+        let (request, enrolled): (String, R) =
             serde_json::from_slice(&fs::read(self.folder.path().join(RECEIPT)).ok()?).ok()?;
         (Some(request) == self.request).then_some(enrolled)
     }
@@ -70,7 +78,29 @@ impl SpareFolder {
     /// A folder that takes another's place keeps its addresses. It appears whole or
     /// not at all.
     pub fn fill(&self, enrolled: &Enrolled, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {
-        let credentials = Credentials::from_text(&enrolled.key).filter(|credentials| self.incident.owns(credentials));
+        self.fill_with(&enrolled.key, enrolled, listen)
+    }
+
+    /// Without `listen`, it listens on the port at which it is dialled. That address may be a gateway's, so it takes all of its own.
+    pub fn fill_relay(&self, added: &UnitAdded, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {
+        let by_its_address = || {
+            let credentials = Credentials::from_text(&added.key)?;
+            Some(match self.incident.as_known_to(&credentials)?.tree.address(credentials.node)?.parse().ok()? {
+                dialled if SocketAddr::ip(&dialled).is_loopback() => dialled,
+                SocketAddr::V4(dialled) => (Ipv4Addr::UNSPECIFIED, dialled.port()).into(),
+                SocketAddr::V6(dialled) => (Ipv6Addr::UNSPECIFIED, dialled.port()).into(),
+            })
+        };
+        self.fill_with(&added.key, added, listen.or_else(by_its_address))
+    }
+
+    fn fill_with(
+        &self,
+        key: &str,
+        reply: &impl Serialize,
+        listen: Option<SocketAddr>,
+    ) -> Result<&NodeFolder, FolderError> {
+        let credentials = Credentials::from_text(key).filter(|credentials| self.incident.owns(credentials));
         let credentials = credentials.ok_or("the node that was called is of another incident").at(&self.dir)?;
         let path = self.folder.path();
         // The enrolment was a repeat, and its folder may have a disk by now.
@@ -91,7 +121,7 @@ impl SpareFolder {
             fs::copy(self.dir.join(name), draft.path().join(name)).at(&path.join(name))?;
         }
         if let Some(request) = &self.request {
-            let receipt = serde_json::to_vec(&(request, enrolled)).expect("a reply serialises");
+            let receipt = serde_json::to_vec(&(request, reply)).expect("a reply serialises");
             files::write_new(&draft.path().join(RECEIPT), files::SECRET, receipt)?;
         }
         files::sync_folder(draft.path())?;

@@ -70,7 +70,7 @@ impl Topology {
     }
 
     /// How many units it began with. Their ids are those below this.
-    pub fn founding_units(&self) -> u32 {
+    pub fn first_units(&self) -> u32 {
         self.founding.unit_count()
     }
 

@@ -253,7 +253,7 @@ impl Replica {
         let (crews, listed, spare) = (tree.units_of_tier(node, Tier::Crew), tree.listed_in(node), tree.spares_in(node));
         let mut devices = spare.intersection(self.amendments.enrolled());
         devices.join(&listed);
-        for (device, crew) in self.away.iter().filter(|_| !tree.is_top(node)) {
+        for (device, crew) in self.away.iter().filter(|_| !tree.is_post(node)) {
             match (listed.contains(device.0) || spare.contains(device.0), crews.contains(crew.0)) {
                 (true, false) => devices.remove(device.0),
                 (false, true) => _ = devices.insert(device.0),

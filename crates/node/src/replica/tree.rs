@@ -77,9 +77,9 @@ impl Surroundings<'_> {
         }
     }
 
-    /// Of those who have saved a change, the ones that this side needs to know of.
+    /// Of those who have saved a change, the ones that this side needs to know of. Any unit may have a retired radio on a roll call.
     pub fn share_of(&self, Held { change, saved_by }: &Held) -> IdSet {
-        if change.is_move() || (!self.side.is_device() && change.changes_any(&self.chain)) {
+        if change.is_move() || !self.side.is_device() {
             return saved_by.clone();
         }
         IdSet::union(self.side.served().map(|served| saved_by.intersection(served)))

@@ -58,7 +58,7 @@ fn command_place(tree: &Topology, id: CommandId, part: u8) -> u64 {
 }
 
 fn past_founders(tree: &Topology) -> u64 {
-    u64::from(tree.founding_units()) << ISSUER_SHIFT
+    u64::from(tree.first_units()) << ISSUER_SHIFT
 }
 
 fn issuer_at(tree: &Topology, place: u64) -> NodeId {
