@@ -188,6 +188,9 @@ pub struct Events {
     /// Whether `after` was of entries that this disk never had, so that the page starts earlier and may repeat some.
     #[serde(default, skip_serializing_if = "is_false")]
     pub rewound: bool,
+    /// On the deputy, while it may lack critical events that have reached `ic`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<Doubt>,
 }

@@ -77,7 +77,14 @@ pub fn events_page(at: Micros, node: &str, query: EventsQuery, events: Vec<Event
         at,
         node,
         Request::Events(query),
-        Reply::Events(Events { events, next: String::new(), more: false, rewound: false, doubts: Vec::new() }),
+        Reply::Events(Events {
+            events,
+            next: String::new(),
+            more: false,
+            rewound: false,
+            partial: None,
+            doubts: Vec::new(),
+        }),
     )
 }
 

@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::error::ErrorKind;
 use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Request, is_mayday_kind};
 
-use super::caveats::{warn_if_node_is_stale, warn_if_rewound};
+use super::caveats::{warn_if_node_is_stale, warn_if_partial, warn_if_rewound};
 use super::{KeyArg, may_be_blank};
 use crate::output::{Feed, age, line, pairs, place, word};
 use crate::parse;
@@ -94,6 +94,7 @@ pub fn events(args: EventsArgs) -> Result<()> {
     };
     session.show(&page, |page| {
         print(page)?;
+        warn_if_partial(page.partial.as_ref(), "critical events", None)?;
         // A follower gets the rest as it comes. The list stands even if the node fails in between.
         if !args.follow {
             session.status().iter().try_for_each(warn_if_node_is_stale)?;

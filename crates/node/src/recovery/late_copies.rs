@@ -2,6 +2,8 @@
 //!
 //! Those copies go in a slow class, so on a full link they can be minutes behind with no outage at all. The link's lower end is
 //! alone in knowing that. It names the issuers in its advert, and each unit above passes the names on until it has sent what came.
+//!
+//! The deputy's copies of critical events go down, so the upper end of each link on their way names the top while they are held up.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +12,7 @@ use echelon_incident::NodeId;
 
 use super::Recovering;
 use crate::change::Change;
-use crate::peer::{Class, Key};
+use crate::peer::{Class, Key, Peer};
 
 /// As long as it takes to tell that a link is dead.
 const LATE_AFTER: Time = 10 * SECOND;
@@ -23,6 +25,10 @@ pub struct LateCopies {
     pub(super) told: IdSet,
     /// Since when some of each issuer's receipts have been waiting for the way up.
     waiting: BTreeMap<NodeId, Time>,
+    /// Whether the deputy's critical events are held up here, or further up.
+    pub for_deputy: bool,
+    /// Since when a backlog of those has been waiting here.
+    backlog_since: Option<Time>,
 }
 
 impl Recovering<'_> {
@@ -46,10 +52,37 @@ impl Recovering<'_> {
         late.told.insert_all(&late.below);
     }
 
+    fn review_copies_for_deputy(&mut self) {
+        let Some(deputy) = self.incident.tree.deputy() else { return };
+        let link = self.peers.values().find(|peer| peer.is_alive && peer.carries(deputy));
+        let outbox = link.and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
+        let late = &mut self.progress.late_copies;
+        let has_backlog = outbox.is_some_and(|outbox| outbox.owes_criticals(Class::Urgent));
+        late.backlog_since = has_backlog.then(|| late.backlog_since.unwrap_or(self.now));
+        let is_late = late.backlog_since.is_some_and(|since| self.now > since)
+            || outbox.is_some_and(|outbox| outbox.owed(Class::Repair).any(|key| key.event().is_some()))
+            || self
+                .peers
+                .live_upstreams()
+                .filter_map(|(_, peer)| peer.advert())
+                .any(|it| !it.word.late_copies.is_empty());
+        if std::mem::replace(&mut late.for_deputy, is_late) != is_late {
+            self.changes.push_back(Change::Readiness);
+        }
+    }
+
+    /// For a neighbour that sends up through us.
+    pub(super) fn late_copies_for(&self, peer: &Peer) -> IdSet {
+        let tree = &self.incident.tree;
+        let is_told = self.progress.late_copies.for_deputy && peer.carries(tree.deputy_id());
+        if is_told { IdSet::of(tree.top().0) } else { IdSet::default() }
+    }
+
     /// At every tick.
     pub(super) fn review_late_copies(&mut self) {
+        self.review_copies_for_deputy();
         let (owed, now) = (self.issuers_of_owed_copies(), self.now);
-        let LateCopies { below, told, waiting } = &mut self.progress.late_copies;
+        let LateCopies { below, told, waiting, .. } = &mut self.progress.late_copies;
         *waiting = owed.iter().map(NodeId).map(|it| (it, waiting.get(&it).copied().unwrap_or(now))).collect();
         let overdue = waiting.iter().filter(|&(_, since)| now - since > LATE_AFTER).map(|(issuer, _)| issuer.0);
         let late = IdSet::union([&overdue.collect(), &told.intersection(&owed), &*below]);

@@ -97,7 +97,8 @@ impl Recovering<'_> {
     fn word_for(&self, id: NodeId, peer: &Peer) -> Word {
         match &peer.exchange {
             Some(with) if peer.is_attached() && self.may_vouch_for(&with.interest) => {
-                self.with_caught_up(id, peer, self.word_down(id, peer, &with.interest))
+                let late_copies = self.late_copies_for(peer);
+                Word { late_copies, ..self.with_caught_up(id, peer, self.word_down(id, peer, &with.interest)) }
             }
             Some(with) if peer.is_upstream && with.resync.is_level() && self.progress.gathered => {
                 let late_copies = self.progress.late_copies.told.clone();

@@ -19,24 +19,26 @@ const PERIOD_ONCE_SETTLED: Timer = Timer::new(2 * SECOND, 3);
 const POOR_LINK_EXTRA: Time = 20 * SECOND;
 
 impl Replicating<'_> {
-    /// Tells the upstream how far its rows of the units on our side are whole.
+    /// Tells the upstream, or the deputy, how far its rows of the units on our side are whole.
     fn publish_watermark(&mut self) {
         // Until then it may hold less than it did before a restart.
         if !self.progress.ready {
             return;
         }
         let (me, now) = (self.me, self.now);
-        let ours = self.replica.watermarks.reached(me, now, |id| self.peers.get(&id).is_some_and(|peer| peer.is_alive));
-        self.each_onward(None, |_, _, way, exchange| {
+        // Were each post to pass the other's back, neither's could rise.
+        let other_post = self.incident.tree.other_post(me);
+        let counts = |id| Some(id) != other_post && self.peers.get(&id).is_some_and(|peer| peer.is_alive);
+        let ours = self.replica.watermarks.reached(me, now, counts);
+        let level_deputy = other_post.filter(|post| self.peers.get(post).is_some_and(|peer| peer.has_given_all()));
+        self.each_onward(None, |_, peer, way, exchange| {
             // Earlier starts that go from the disk are news as much as readings are.
             let owes_starts = exchange.starts.owes_tracks()
                 || exchange.outbox.has_any(Class::Archive, |key| matches!(key, Key::Start(_)));
             // It dates who is in each crew too. Only a comparison finds the cards that an earlier session left behind.
-            let owes_cards = || {
-                !exchange.resync.is_level()
-                    || exchange.outbox.owed(Class::Roster).any(|key| matches!(key, Key::Card(_)))
-            };
-            let may_rise = way == Way::Up && !owes_starts && !owes_cards();
+            let is_level = (way == Way::Up && exchange.resync.is_level()) || Some(peer) == level_deputy;
+            let owes_cards = || exchange.outbox.owed(Class::Roster).any(|key| matches!(key, Key::Card(_)));
+            let may_rise = is_level && !owes_starts && !owes_cards();
             let has_risen = may_rise && exchange.telemetry.raise_watermark(now, || ours.clone());
             if has_risen {
                 exchange.outbox.mark(Class::Roster, Key::Watermark);

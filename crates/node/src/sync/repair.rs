@@ -37,6 +37,12 @@ impl Replicating<'_> {
         self.ask_about_hearsay_afresh();
     }
 
+    /// The deputy is told watermarks as an upstream is, and those hold only once each device's newest state has crossed.
+    pub(super) fn introduce_to_deputy(&mut self, id: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(id).filter(|_| self.incident.tree.is_post(id)) else { return };
+        self.replica.tracks().keys().for_each(|&id| exchange.telemetry.mark(self.now, id));
+    }
+
     /// The keys that a comparison's record stands for.
     pub(super) fn spell_out(&mut self, peer: NodeId, key: Key) -> Vec<Key> {
         if let Key::Cleared(device, share) = key {

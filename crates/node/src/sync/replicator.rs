@@ -203,7 +203,10 @@ impl Replicating<'_> {
                 self.doubt_after_move(bound_before);
             }
             Change::Upstream(id) => self.turn_to(id),
-            Change::Side(id) => self.introduce_gaps(id),
+            Change::Side(id) => {
+                self.introduce_gaps(id);
+                self.introduce_to_deputy(id);
+            }
             Change::Tree(_) => self.answer_all_as_crew(),
             Change::Twin(id) => self.raise_clash(id),
             Change::Compared(Section::Orders, _) => {

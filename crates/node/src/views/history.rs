@@ -138,6 +138,7 @@ impl View<'_> {
             next: cursor(start, &[critical, chunk]) + &rest + &given,
             more,
             rewound,
+            partial: self.sight_of_events(),
             doubts: self.doubts_of_store(),
         })
     }

@@ -1,6 +1,6 @@
 //! What a node says of the two command posts, where there is a deputy.
 
-use echelon_api::{Doubt, Superior};
+use echelon_api::{Doubt, Partial, Superior};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -10,6 +10,17 @@ impl View<'_> {
         let tree = &self.incident.tree;
         let post = |id: u32| Superior { unit: self.name(NodeId(id)), in_reach: self.replica.reach().contains(id) };
         tree.posts().iter().filter(|_| tree.deputy().is_some()).map(post).collect()
+    }
+
+    /// On the deputy, which gets events through `ic` and may have lost some with it.
+    pub(super) fn sight_of_events(&self) -> Option<Partial> {
+        let tree = &self.incident.tree;
+        let ic = tree.is_deputy(self.me).then(|| vec![self.name(tree.top())])?;
+        let Some(with) = self.peers.live_upstreams().find_map(|(_, peer)| peer.exchange.as_ref()) else {
+            return Some(Partial { out_of_reach: ic, ..Partial::default() });
+        };
+        let has_compared = with.strays.has_offered_criticals && self.progress.caught_up.contains(tree.top().0);
+        (!has_compared || self.progress.late_copies.for_deputy).then(|| Partial { behind: ic, ..Partial::default() })
     }
 
     /// On a post that has no path to the other. One that is still starting has had no time to find it.

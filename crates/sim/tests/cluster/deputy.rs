@@ -255,3 +255,36 @@ fn a_restarted_post_is_stale_until_it_has_heard_every_division() {
     cluster.mend(ridge);
     cluster.expect("it is current", |cluster| !cluster.at("ic2").summary("ic").stale);
 }
+
+#[test]
+fn the_deputys_events_are_partial_while_they_are_held_up() {
+    let mut cluster = with_deputy();
+    let page = |cluster: &mut Cluster| cluster.at("ic2").page(EventClass::Critical, None);
+    assert_eq!(page(&mut cluster).partial, None);
+    cluster.partition([&["ic"], &["ic2"]]);
+    (0..100).for_each(|number| _ = cluster.at(DEVICE).emit_critical(&format!("spot fire {number}")));
+    cluster.run_for(MINUTE);
+    assert_eq!(page(&mut cluster).partial.unwrap().out_of_reach, ["ic"]);
+    cluster.heal();
+    for _ in ["the outage", "an empty disk"] {
+        cluster.expect("they are whole", |cluster| page(cluster).partial.is_none());
+        assert_eq!(cluster.at("ic2").criticals().len(), 100);
+        cluster.restart("ic2", StartDisk::Empty);
+    }
+}
+
+#[test]
+fn the_deputy_can_date_what_comes_through_ic() {
+    let mut cluster = with_deputy();
+    let id = cluster.at("ic2").evacuate("ic");
+    cluster.at(DEVICE).emit(fix(34.5));
+    cluster.run_for(2 * MINUTE);
+    let ages = |cluster: &mut Cluster| {
+        [cluster.at("ic2").summary(CREW).age_ms, cluster.at("ic2").roll_call(&id).targets_age_ms].map(Option::unwrap)
+    };
+    assert!(ages(&mut cluster).iter().all(|&age| age < 40_000), "{:?}", ages(&mut cluster));
+    assert_eq!(cluster.at("ic2").latitude(DEVICE), Some(34.5));
+    cluster.cut(STRIKE);
+    cluster.run_for(2 * MINUTE);
+    assert!(cluster.at("ic2").summary(CREW).age_ms >= Some(120_000));
+}
