@@ -53,7 +53,11 @@ impl Framing<'_> {
     /// After each letter that is proved to be a neighbour's.
     pub fn note_letter(&mut self, role: Role, id: NodeId) {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        exchange.on_net.get_or_insert_default().heard_on = Some(role);
+        let on_net = exchange.on_net.get_or_insert_default();
+        on_net.heard_on = Some(role);
+        if !exchange.outbox.has_any(Class::Orders, |_| true) {
+            on_net.order_bursts = 0;
+        }
         let has_answered = self.peers[&id].exchange.as_ref().is_some_and(|with| self.has_answered_orders(with));
         let Some(net) = self.peers.nets.as_mut().and_then(|nets| nets.get_mut(role)) else { return };
         if id == net.access.net() {
