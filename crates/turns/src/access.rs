@@ -6,7 +6,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::floor::Floor;
 use crate::frame::{Call, Frame, Letter};
-use crate::load::{Load, Parts};
+use crate::load::{Load, Packed};
+use crate::parts::Parts;
 use crate::roll::Roll;
 use crate::timing::Timing;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Size, Time};
@@ -20,11 +21,11 @@ const NET_LEFT_AFTER: Time = 3 * SECOND;
 /// A station that hears no call knocks about this often even so.
 const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
 /// A burst has so many frames of letters. With their copies it stays within the 2 kB that any modem queues.
-const BURST_FRAMES: usize = 6;
+const BURST_FRAMES: usize = 4;
 const BURST_FRAMES_WITH_COPIES: usize = 8;
 const PERIOD_STEP: Time = 250 * MILLISECOND;
 /// After so many turns in a row with nothing heard, someone is likely to be talking, and the radio keeps all that it is given.
-const HUSHED_AFTER_TURNS: usize = 6;
+const HUSHED_AFTER_TURNS: usize = 10;
 
 /// How much the owner wants the air.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +77,7 @@ pub struct Access {
     /// Our next turn, or with no size a door, and who gave it.
     turn: Option<(Time, Option<Size>, NodeId)>,
     turn_had_at: Time,
+    sent_until: Time,
     wish: Size,
     /// How often we have knocked since our last turn.
     knocks: u32,
@@ -91,6 +93,8 @@ pub struct Access {
     longest_turn: Time,
     /// The turns that we have given since anyone was heard.
     unheard_turns: usize,
+    /// The parts of a long letter that did not fit in its burst.
+    sequel: Vec<Packed>,
 }
 
 impl Access {
@@ -111,6 +115,7 @@ impl Access {
             parts: Parts::default(),
             turn: None,
             turn_had_at: now,
+            sent_until: now,
             wish: Size::Full,
             knocks: 0,
             blind_knock_at: now + timing.scaled(BLIND_KNOCK_PERIOD),
@@ -122,6 +127,7 @@ impl Access {
             round_until: LONG_AGO,
             longest_turn: 0,
             unheard_turns: 0,
+            sequel: Vec::new(),
             random,
         }
     }
@@ -254,8 +260,11 @@ impl Access {
         let place = call.turns.iter().position(|&(station, _)| station == self.me);
         let before = call.turns[..place.unwrap_or(call.turns.len())].iter();
         let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + Time::from(call.gap_ms) * MILLISECOND).sum();
+        let door = if place.is_none() { self.random.random_range(0..call.doors.max(1)) } else { 0 };
+        let wait = wait + Time::from(door) * (self.timing.door() + Time::from(call.gap_ms) * MILLISECOND);
         let at = now + Time::from(call.lead_ms) * MILLISECOND + wait;
-        self.turn = Some((at, place.map(|place| call.turns[place].1), caller));
+        // The first turn may have begun just before the call's last copy is heard.
+        self.turn = (at >= self.sent_until).then(|| (at, place.map(|place| call.turns[place].1), caller));
     }
 
     fn put_off_blind_knock(&mut self, now: Time) {
@@ -276,17 +285,27 @@ impl Access {
     fn round_at(&self) -> Option<Time> {
         let from = match self.role {
             Role::Child => return None,
+            Role::Standby if self.net == self.me => return None,
             Role::Standby if self.roll.present() == 0 => self.stands_in_at(),
             Role::Standby | Role::Head => LONG_AGO,
         };
         let is_busy = self.need > Need::None || self.roll.is_pressing(self.round_until) || self.floor.callers() > 1;
         let rest = match () {
-            () if self.is_hushed() => self.timing.scaled(REST) + self.floor.jitter(),
             () if self.need == Need::Order => return Some(from.max(self.burst_until)),
-            () if is_busy => 0,
+            () if self.is_hushed() => self.timing.scaled(REST) + self.floor.jitter(),
+            () if is_busy || self.has_sequel() => 0,
             () => self.timing.scaled(REST) + self.floor.jitter() / 4,
         };
         Some(self.floor.free_at(self.round_until).max(self.round_until + rest).max(from))
+    }
+
+    fn has_sequel(&self) -> bool {
+        !self.sequel.is_empty()
+    }
+
+    /// Sends no more of a long letter that is under way.
+    pub fn drop_sequel(&mut self) {
+        self.sequel = Vec::new();
     }
 
     fn is_hushed(&self) -> bool {
@@ -311,7 +330,9 @@ impl Access {
         };
         let (frames, bytes) = match size {
             Some(size) => self.timing.frames(size),
-            None if caller == self.me && !self.is_hushed() => (BURST_FRAMES, self.timing.frame_bytes),
+            None if caller == self.me && (self.need == Need::Order || !(self.is_hushed() || self.has_sequel())) => {
+                (BURST_FRAMES, self.timing.frame_bytes)
+            }
             None => (0, self.timing.frame_bytes),
         };
         if caller == self.me && now < self.round_until {
@@ -321,15 +342,18 @@ impl Access {
         Some(Grant { load: Load::new(frames, bytes - self.frame().length()), caller, size, turns: None })
     }
 
-    /// Many may want one door, so each knock that brings no turn makes the next less likely.
+    /// Many may want one door, so knocks that bring no turn make the next less likely, for a while.
     fn knocks_now(&mut self, at: Time) -> bool {
-        let odds = self.knocks.clamp(1, if self.need >= Need::Urgent { 4 } else { 12 });
+        let odds = 1 + self.knocks / 2 % if self.need >= Need::Urgent { 3 } else { 5 };
         self.wants_door(at) && self.random.random_ratio(1, odds)
     }
 
     /// For a round of ours, settles who has a turn in it. Those stations take all that is not acknowledged by then for lost.
     pub fn plan(&mut self, now: Time, grant: &mut Grant) -> Vec<NodeId> {
-        let mut turns = if grant.caller == self.me { self.roll.plan(now) } else { Vec::new() };
+        // A station that answered in the middle of a long letter would seem to have lost it.
+        let is_long = grant.load.frames() > BURST_FRAMES_WITH_COPIES && grant.load.has_parts();
+        let is_midway = is_long || (self.sequel.len() > BURST_FRAMES_WITH_COPIES && grant.load.is_empty());
+        let mut turns = if grant.caller == self.me && !is_midway { self.roll.plan(now) } else { Vec::new() };
         turns.truncate(if self.is_hushed() { 2 } else { usize::MAX });
         grant.turns.insert(turns).iter().map(|&(station, _)| station).collect()
     }
@@ -357,6 +381,7 @@ impl Access {
             return self.call(now, grant.load, grant.turns.unwrap_or_default());
         }
         self.put_off_blind_knock(now);
+        self.sent_until = now + grant.size.map_or(self.timing.door(), |size| self.timing.turn(size));
         let is_light = grant.load.bytes() + self.frame().length() < self.timing.frames(Size::Medium).1;
         self.wish = match grant.size {
             Some(Size::Full | Size::Long) if has_rest => Size::Long,
@@ -383,13 +408,20 @@ impl Access {
         let next = self.floor.hand_on(now, self.name(), self.random.random());
         self.period = self.roll.rotation() * self.floor.callers();
         let period = u8::try_from(self.period / PERIOD_STEP + 1).unwrap_or(u8::MAX);
+        let doors = 1 + u8::from(turns.len() > 3 && !self.roll.is_answering(now)) + self.roll.doors_for_newcomers(now);
         // Until the true lead is known, one that is as long on the air stands in for it.
-        let call = Call { lead_ms: 1 << 13, gap_ms: (gap / MILLISECOND) as u8, period, next, turns };
+        let call = Call { lead_ms: 1 << 13, gap_ms: (gap / MILLISECOND) as u8, period, doors, next, turns };
+        if !load.is_empty() {
+            let kept = if load.has_parts() { usize::MAX } else { BURST_FRAMES_WITH_COPIES };
+            self.sequel = load.into_frames().take(kept).collect();
+        }
+        let later = self.sequel.split_off(self.sequel.len().min(BURST_FRAMES_WITH_COPIES));
+        let packed = std::mem::replace(&mut self.sequel, later);
         let with_call = |letters| {
             let frame = Frame { letters, call: Some(call.clone()), ..self.frame() };
             if frame.length() <= timing.frame_bytes { frame } else { Frame { call: None, ..frame } }
         };
-        let mut frames: Vec<Frame> = load.into_frames().take(BURST_FRAMES_WITH_COPIES).map(with_call).collect();
+        let mut frames: Vec<Frame> = packed.into_iter().map(with_call).collect();
         let copies = match call.turns.len() {
             _ if self.is_hushed() => 1,
             _ if next.is_some() => 3,
@@ -409,7 +441,8 @@ impl Access {
         let air: Time = frames.iter().map(|frame| timing.air(frame.length().max(Frame::BYTES_MIN))).sum();
         let ends = now + timing.key_up + air;
         let door = self.roll.call(now, &call.turns, ends + hole + 2 * timing.delay);
-        (self.burst_until, self.round_until) = (ends + 2 * hole, door + timing.door() + gap + hole / 2);
+        (self.burst_until, self.round_until) =
+            (ends + 2 * hole, door + Time::from(doors) * (timing.door() + gap) + hole / 2);
         self.longest_turn = call.turns.iter().map(|&(_, size)| timing.turn(size)).max().unwrap_or(0);
         self.unheard_turns += call.turns.len();
         self.turn = None;

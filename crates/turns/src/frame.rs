@@ -18,7 +18,8 @@ pub(crate) struct Part {
     /// A check of the whole letter.
     pub of: [u8; 2],
     pub index: u8,
-    pub count: u8,
+    /// Of the whole letter.
+    pub length: u16,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -29,6 +30,8 @@ pub(crate) struct Call {
     pub gap_ms: u8,
     /// How long a station may wait for a turn, in quarters of a second.
     pub period: u8,
+    /// How many follow the turns.
+    pub doors: u8,
     /// The caller that has the channel after this round.
     pub next: Option<NodeId>,
     pub turns: Vec<(NodeId, Size)>,
@@ -96,17 +99,17 @@ impl Call {
             (i64::from(station.0) - std::mem::replace(&mut last, station.0.into())) << 2 | size as i64
         };
         let steps: Vec<i64> = self.turns.iter().map(step).collect();
-        put(bytes, (self.lead_ms, self.gap_ms, self.period, code(self.next), steps));
+        put(bytes, (self.lead_ms, self.gap_ms, self.period, self.doors, code(self.next), steps));
     }
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
-        let (lead_ms, gap_ms, period, next, steps): (_, _, _, _, Vec<i64>) = take(bytes)?;
+        let (lead_ms, gap_ms, period, doors, next, steps): (_, _, _, _, _, Vec<i64>) = take(bytes)?;
         let mut last = 0u32;
         let turn = |step: i64| {
             last = last.wrapping_add((step >> 2) as u32);
             (NodeId(last), Size::ALL[(step & 3) as usize])
         };
-        Some(Self { lead_ms, gap_ms, period, next: node(next), turns: steps.into_iter().map(turn).collect() })
+        Some(Self { lead_ms, gap_ms, period, doors, next: node(next), turns: steps.into_iter().map(turn).collect() })
     }
 }
 

@@ -1,13 +1,14 @@
-//! Packs letters into the frames of one transmission, and puts together those that took several.
+//! Packs letters into the frames of one transmission.
 
 use echelon_incident::NodeId;
 
-use crate::frame::{Letter, Part, check};
+use crate::frame::{Letter, Part};
+use crate::parts::cut;
 
 /// The most that an address, a length and a part's numbering take.
-const WRAPPING_BYTES_MAX: usize = 10;
+const WRAPPING_BYTES_MAX: usize = 11;
 
-type Packed = Vec<(Letter, Option<Part>)>;
+pub(crate) type Packed = Vec<(Letter, Option<Part>)>;
 
 /// The letters of one transmission.
 #[derive(Debug)]
@@ -17,6 +18,11 @@ pub struct Load {
     frame_room: usize,
     /// The frames with each letter's first copy, then those with second copies, and so on. Each has the room that is left.
     passes: Vec<Vec<(Packed, usize)>>,
+}
+
+/// The first frame that may take a letter, as those to one station stay in order.
+fn first_open(frames: &[(Packed, usize)], to: Option<NodeId>) -> usize {
+    frames.iter().rposition(|(packed, _)| packed.iter().any(|(letter, _)| letter.to == to)).unwrap_or(0)
 }
 
 impl Load {
@@ -40,7 +46,8 @@ impl Load {
 
     /// The longest letter to this addressee that still fits in one frame.
     pub fn room(&self, to: Option<NodeId>) -> usize {
-        let left = self.passes[0].iter().map(|&(_, left)| left).max().unwrap_or(0);
+        let frames = &self.passes[0];
+        let left = frames[first_open(frames, to)..].iter().map(|&(_, left)| left).max().unwrap_or(0);
         let room = if self.frames_left() > 0 { self.frame_room } else { left };
         let room = room.saturating_sub(Letter { to, bytes: Vec::new() }.length(None));
         // From 128 on, its length takes another byte.
@@ -52,28 +59,22 @@ impl Load {
         self.room(to).max(self.frames_left() * self.part_bytes())
     }
 
-    fn part_bytes(&self) -> usize {
+    pub fn part_bytes(&self) -> usize {
         self.frame_room - WRAPPING_BYTES_MAX
     }
 
     /// Further copies go in frames of their own, as far as the transmission has room for them.
     pub fn add(&mut self, letter: Letter, copies: usize) {
-        let mut parts = vec![(letter.clone(), None)];
-        if letter.length(None) > self.frame_room {
-            let (of, chunks) = (check(&letter.bytes), letter.bytes.chunks(self.part_bytes()));
-            let count = chunks.len() as u8;
-            let part = |(index, bytes): (u8, &[u8])| {
-                (Letter { to: letter.to, bytes: bytes.to_vec() }, Some(Part { of, index, count }))
-            };
-            parts = (0..).zip(chunks).map(part).collect();
-        }
-        self.passes.resize(self.passes.len().max(copies), Vec::new());
-        for frames in &mut self.passes[..copies] {
-            for (letter, part) in parts.iter().cloned() {
+        let copies = match letter.length(None) > self.frame_room {
+            true => cut(&letter, self.part_bytes(), copies),
+            false => vec![vec![(letter, None)]; copies],
+        };
+        self.passes.resize(self.passes.len().max(copies.len()), Vec::new());
+        for (frames, parts) in self.passes.iter_mut().zip(copies) {
+            for (letter, part) in parts {
                 let length = letter.length(part);
-                // Letters to one station stay in order.
-                let first = frames.iter().rposition(|(packed, _)| packed.iter().any(|(it, _)| it.to == letter.to));
-                match frames[first.unwrap_or(0)..].iter_mut().find(|(_, left)| *left >= length) {
+                let first = first_open(frames, letter.to);
+                match frames[first..].iter_mut().find(|(_, left)| *left >= length) {
                     Some((packed, left)) => {
                         packed.push((letter, part));
                         *left -= length;
@@ -84,6 +85,15 @@ impl Load {
         }
     }
 
+    /// With all copies.
+    pub(crate) fn frames(&self) -> usize {
+        self.passes.iter().map(Vec::len).sum()
+    }
+
+    pub(crate) fn has_parts(&self) -> bool {
+        self.passes[0].iter().flat_map(|(packed, _)| packed).any(|(_, part)| part.is_some())
+    }
+
     /// How much of the granted frames is filled.
     pub(crate) fn bytes(&self) -> usize {
         self.passes[0].iter().map(|(_, left)| self.frame_room - left).sum()
@@ -91,28 +101,5 @@ impl Load {
 
     pub(crate) fn into_frames(self) -> impl Iterator<Item = Packed> {
         self.passes.into_iter().flatten().map(|(packed, _)| packed)
-    }
-}
-
-/// The parts that have come of the last few long letters.
-#[derive(Default)]
-pub(crate) struct Parts(Vec<(NodeId, Part, Vec<u8>)>);
-
-impl Parts {
-    const HELD_MAX: usize = 16;
-
-    /// Returns the letter once it is whole.
-    pub fn add(&mut self, from: NodeId, letter: Letter, part: Option<Part>) -> Option<Letter> {
-        let Some(part) = part else { return Some(letter) };
-        self.0.retain(|held| (held.0, held.1) != (from, part));
-        if self.0.len() == Self::HELD_MAX {
-            self.0.remove(0);
-        }
-        self.0.push((from, part, letter.bytes));
-        let find = |index| self.0.iter().find(|held| (held.0, held.1) == (from, Part { index, ..part }));
-        let all: Vec<&[u8]> = (0..part.count).map(|index| Some(&find(index)?.2[..])).collect::<Option<_>>()?;
-        let bytes = all.concat();
-        self.0.retain(|held| (held.0, held.1.of) != (from, part.of));
-        Some(Letter { to: letter.to, bytes })
     }
 }

@@ -10,13 +10,14 @@ use crate::{LONG_AGO, MILLISECOND, SECOND, Size, Time};
 
 /// Anyone can claim any name, so the roll is bounded.
 const STATIONS_MAX: usize = 512;
-/// At 30% loss, a station that is there misses so many turns in a row once in 500 times.
-const ABSENT_AFTER_MISSES: u8 = 6;
+/// At 30% loss, a station that is there misses so many turns in a row once in 10,000 times.
+const ABSENT_AFTER_MISSES: u8 = 9;
 /// An absent station is tried this often. One that hears calls again knocks sooner.
 const ABSENT_PERIOD: Time = 8 * SECOND;
-const FORGOTTEN_AFTER_MISSES: u8 = 12;
+const FORGOTTEN_AFTER_MISSES: u8 = 14;
 /// The turns of one round take no longer than this, so that a door is never far off.
 const TURNS_FOR: Time = 620 * MILLISECOND;
+const NEWCOMERS_WITHIN: Time = 3 * SECOND;
 const GUARD_MIN: Time = 2 * MILLISECOND;
 const GUARD_MAX: Time = 120 * MILLISECOND;
 /// A gap of one key-up lets the caller cut in with an order. Where that is longer than this, losing a copy costs less.
@@ -57,11 +58,13 @@ pub(crate) struct Roll {
     stations: BTreeMap<NodeId, Station>,
     /// How far from their times turns have lately been heard.
     jitter: Time,
+    /// When a station was last heard that had been absent, or unknown.
+    newcomer_at: Time,
 }
 
 impl Roll {
     pub fn new(timing: Timing, routine: Time) -> Self {
-        Self { timing, routine, stations: BTreeMap::new(), jitter: 0 }
+        Self { timing, routine, stations: BTreeMap::new(), jitter: 0, newcomer_at: LONG_AGO }
     }
 
     pub fn add(&mut self, id: NodeId) {
@@ -84,6 +87,9 @@ impl Roll {
     }
 
     pub fn hear(&mut self, now: Time, frame: &Frame, length: usize) {
+        if self.misses(frame.from).is_none() {
+            self.newcomer_at = now;
+        }
         self.add(frame.from);
         let Some(station) = self.stations.get_mut(&frame.from) else { return };
         (station.heard_at, station.misses) = (now, 0);
@@ -135,6 +141,11 @@ impl Roll {
         self.stations.values().any(|station| station.is_answering(now))
     }
 
+    /// People come in groups.
+    pub fn doors_for_newcomers(&self, now: Time) -> u8 {
+        if now - self.newcomer_at < self.timing.scaled(NEWCOMERS_WITHIN) { 3 } else { 0 }
+    }
+
     pub fn gap(&self) -> Time {
         let guard = GUARD_MIN + (3 * self.jitter).min(GUARD_MAX);
         guard.max(GUARD_MIN + self.timing.key_up.min(CUTTING_IN_MAX)) / MILLISECOND * MILLISECOND
@@ -142,7 +153,8 @@ impl Roll {
 
     /// How long a full turn for everyone takes.
     pub fn rotation(&self) -> Time {
-        (self.present() as Time + 2) * (self.timing.turn(Size::Full) + self.gap()) + 2 * self.timing.delay
+        (self.present() as Time + 2) * (self.timing.key_up + self.timing.air(self.timing.frame_bytes) + self.gap())
+            + 2 * self.timing.delay
     }
 
     /// The turns from this time on were no fair chance to be heard.

@@ -16,7 +16,7 @@ pub enum Size {
     /// A few readings, or a mayday.
     Medium,
     Full,
-    /// Three full frames.
+    /// Several full frames.
     Long,
 }
 
@@ -53,11 +53,19 @@ impl Timing {
     /// How many frames a turn holds, and of what length.
     pub fn frames(&self, size: Size) -> (usize, usize) {
         match size {
+            // The key-up would cost more than all that a small turn saves.
+            Size::Medium if self.is_slow_to_key_up() => (1, self.frame_bytes),
+            Size::Full if self.is_slow_to_key_up() => (2, self.frame_bytes),
+            Size::Long if self.is_slow_to_key_up() => (6, self.frame_bytes),
             Size::Short => (1, 50),
             Size::Medium => (1, 120),
             Size::Full => (1, self.frame_bytes),
-            Size::Long => (3, self.frame_bytes),
+            Size::Long => (4, self.frame_bytes),
         }
+    }
+
+    fn is_slow_to_key_up(&self) -> bool {
+        self.key_up > self.air(self.frame_bytes)
     }
 
     pub fn turn(&self, size: Size) -> Time {
@@ -71,7 +79,7 @@ impl Timing {
 
     /// A wait that suits 20 kbps and a key-up of 10 ms, made to suit a slower radio.
     pub fn scaled(&self, wait: Time) -> Time {
-        wait.max(wait / MILLISECOND * (self.turn(Size::Full) + self.delay) / 133)
+        wait.max(wait / MILLISECOND * (self.key_up + self.air(self.frame_bytes) + self.delay) / 133)
     }
 
     /// The unit in which a frame says how long the channel is taken.

@@ -31,6 +31,11 @@ impl<T> Endpoint<T> {
         self.net_key.get_or_insert_with(|| Box::new(NetKey::new(now, self.identity.draw_secret())))
     }
 
+    /// It has none from when it forgets a holder of the last until it next gives one out.
+    pub fn has_net_key(&self) -> bool {
+        self.net_key.is_some()
+    }
+
     /// Whether a peer that is to have our broadcasts should be sent their key.
     pub fn owes_net_key(&mut self, now: Time, peer: NodeId) -> bool {
         let tie = self.net_key(now).tie(now);

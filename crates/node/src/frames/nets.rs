@@ -99,6 +99,8 @@ impl Framing<'_> {
         let is_due = |nets: &mut Box<crate::peer::Nets>| nets.is_stirred || nets.due().is_some_and(|due| due <= now);
         let Some(mut nets) = self.peers.nets.take_if(is_due) else { return };
         nets.is_stirred = false;
+        // A radio that has just been revoked could read the rest of a long broadcast.
+        nets.all.iter_mut().filter(|_| !self.endpoint.has_net_key()).for_each(|net| net.access.drop_sequel());
         for net in &mut nets.all {
             self.review_net(net);
             if let Some(grant) = net.access.grant(now) {
@@ -208,7 +210,7 @@ impl Framing<'_> {
             // An order has so many copies that one unheard turn more likely means that the answer was lost.
             let has_orders =
                 self.peers[&id].exchange.as_ref().is_some_and(|with| with.outbox.has_any(Class::Orders, |_| true));
-            let is_silent = has_orders && matches!(sending.net.access.misses(id), Some(3 | 5));
+            let is_silent = has_orders && matches!(sending.net.access.misses(id), Some(2 | 4 | 7));
             if is_silent || sending.net.access.has_answered(id) {
                 self.give_up(id);
             }
@@ -222,11 +224,17 @@ impl Framing<'_> {
         if !is_lean {
             sending.net.bulk_at = now;
             self.align_summaries(sending);
+            let is_in_bulk = !has_orders && self.has_bulk(sending);
             let classes = [Class::Maydays, Class::Urgent, Class::Roster, Class::Archive];
-            let is_cut_short =
-                classes.map(|class| self.add_broadcasts(sending, class, FRAMES_FOR_LETTERS)).contains(&true);
-            let takes = if is_cut_short { Takes::Own } else { Takes::All };
+            let is_cut_short = |class| {
+                (is_in_bulk && class == Class::Roster) || self.add_broadcasts(sending, class, FRAMES_FOR_LETTERS)
+            };
+            let takes = if classes.map(is_cut_short).contains(&true) { Takes::Own } else { Takes::All };
+            sending.grant.load.make_room();
             while peers.iter().filter(|&&id| self.add_due_letter(sending, id, takes)).count() > 0 {}
+            if is_in_bulk {
+                self.add_bulk(sending);
+            }
         }
         let called = sending.net.access.plan(now, &mut sending.grant);
         for id in peers {

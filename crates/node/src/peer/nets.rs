@@ -16,6 +16,8 @@ pub struct Net {
     pub served_at: Time,
     /// When a burst last took more than what is urgent.
     pub bulk_at: Time,
+    /// When the last long broadcast of cards began.
+    pub cards_at: Time,
     /// Whether this standby has begun to call its head's children.
     pub stands_in: bool,
 }
@@ -65,6 +67,18 @@ pub struct OnNet {
     pub order_bursts: u8,
     pub last_order: Option<CommandId>,
     pub letter_at: Time,
+    /// When a caller may next tell this station who is present.
+    pub presence_at: Time,
+}
+
+impl OnNet {
+    /// After so many bursts, orders are a backlog.
+    const NEW_FOR_BURSTS: u8 = 3;
+
+    /// Whether this order is worth cutting into a round for.
+    pub fn is_new(&self, order: CommandId) -> bool {
+        self.order_bursts == 0 || (self.order_bursts < Self::NEW_FOR_BURSTS && self.last_order != Some(order))
+    }
 }
 
 /// Whether two nodes have no link of their own, so that only a net can join them.

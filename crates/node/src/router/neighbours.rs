@@ -27,10 +27,12 @@ impl Routing<'_> {
             wanted
                 .extend(tree.spare_neighbours(me).filter(|&id| self.incident.settings.neighbours || tree.is_post(id)));
         }
+        wanted.extend(self.units_on_net());
         wanted
     }
 
     pub fn choose_neighbours(&mut self) {
+        self.review_nets();
         let (parent, wanted) =
             (self.replica.parent(), [self.wanted_neighbours(), self.route.old_ways.clone()].concat());
         for (id, _) in self.peers.extract_if(.., |id, peer| peer.is_dialled && !wanted.contains(id)) {

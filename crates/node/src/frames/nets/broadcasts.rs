@@ -3,23 +3,27 @@
 //! Each station keeps its own outbox, and has its own frame composed. Frames that come out the same are then sent as one. So no
 //! station is given a record, or a form of one, that a private link would not have given it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::broadcast_overhead_bytes;
-use echelon_turns::Letter;
+use echelon_turns::{Letter, PARTS_MAX};
 
 use super::Sending;
 use super::letters::{AWAITED_MAX, Takes};
 use crate::frames::Framing;
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
-use crate::peer::{Class, Key, Part};
+use crate::peer::{Class, Key};
 
 /// At 30% loss, one station in 400 misses all the copies of an order's first burst.
 const FIRST_COPIES: usize = 5;
 const LATER_COPIES: usize = 2;
+/// How many cards make a long broadcast worth while, and about how many it holds.
+const BULK_CARDS_MIN: usize = 60;
+const BULK_CARDS_MAX: usize = 320;
+const BULK_PERIODS: Time = 3;
 /// How many frames of different orders go in one burst.
 const ORDER_FRAMES_MAX: usize = 3;
 /// How long after an order its stations are asked for receipts in every round, in the net's periods.
@@ -35,6 +39,10 @@ pub(super) fn is_shareable(key: Key) -> bool {
     !matches!(key, Key::Advert | Key::Message(_) | Key::Gap(_) | Key::Watermark | Key::Confirmation(_))
 }
 
+fn is_card(key: &Key) -> bool {
+    matches!(key, Key::Card(_))
+}
+
 impl Framing<'_> {
     /// Returns whether there were any.
     pub(super) fn add_orders(&mut self, sending: &mut Sending) -> bool {
@@ -47,10 +55,9 @@ impl Framing<'_> {
                 continue;
             }
             owed.push(id);
+            let Some(order) = exchange.last_waiting_order() else { continue };
             let on_net = exchange.on_net.get_or_insert_default();
-            let awaited = |key| if let Key::Command(id, Part::Body | Part::Cancel) = key { Some(id) } else { None };
-            let Some(order) = exchange.outbox.waiting(Class::Orders).filter_map(awaited).last() else { continue };
-            if on_net.order_bursts == 0 {
+            if on_net.is_new(order) {
                 copies = FIRST_COPIES;
                 sending.net.access.expect(id, until);
             }
@@ -120,8 +127,12 @@ impl Framing<'_> {
         let mut able: Vec<NodeId> =
             sending.peers.iter().copied().filter(|&id| self.can_share(sending, id) && has_window(id)).collect();
         able.sort_unstable();
-        for &id in &able {
-            self.peers.exchange_mut(id).into_iter().for_each(|exchange| _ = exchange.outbox.next_waiting(class));
+        // Each outbox makes keys of its maydays one at a time, and in an order of its own.
+        let next = able.iter().filter_map(|&id| self.peers.exchange_mut(id)?.outbox.next_waiting(class)?.event());
+        for mayday in Vec::from_iter(next.filter(|_| class == Class::Maydays)) {
+            for &id in &able {
+                self.peers.exchange_mut(id).into_iter().for_each(|exchange| exchange.outbox.call_up(mayday));
+            }
         }
         let outboxes = || able.iter().filter_map(|&id| Some((id, &self.peers[&id].exchange.as_ref()?.outbox)));
         let mut firsts: Vec<Key> =
@@ -145,18 +156,94 @@ impl Framing<'_> {
             return Some(false);
         }
         let is_cut = least + overhead > load.room(None);
-        let fill_bytes = Some(load.room(None).saturating_sub(overhead).max(least));
-        let outboxes = || audience.iter().filter_map(|id| self.peers[id].exchange.as_ref()).map(|with| &with.outbox);
-        let is_for_all = |&key: &Key| is_shareable(key) && outboxes().all(|outbox| outbox.is_waiting(class, key));
-        let keys =
-            outboxes().next()?.waiting(class).skip_while(|&key| key < first).take(8 * KEYS_MAX).filter(is_for_all);
-        let keys: Vec<_> = keys.take(KEYS_MAX).map(|key| (class, key)).collect();
+        let fill_bytes = load.room(None).saturating_sub(overhead).max(least);
+        let keys = (class != Class::Orders || is_cut).then(|| self.keys_for_all(&audience, class, first));
+        self.say_once(
+            sending,
+            &audience,
+            keys,
+            fill_bytes,
+            if is_cut { LATER_COPIES + usize::from(class == Class::Orders) } else { copies },
+        )
+        .then_some(true)
+    }
 
+    /// From `first` on.
+    fn keys_for_all(&self, audience: &[NodeId], class: Class, first: Key) -> Vec<(Class, Key)> {
+        let outboxes: Vec<_> =
+            audience.iter().filter_map(|id| self.peers[id].exchange.as_ref()).map(|with| &with.outbox).collect();
+        let is_for_all = |&key: &Key| is_shareable(key) && outboxes.iter().all(|outbox| outbox.is_waiting(class, key));
+        let keys = outboxes.iter().take(1).flat_map(|outbox| outbox.waiting(class)).skip_while(|&key| key < first);
+        keys.filter(is_for_all).take(KEYS_MAX).map(|key| (class, key)).collect()
+    }
+
+    /// The stations that are each owed many records of the roster.
+    fn owed_bulk(&self, sending: &Sending) -> Vec<NodeId> {
+        let is_owed_many = |id: &NodeId| {
+            let outbox = self.peers[id].exchange.as_ref().map(|with| &with.outbox);
+            outbox.is_some_and(|outbox| outbox.waiting(Class::Roster).filter(is_card).nth(BULK_CARDS_MIN).is_some())
+        };
+        let able = sending.peers.iter().copied().filter(|&id| self.can_share(sending, id));
+        Vec::from_iter(able.filter(is_owed_many).collect::<BTreeSet<_>>())
+    }
+
+    pub(super) fn has_bulk(&self, sending: &Sending) -> bool {
+        self.owed_bulk(sending).len() > 1
+    }
+
+    /// Frame by frame, ten stations would need each card sent three times over, and a stub each time. So cards go in one long
+    /// broadcast, of which any half of the frames will do. It has those that most stations lack.
+    pub(super) fn add_bulk(&mut self, sending: &mut Sending) {
+        // No station has a turn while one is on the air.
+        if self.now - sending.net.cards_at < BULK_PERIODS * sending.net.access.period() {
+            return;
+        }
+        sending.net.cards_at = self.now;
+        let (mut audience, mut lacked) = (self.owed_bulk(sending), BTreeMap::<Key, usize>::new());
+        for exchange in audience.iter().filter_map(|id| self.peers[id].exchange.as_ref()) {
+            exchange.outbox.waiting(Class::Roster).filter(is_card).for_each(|key| *lacked.entry(key).or_default() += 1);
+        }
+        let mut cards = Vec::from_iter(lacked);
+        cards.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        let cards: BTreeSet<Key> = cards.into_iter().take(BULK_CARDS_MAX).map(|(key, _)| key).collect();
+        // A station is given again what it has, so that its frame is like the others'. It is never given what it should not hold.
+        for &id in &audience {
+            let Some(exchange) = self.peers.exchange_mut(id) else { continue };
+            for &key in &cards {
+                if matches!(key, Key::Card(device) if exchange.interest.wants_card(self.replica, device, self.replica.crew_of(device)))
+                {
+                    exchange.outbox.mark(Class::Roster, key);
+                }
+            }
+        }
+        let may_have = |id: &NodeId, key: Key| {
+            self.peers[id].exchange.as_ref().is_some_and(|it| it.outbox.is_waiting(Class::Roster, key))
+        };
+        let counts: Vec<usize> =
+            audience.iter().map(|id| cards.iter().filter(|&&key| may_have(id, key)).count()).collect();
+        let (most, mut counts) = (counts.iter().copied().max().unwrap_or(0), counts.into_iter());
+        audience.retain(|_| counts.next().is_some_and(|count| 10 * count >= 9 * most));
+        let keys = cards.into_iter().filter(|&key| audience.iter().all(|id| may_have(id, key)));
+        let keys = keys.map(|key| (Class::Roster, key)).collect();
+        let overhead = broadcast_overhead_bytes(&audience.iter().map(|id| id.0).collect::<IdSet>());
+        let fill_bytes = (PARTS_MAX * sending.grant.load.part_bytes()).saturating_sub(overhead).max(1);
+        self.say_once(sending, &audience, Some(keys), fill_bytes, 2);
+    }
+
+    /// With no keys it takes orders. Returns whether anything went.
+    fn say_once(
+        &mut self,
+        sending: &mut Sending,
+        audience: &[NodeId],
+        keys: Option<Vec<(Class, Key)>>,
+        fill_bytes: usize,
+        copies: usize,
+    ) -> bool {
         let mut alike: BTreeMap<Vec<u8>, Vec<_>> = BTreeMap::new();
-        for id in audience {
-            let carries = if class == Class::Orders && !is_cut { Carries::Orders } else { Carries::Keys(keys.clone()) };
-            let turn = Turn { carries, is_bulk: true, fill_bytes, ..Turn::default() };
-            if let Some(Filled { payload, ask, token }) = self.compose(id, turn, item_bytes) {
+        for &id in audience {
+            let carries = keys.clone().map_or(Carries::Orders, Carries::Keys);
+            let turn = Turn { carries, is_bulk: true, fill_bytes: Some(fill_bytes), ..Turn::default() };
+            if let Some(Filled { payload, ask, token }) = self.compose(id, turn, sending.net.item_bytes()) {
                 alike.entry(payload).or_default().push((id, ask, token));
                 sending.net.access.expect(id, self.now);
             }
@@ -164,8 +251,8 @@ impl Framing<'_> {
         let has_sent = !alike.is_empty();
         for (payload, frames) in alike {
             let bytes = self.endpoint.seal_broadcast(self.now, &payload, frames);
-            sending.grant.load.add(Letter { to: None, bytes }, if is_cut { copies.max(LATER_COPIES) } else { copies });
+            sending.grant.load.add(Letter { to: None, bytes }, copies);
         }
-        has_sent.then_some(true)
+        has_sent
     }
 }

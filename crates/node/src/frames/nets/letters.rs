@@ -7,9 +7,9 @@ use echelon_turns::{Letter, Need};
 
 use super::Sending;
 use super::broadcasts::is_shareable;
-use crate::frames::Framing;
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
+use crate::frames::{Framing, Sent};
 use crate::peer::{Class, Net};
 
 /// An acknowledgment tells of nine frames, so no more than this many go without one.
@@ -20,6 +20,9 @@ const DOUBLED_BYTES_MAX: usize = 60;
 const ROOM_BYTES_MIN: usize = 24;
 /// A hello that is not for the caller is answered in a later turn, if that unit is there at all.
 const HELLO_PERIODS_MAX: Time = 30 * SECOND;
+/// Each station has its own list of who is present. This keeps news of that to a tenth of the air while a division starts.
+const PRESENCE_BYTES_PER_PERIOD: Time = 16;
+const PRESENCE_REST_MAX: Time = 10 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Takes {
@@ -121,7 +124,8 @@ impl Framing<'_> {
                     Carries::All(exchange.scheduler.shares.choose_lead(|class| due[class as usize]))
                 }
             };
-            let has_presence = is_whole && role.tells_presence;
+            let is_rested = exchange.on_net.as_ref().is_none_or(|on_net| on_net.presence_at <= now);
+            let has_presence = is_whole && role.tells_presence && is_rested;
             Some(Turn { carries, has_presence, is_probe, is_bulk: true, fill_bytes: Some(room), ..Turn::default() })
         };
         // The first try may only have cut a long record into pieces.
@@ -130,6 +134,12 @@ impl Framing<'_> {
             let second = Turn { goes_empty, ..turn(self)? };
             self.compose(id, second, item_bytes)
         })?;
+        let report_bytes =
+            |sent: &Sent| if let Sent::Presence(_, report) = sent { postcard::to_stdvec(report).ok() } else { None };
+        if let Some(report) = token.iter().find_map(report_bytes).filter(|_| !role.is_upstream) {
+            let rest = sending.net.access.period() * report.len() as Time / PRESENCE_BYTES_PER_PERIOD;
+            self.peers.exchange_mut(id)?.on_net.get_or_insert_default().presence_at = now + rest.min(PRESENCE_REST_MAX);
+        }
         let key_room = if owes_key { room.saturating_sub(payload.len()) } else { 0 };
         let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
         let is_doubled = sending.grant.size.is_none() && bytes.len() <= DOUBLED_BYTES_MAX;

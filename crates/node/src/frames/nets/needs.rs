@@ -1,6 +1,6 @@
 //! How much a node wants a net's air.
 
-use echelon_crdt::{LONG_AGO, SECOND, Time};
+use echelon_crdt::{CommandId, LONG_AGO, SECOND, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_turns::Need;
 
@@ -11,6 +11,12 @@ use crate::peer::{Class, Exchange, Key, Net, Part};
 const CONFIRMED_FOR: Time = 2 * SECOND;
 
 impl Exchange {
+    /// No one waits for a header alone.
+    pub(super) fn last_waiting_order(&self) -> Option<CommandId> {
+        let awaited = |key| if let Key::Command(id, Part::Body | Part::Cancel) = key { Some(id) } else { None };
+        self.outbox.waiting(Class::Orders).filter_map(awaited).last()
+    }
+
     /// Whether a class has anything that is not yet on its way.
     pub(super) fn has_fresh(&self, class: Class, is_upstream: bool) -> bool {
         self.outbox.has_waiting(class)
@@ -56,8 +62,8 @@ impl Framing<'_> {
             outbox.owes_criticals(class)
                 || if unacknowledged { outbox.has_any(class, counts) } else { outbox.waiting(class).any(counts) }
         };
-        let is_first_burst = exchange.on_net.as_ref().is_none_or(|on_net| on_net.order_bursts == 0);
-        if is_first_burst && has(Class::Orders, |key| matches!(key, Key::Command(_, Part::Body | Part::Cancel))) {
+        let is_new = |order| exchange.on_net.as_ref().is_none_or(|on_net| on_net.is_new(order));
+        if !is_reserve && exchange.last_waiting_order().is_some_and(is_new) {
             Need::Order
         } else if has(Class::Maydays, |_| true) || has(Class::Urgent, |key| !matches!(key, Key::Receipts(..))) {
             Need::Urgent
