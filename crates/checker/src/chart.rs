@@ -181,8 +181,13 @@ impl Chart {
         if self.deputy() == Some(node) { DEPUTY_NAME.to_owned() } else { self.births.name(self.born(node)) }
     }
 
+    /// An added unit is found by its code too, as a node may hear of it before it has its name.
     pub fn find(&self, name: &str) -> Option<NodeId> {
-        self.births.find(name).map(|born| self.slot(born)).or(self.deputy().filter(|_| name == DEPUTY_NAME))
+        self.births
+            .find(name)
+            .map(|born| self.slot(born))
+            .or(self.deputy().filter(|_| name == DEPUTY_NAME))
+            .or_else(|| self.added_by_code(name))
     }
 
     /// The crew in which the radio of this code was enrolled, if it is the code of an enrolled radio.

@@ -1,4 +1,4 @@
-//! Where an enrolled radio's code stood for its name.
+//! Where the code of an enrolled radio or an added unit stood for its name.
 
 use std::collections::BTreeMap;
 
@@ -16,10 +16,17 @@ impl Codes {
         let names: Vec<&String> = match reply {
             Reply::Events(page) => page.events.iter().map(|event| &event.origin).collect(),
             Reply::Maydays(list) => list.maydays.iter().map(|mayday| &mayday.device).collect(),
-            Reply::Commands(list) => list.commands.iter().map(|command| &command.target).collect(),
+            Reply::Commands(list) => {
+                list.commands.iter().flat_map(|command| command.to.iter().chain([&command.target])).collect()
+            }
+            Reply::Roster(roster) if !setup.header.additions.is_empty() => {
+                roster.members.iter().map(|member| &member.crew).collect()
+            }
             _ => return,
         };
-        for code in names.into_iter().filter(|name| setup.tree.find(name).is_none()) {
+        for code in
+            names.into_iter().filter(|name| setup.tree.find(name).is_none() || setup.tree.added_by_code(name).is_some())
+        {
             self.0.entry((read.node, code.clone())).or_insert([read; 2])[1] = read;
         }
     }

@@ -120,6 +120,10 @@ impl Commands {
         shown: Wording<&str>,
         findings: &mut Findings,
     ) -> Id {
+        let name = |given: &str| setup.tree.added_by_code(given).map(|unit| setup.tree.name(unit));
+        let [issuer, to, target] = [Some(shown.issuer), shown.to, shown.target].map(|given| given.and_then(name));
+        let (issuer, to) = (issuer.as_deref().unwrap_or(shown.issuer), to.as_deref().or(shown.to));
+        let shown = Wording { issuer, to, target: target.as_deref().or(shown.target), ..shown };
         let id = self.id(text);
         let Name { wording, codes, .. } = &mut self.names[id.0 as usize];
         let (first, known) = wording.get_or_insert_with(|| {

@@ -75,7 +75,8 @@ fn may_have_code(truth: &Truth, node: NodeId, code: &str, at: Micros) -> bool {
         device == node && !is_revocation && may_be_saved && (crew.is_none() || crew == home)
     };
     let has_used = |device| facts.events.of(device).logs.iter().any(|log| log.name.split('.').next() == Some(code));
-    facts.changes.iter().any(enrols) && (has_used(node) || !truth.devices().any(has_used))
+    let was_added = truth.tree.added_with(node).is_some() && truth.tree.home(node) == home;
+    (was_added || facts.changes.iter().any(enrols)) && (has_used(node) || !truth.devices().any(has_used))
 }
 
 /// A state that a node shows has its cause, and what it has seen cancelled never stands there again.

@@ -155,7 +155,7 @@ impl<'a> Replay<'a> {
         let is_bound = if truth.is_one_act(order) {
             is_now(truth.placements.maybe_in(device, order.issuer)) && truth.listed(order, device) != Some(false)
         } else {
-            is_now(truth.maybe_bound(order, device)) && (truth.tree.is_unit(order.target) || order.target == device)
+            is_now(truth.may_take(order, device)) && (truth.tree.is_unit(order.target) || order.target == device)
         };
         findings.check(Promise::OnceInOrder, is_bound, || format!("{}, which did not bind it then", what()));
         // A repeat may come from a node that can't know the command's age. What is applied must be proved.

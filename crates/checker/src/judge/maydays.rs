@@ -64,7 +64,9 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
         for case in by_unit.get(&scope).into_iter().flatten() {
             let mut in_scope = truth.placements.surely_in(case.device, scope);
             if truth.tree.is_device(node) {
-                in_scope = in_scope.and(&truth.placements.surely_in(node, scope));
+                in_scope = in_scope
+                    .and(&truth.placements.surely_in(node, scope))
+                    .within(knows_team_by(truth, list.read), NEVER);
             }
             let before = listings.get(&(node, case.id)).copied();
             let look =
@@ -81,6 +83,12 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
             }
         }
     }
+}
+
+/// By when a device had heard of each move of its crew so far.
+fn knows_team_by(truth: &Truth, Read { node, at, .. }: Read) -> Micros {
+    let moves = truth.placements.of(node).crews_at(at).iter().flat_map(|&crew| truth.chains().transfers(crew));
+    moves.filter(|moved| moved.call.sent <= at).map(|moved| truth.heard_of(moved.call, node)).max().unwrap_or(0)
 }
 
 /// At the check, a list that is given as current has no mayday of a device that is elsewhere.

@@ -1,4 +1,4 @@
-//! That a node which shows a radio's code gets its name in time.
+//! That a node which shows a radio's or a unit's code gets its name in time.
 
 use crate::chart::TOP;
 use crate::findings::{Breach, Findings};
@@ -10,9 +10,22 @@ use crate::truth::Truth;
 pub fn judge(truth: &Truth, findings: &mut Findings) {
     let faults = &truth.facts.faults;
     for ((node, code), [first, last]) in &truth.facts.codes.0 {
+        if let Some(unit) = truth.tree.added_by_code(code) {
+            let is_due = truth.chains().addition(unit).is_some_and(|call| truth.heard_of(call, *node) < last.sent);
+            findings.check_as(
+                Breach::unsettled_if(last.is_final),
+                Promise::Converged,
+                !is_due && !last.is_final,
+                || format!("{} had only the code {code} for {}", truth.shown(*last), truth.name(unit)),
+            );
+            continue;
+        }
+        // The post that added a crew has enrolled its first radios.
+        let added = truth.tree.crew_of_code(code).and_then(|crew| truth.chains().addition(crew));
+        let posts = [TOP, added.map_or(TOP, |call| call.node)];
         // After either loss, the name may be on no disk in reach.
-        let is_kept = [TOP, *node].iter().all(|&node| !faults.of(node).lost_disk_within(0, last.at));
-        let path = truth.path(*node, TOP).within(first.at, NEVER);
+        let is_kept = posts.iter().chain([node]).all(|&node| !faults.of(node).lost_disk_within(0, last.at));
+        let path = truth.path(*node, TOP).and(&truth.path(*node, posts[1])).within(first.at, NEVER);
         // The check has its own rule.
         let due = truth.deadline(&path, *node, TOP, Direction::Down).filter(|_| is_kept && !last.is_final);
         findings.check_as(Breach::Late, Promise::Converged, due.is_none_or(|due| last.sent <= due), || {

@@ -40,8 +40,11 @@ impl Bounds {
             Self { joins: Vec::new(), leaves: Vec::new(), unsettled: Spans::default(), capabilities: BTreeMap::new() };
         for &device in truth.placements.visitors(&unit) {
             let (maybe, surely) = (truth.placements.maybe_in(device, unit), truth.placements.surely_in(device, unit));
+            let maybe = maybe.or(&truth.placements.carried_in(device, unit));
             bounds.joins.extend(maybe.first());
-            bounds.leaves.extend(surely.around(0).map(|span| span.1));
+            bounds
+                .leaves
+                .extend(surely.around(0).map(|span| span.1.min(truth.placements.first_carried_out(device, unit))));
             for (start, end) in maybe.minus(&surely).or(&truth.placements.of(device).swaps).iter() {
                 let path = truth.steady(device, TOP).and(&truth.steady(unit, TOP)).within(end, NEVER);
                 let known = path.iter().find(|(start, end)| end - start >= GRACE).map_or(NEVER, |span| span.0 + GRACE);

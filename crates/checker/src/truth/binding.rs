@@ -36,6 +36,22 @@ impl Truth<'_> {
         self.bound(order, device, Certainty::Maybe, &|_| Vec::new()).and(&life)
     }
 
+    /// The same for a node that has news of the device and news of the tree from different times.
+    pub fn seemed_bound(&self, order: &Order, device: NodeId) -> Spans {
+        self.maybe_bound(order, device).or(&self.placements.carried_in(device, self.reach(order)))
+    }
+
+    /// When a device may have taken a command. One that was on its way as the device's unit saved a move still binds it, until
+    /// it has heard of that.
+    pub fn may_take(&self, order: &Order, device: NodeId) -> Spans {
+        let bound = self.maybe_bound(order, device);
+        let units = self.placements.of(device).units.iter();
+        let moves = units.flat_map(|&unit| self.chains().transfers(unit).iter().map(move |moved| (unit, moved.saved)));
+        let crossed = moves.filter(|&(_, saved)| order.sent <= saved && saved != NEVER && bound.contains(saved));
+        let unheard: Spans = crossed.map(|(unit, saved)| (saved, self.heard_by(device, unit, saved))).collect();
+        bound.or(&unheard)
+    }
+
     fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {
         let inside = self.placements.inside(device, self.reach(order), certainty, paper);
         if self.tree.is_device(order.target) || self.chains().has_stayed(order.target, NEVER) {

@@ -54,7 +54,7 @@ impl Truth<'_> {
         } else if self.surely_bound(order, device).covers(since, before) {
             Some(true)
         } else {
-            let may_be_in = self.maybe_bound(order, device).touches(since, before);
+            let may_be_in = self.seemed_bound(order, device).touches(since, before);
             (!may_be_in && !self.may_hear_of_old_visit(order, device)).then_some(false)
         }
     }

@@ -218,9 +218,12 @@ impl<'a> Truth<'a> {
     }
 
     /// Whether a command binds a unit or anything in it at the check. `None` for one whose target has left its
-    /// issuer's unit: it binds no one, but still stands.
+    /// issuer's unit, or has gone: it binds no one, but still stands.
     pub fn binds(&self, order: &Order, unit: NodeId) -> Option<bool> {
         let placements = &self.placements;
+        if !self.tree.exists(order.target) && self.units_above(order.target).contains(&unit) {
+            return None;
+        }
         let related = placements.ends_in(order.target, unit) || placements.ends_in(unit, order.target);
         let strayed = !placements.ends_in(order.target, order.issuer);
         (!strayed || !(related || self.tree.commands(unit, order.issuer))).then_some(related)

@@ -22,6 +22,8 @@ pub(super) struct Petition {
     nodes: VecDeque<NodeId>,
     /// Some of it may have been made, so it is asked for until it all is.
     has_begun: bool,
+    /// How many disks the post had lost when it was first asked.
+    losses: u32,
 }
 
 impl Conductor {
@@ -34,7 +36,8 @@ impl Conductor {
             TreeChange::MoveUnit { unit, parent } => self.expect_move(unit, parent),
             TreeChange::ReplaceRelay { .. } | TreeChange::Retire { .. } => {}
         }
-        self.petition(Petition { id, post, change, nodes, has_begun: false });
+        let losses = self.contact(post).disks.losses;
+        self.petition(Petition { id, post, change, nodes, has_begun: false, losses });
     }
 
     pub(super) fn petition(&mut self, petition: Petition) {
@@ -96,7 +99,7 @@ impl Conductor {
 
     /// Gives the names of those whom the reply retires.
     fn follow_grant(&mut self, at: Micros, petition: &Petition, node: NodeId, reply: Reply) -> Vec<String> {
-        let &Petition { post, change, .. } = petition;
+        let &Petition { post, change, losses, .. } = petition;
         match (change, reply) {
             (TreeChange::ReplaceRelay { unit, stolen }, Reply::UnitAdded(added)) => {
                 self.plan_chore(at, Chore::SwapRelay { unit, stolen, key: added.key });
@@ -106,7 +109,7 @@ impl Conductor {
             (_, Reply::UnitRetired(retired)) => {
                 let names = [retired.units, retired.devices].concat();
                 let nodes = names.iter().filter_map(|name| self.tree().find(name)).collect();
-                let farewell = Farewell { post, losses: self.contact(post).disks.losses, unit: node, nodes };
+                let farewell = Farewell { post, losses, unit: node, nodes };
                 self.plan_chore(at + RETIRED_RUN_FOR, Chore::Dismiss(farewell));
                 return names;
             }

@@ -18,7 +18,7 @@ impl Replay<'_> {
         let what =
             || format!("{} had {} {pending} times as pending its cancellation", self.what(roll), truth.name(device));
         let is_target = (truth.tree.is_unit(order.target) || device == order.target)
-            && truth.maybe_bound(order, device).touches(0, at);
+            && truth.seemed_bound(order, device).touches(0, at);
         findings.check(Promise::TrueAcknowledgments, applied.max(pending).max(left) <= i64::from(is_target), what);
         if roll.read.node != order.issuer || at + GRACE >= order.expiry.0 {
             return;

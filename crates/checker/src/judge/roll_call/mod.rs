@@ -333,7 +333,7 @@ impl<'a> Replay<'a> {
         }
         if self.is_in(RollList::Maybe, device) {
             let placement = truth.placements.of(device);
-            let has_cause = truth.maybe_bound(self.order, device).touches(0, roll.read.at)
+            let has_cause = truth.seemed_bound(self.order, device).touches(0, roll.read.at)
                 && (placement.was_replaced() || placement.has_shifted(0, roll.read.at));
             findings
                 .check(Promise::TrueAcknowledgments, has_cause && places == [0; 3], || what("had no cause to doubt"));

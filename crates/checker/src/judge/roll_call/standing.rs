@@ -26,7 +26,7 @@ impl Replay<'_> {
         let has_left = left > 0 && !self.may_be_overruled(device);
         let is_right = match places.iter().sum() {
             0 => !(self.is_complete && is_target && stayed),
-            1 => is_target && truth.maybe_bound(order, device).touches(0, at) && !(stayed && has_left),
+            1 => is_target && truth.seemed_bound(order, device).touches(0, at) && !(stayed && has_left),
             _ => false,
         };
         let what = || {
@@ -53,7 +53,7 @@ impl Replay<'_> {
                 && self.was_target(device, at);
             findings.check(Promise::TrueAcknowledgments, !is_dropped, || format!("{}, having had it in doubt", what()));
         } else if !roll.stale {
-            let joined = !truth.is_one_act(order) && truth.maybe_bound(order, device).touches(order.sent, at);
+            let joined = !truth.is_one_act(order) && truth.seemed_bound(order, device).touches(order.sent, at);
             let is_right = joined || truth.listed(order, device) != Some(false);
             findings.check(Promise::TrueAcknowledgments, is_right, || format!("{}, which was no target", what()));
         }
@@ -80,7 +80,7 @@ impl Replay<'_> {
     fn has_own_doubt(&self, device: NodeId) -> bool {
         let (truth, order, placement) = (self.truth, self.order, self.truth.placements.of(device));
         let has_started = |node, since| truth.facts.faults.of(node).started_within(since, NEVER);
-        let left = truth.maybe_bound(order, device).iter().last().map_or(0, |(_, until)| until);
+        let left = truth.seemed_bound(order, device).iter().last().map_or(0, |(_, until)| until);
         let is_blurred = left.saturating_add(AGE_ERROR_MAX) >= order.sent
             || (placement.has_shifted(left + 1, NEVER)
                 && placement.units.iter().chain([&device]).any(|&node| has_started(node, left)));
