@@ -147,3 +147,28 @@ fn a_cancellation_follows_the_heir_of_a_radio_that_showed_the_order_and_was_neve
         assert_eq!(cluster.at(issuer).roll_call(&id).pending, [""; 0], "on {issuer}");
     }
 }
+
+/// Its team's restart loses the time of the radio's last move, and its next move tells that again.
+#[test]
+fn a_name_in_doubt_stays_when_a_later_move_dates_its_stay() {
+    let mut cluster = Cluster::ready("1x2x2x1", 1);
+    let (radio, id) = ("d1-s2-c1-u1", cluster.at("ic").evacuate(CREW));
+    cluster.run_for(MINUTE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.cut("d1-s2");
+    let ridge = cluster.cut(radio);
+    for crew in [CREW, "d1-s2-c1"] {
+        cluster.at(radio).call(place(crew)).unwrap();
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.mend(ridge);
+    cluster.run_for(MINUTE);
+    ["d1-s2", "d1-s2-c1", "d1-s2-c2"].iter().for_each(|unit| cluster.restart(unit, StartDisk::Kept));
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).maybe_left, [radio]);
+    move_to(&mut cluster, radio, "d1-s2-c2");
+    cluster.run_for(MINUTE);
+    let roll = cluster.at("ic").roll_call(&id);
+    assert_eq!([roll.left, roll.maybe_left].concat(), [radio], "bug 943");
+}
