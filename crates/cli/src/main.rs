@@ -19,7 +19,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::session::NamedNode;
-use crate::verbs::{device, enrol, events, maydays, orders, picture};
+use crate::verbs::{device, enrol, events, maydays, orders, picture, units};
 
 macro_rules! examples {
     ($($line:literal),*) => { concat!("Examples:", $("\n  echelon ", $line),*) };
@@ -150,6 +150,16 @@ enum Command {
     /// Shut a stolen radio out, and take it off the roster
     #[command(after_help = examples!("revoke d1-s1-c1-u1"))]
     Revoke(enrol::RevokeArgs),
+    /// Add, move, re-address or retire a unit, on a command post
+    #[command(subcommand, after_help = examples!(
+        "unit add \"Engines 9\" --under d2 --address 192.0.2.7:17000",
+        "unit move d1-s2 --under d2",
+        "unit retire d1-s1-c2"
+    ))]
+    Unit(units::UnitVerb),
+    /// List the units, and whom each is under
+    #[command(after_help = examples!("units", "units d1-s2"))]
+    Units(NamedNode),
     /// Say that an earlier release's roster shows the right capabilities, once you have checked them
     #[command(after_help = examples!("confirm-capabilities incident/nodes/ic"))]
     ConfirmCapabilities {
@@ -225,6 +235,8 @@ impl Command {
             Self::Move(args) => device::move_to(args),
             Self::Enrol(args) => enrol::enrol(args),
             Self::Revoke(args) => enrol::revoke(args),
+            Self::Unit(verb) => units::unit(verb),
+            Self::Units(node) => units::units(node.into()),
             Self::Capabilities(args) => device::capabilities(args),
         }
         .map(|()| ExitCode::SUCCESS)

@@ -1,7 +1,7 @@
 //! `enrol` and `revoke`
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use echelon_api::{NewDevice, NodeState, Request, Revocation, Revoked, UnitQuery};
@@ -11,7 +11,7 @@ use echelon_incident::name;
 use super::KeyArg;
 use crate::output::{command, line};
 use crate::parse;
-use crate::session::{SessionArgs, call};
+use crate::session::{Session, SessionArgs, call};
 
 #[derive(clap::Args)]
 pub struct EnrolArgs {
@@ -41,6 +41,14 @@ pub struct EnrolArgs {
     session: SessionArgs,
 }
 
+/// Where a new node's folder is made, and where that node listens.
+#[derive(Clone, Copy)]
+pub(super) struct FolderPlace<'a> {
+    pub dir: &'a Path,
+    pub out: Option<&'a Path>,
+    pub listen: Option<SocketAddr>,
+}
+
 pub fn enrol(args: EnrolArgs) -> Result<()> {
     let session = args.session.open()?;
     let device = name::tidy(&args.device);
@@ -62,20 +70,14 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
             let holders = Vec::from_iter(roster.members.iter().filter(|member| member.device == enrolled.device));
             let fate = if holders.is_empty() { "has been revoked since" } else { "another radio has that name now" };
             // An earlier release names no radios.
-            let is_live = holders.iter().any(|holder| holder.radio.is_none() || holder.radio == spare.radio(&enrolled));
+            let is_live =
+                holders.iter().any(|holder| holder.radio.is_none() || holder.radio == spare.code(&enrolled.key));
             anyhow::ensure!(is_live, "{device:?} was enrolled by this request, but {fate}; nothing was changed");
             enrolled.doubt_key(roster.unheard);
             enrolled
         }
         None => {
-            // An earlier release gives none.
-            let theirs = session.status()?.fingerprint;
-            anyhow::ensure!(
-                theirs.is_empty() || theirs == spare.fingerprint(),
-                "{device:?} was not enrolled, as it could not link: the node that was called has another catalogue than {}, \
-                 or is of another incident. Give that file the node's catalogue",
-                args.session.target.dir.join("settings.toml").display()
-            );
+            require_same_incident(&session, &spare, &args.session.target.dir, &format!("{device:?} was not enrolled"))?;
             call!(session, Request::Enrol { device: new, key: args.key.key } => Enrolled)?
         }
     };
@@ -89,6 +91,18 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
         words.extend(spare.displaced_crews(&enrolled.crew).iter().map(|(crew, at)| format!("--peer={crew}={at}")));
         line(format_args!("Copy its folder to it, and start it: {}", command(&words)?))
     })
+}
+
+pub(super) fn require_same_incident(session: &Session, spare: &SpareFolder, dir: &Path, refusal: &str) -> Result<()> {
+    // An earlier release gives none.
+    let theirs = session.status()?.fingerprint;
+    anyhow::ensure!(
+        theirs.is_empty() || theirs == spare.fingerprint(),
+        "{refusal}, as it could not link: the node that was called has another catalogue than {}, or is of another \
+         incident. Give that file the node's catalogue",
+        dir.join("settings.toml").display()
+    );
+    Ok(())
 }
 
 #[derive(clap::Args)]

@@ -8,6 +8,7 @@ pub mod maydays;
 pub mod orders;
 pub mod picture;
 mod roll_call;
+pub mod units;
 
 use crate::parse;
 

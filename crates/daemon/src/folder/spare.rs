@@ -1,11 +1,11 @@
 //! The folder of a device that is enrolled in a running incident, or of the relay of a unit that is added to it.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use echelon_api::{Enrolled, UnitAdded};
-use echelon_incident::{Credentials, Incident, Tier};
+use echelon_incident::{Credentials, Incident, NodeId, Tier};
 
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -43,7 +43,7 @@ impl SpareFolder {
         if spare.first_reply::<IgnoredAny>().is_some() {
             return Ok(spare);
         } else if has_predecessor {
-            let busy = "a node of this name is running; give a new device another name, or to replace that radio, \
+            let busy = "a node of this name is running; give a new one another name, or to replace that radio, \
                         stop it or name another folder with --out";
             spare.predecessor = Some(spare.folder.claim().map_err(|_| busy).at(path)?);
         } else {
@@ -70,9 +70,22 @@ impl SpareFolder {
         (Some(request) == self.request).then_some(enrolled)
     }
 
-    /// What the roster calls the radio that has this key.
-    pub fn radio(&self, enrolled: &Enrolled) -> Option<String> {
-        Credentials::from_text(&enrolled.key).map(|credentials| self.incident.tree.code(credentials.node))
+    /// That of the radio or unit which has this key.
+    pub fn code(&self, key: &str) -> Option<String> {
+        Credentials::from_text(key).map(|credentials| self.incident.tree.code(credentials.node))
+    }
+
+    pub fn has_nets(&self) -> bool {
+        self.incident.settings.net.is_some()
+    }
+
+    /// If the whole incident is on this machine's loopback, the first free port after those that `init` gave out.
+    pub fn free_local_address(&self, taken: &[SocketAddr]) -> Option<SocketAddr> {
+        let is_local = self.book.roaming_address().is_none() && taken.iter().all(|taken| taken.ip().is_loopback());
+        let ic = self.book.get(NodeId::IC).filter(|_| is_local)?;
+        let deputy = u16::try_from(u32::from(ic.port()) + self.incident.founding.node_count()).ok()?;
+        let mut addresses = (deputy..=u16::MAX).skip(1).map(|port| SocketAddr::new(ic.ip(), port));
+        addresses.find(|address| !taken.contains(address) && UdpSocket::bind(address).is_ok())
     }
 
     /// A folder that takes another's place keeps its addresses. It appears whole or

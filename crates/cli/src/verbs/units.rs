@@ -1,0 +1,206 @@
+//! `units`, and `unit` with its verbs, which change the tree.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use echelon_api::{NewUnit, NodeState, Request, Retirement, Unit, UnitAdded, UnitChange, UnitRetired};
+use echelon_daemon::folder::{NodeFolder, SpareFolder};
+use echelon_incident::name;
+
+use super::KeyArg;
+use super::enrol::{FolderPlace, require_same_incident};
+use crate::output::{command, line, table};
+use crate::parse;
+use crate::session::{Session, SessionArgs, call};
+
+#[derive(clap::Subcommand)]
+pub enum UnitVerb {
+    /// Add a unit to the running incident, and make its relay's folder
+    Add {
+        /// The unit that it joins. It is of the next tier down
+        #[arg(long, value_name = "PARENT", required_unless_present = "deputy")]
+        under: Option<String>,
+        /// It is the second command post, whose name is ic2
+        #[arg(long, conflicts_with = "under")]
+        deputy: bool,
+        #[command(flatten)]
+        relay: RelayArgs,
+        #[command(flatten)]
+        unit: UnitArgs,
+    },
+    /// Move a unit, with all that is below it, to another parent of the same tier
+    Move {
+        /// Its new parent
+        #[arg(long, value_name = "PARENT")]
+        under: String,
+        #[command(flatten)]
+        unit: UnitArgs,
+    },
+    /// Say where a unit's relay is dialled from now on
+    Address {
+        #[command(flatten)]
+        unit: UnitArgs,
+        /// Such as 192.0.2.7:17000
+        #[arg(help_heading = None)]
+        address: String,
+    },
+    /// Demobilise a unit, with all that is below it. Their events and open maydays stay
+    Retire {
+        /// Its radios are switched off already, so no evacuation is to wait for them
+        #[arg(long)]
+        gone: bool,
+        #[command(flatten)]
+        unit: UnitArgs,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct UnitArgs {
+    /// The unit's name
+    name: String,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+#[derive(clap::Args)]
+pub struct RelayArgs {
+    /// Where other nodes dial its relay [default: a free port, if the incident is on loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    address: Option<String>,
+    /// Where its relay listens [default: its address's port]
+    #[arg(long, value_name = "IP:PORT", value_parser = parse::listening)]
+    listen: Option<SocketAddr>,
+    /// The folder to make for its relay [default: DIR/nodes/NAME]
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+}
+
+pub fn unit(verb: UnitVerb) -> Result<()> {
+    match verb {
+        UnitVerb::Add { under, deputy, relay, unit } => {
+            add(NewUnit { parent: under, deputy, ..NewUnit::default() }, relay, unit)
+        }
+        UnitVerb::Move { under, unit } => change(UnitChange { parent: Some(under), ..UnitChange::default() }, unit),
+        UnitVerb::Address { unit, address } => {
+            change(UnitChange { address: Some(address), ..UnitChange::default() }, unit)
+        }
+        UnitVerb::Retire { gone, unit } => retire(Retirement { gone }, unit),
+    }
+}
+
+fn add(new: NewUnit, relay: RelayArgs, args: UnitArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let new = NewUnit { unit: name::tidy(&args.name), address: relay.address, ..new };
+    ensure!(!new.unit.is_empty(), "the name is empty; give the unit's name");
+    let place = FolderPlace { dir: &args.session.target.dir, out: relay.out.as_deref(), listen: relay.listen };
+    let (added, folder) = add_with_folder(&session, new, place, args.key.key)?;
+    session.show(&added, |added| {
+        let place = if added.tier == "ic" { "as the deputy".to_owned() } else { format!("under {}", added.parent) };
+        line(format_args!("Added {} {place}.", added.unit))?;
+        let start = command(&["node", &folder.path().to_string_lossy()])?;
+        line(format_args!("Copy its folder to its relay, and start it: {start}"))
+    })
+}
+
+pub(super) fn add_with_folder(
+    session: &Session,
+    mut new: NewUnit,
+    place: FolderPlace,
+    key: Option<String>,
+) -> Result<(UnitAdded, NodeFolder)> {
+    let refusal = format!("{:?} was not added", new.unit);
+    let keyed = key.as_ref().map(|key| serde_json::to_string(&(key, &new))).transpose()?;
+    let units = call!(session, Request::Units => Units)?.units;
+    let namesakes = name::matching(&new.unit, units.iter().map(|unit| (unit, &unit.name)));
+    let spare = SpareFolder::prepare(place.dir, &new.unit, place.out, keyed).map_err(|error| match namesakes[..] {
+        [] => anyhow!(error).context(format!("{refusal}, as its folder can't be made")),
+        _ => anyhow!("{:?} is the name of a unit already; choose another", new.unit),
+    })?;
+    let added = if let Some(added) = spare.first_reply::<UnitAdded>() {
+        let unit = &added.unit;
+        ensure!(
+            session.status()?.state == NodeState::Ready,
+            "{unit:?} was added by this request, but this node is catching up, and can't tell yet whether it has been retired \
+             since; nothing was changed. Try again shortly"
+        );
+        let is_live = namesakes.iter().any(|unit| unit.code.is_none() || unit.code == spare.code(&added.key));
+        ensure!(is_live, "{unit:?} was added by this request, but is no longer in the tree; nothing was changed");
+        added
+    } else {
+        require_same_incident(session, &spare, place.dir, &refusal)?;
+        if new.address.is_none() {
+            // A repeat must ask for the address that the first try chose. Any other use of the name is the node's to refuse.
+            new.address = match namesakes.first() {
+                Some(first_try) => first_try.address.clone(),
+                None => choose_address(&spare, &units, place.listen).context(refusal)?.map(|at| at.to_string()),
+            };
+        }
+        call!(session, Request::AddUnit { unit: new, key } => UnitAdded)?
+    };
+    let folder = spare.fill_relay(&added, place.listen).context(
+        "the unit was added, but its relay has no folder; repeat this with the same --key, or retire it and add it again",
+    )?;
+    Ok((added, folder.clone()))
+}
+
+/// A unit on nets may need none. One that is told to listen on a port can be given its address later.
+fn choose_address(spare: &SpareFolder, units: &[Unit], listen: Option<SocketAddr>) -> Result<Option<SocketAddr>> {
+    if let Some(listen) = listen {
+        return Ok((listen.port() != 0 && !listen.ip().is_unspecified()).then_some(listen));
+    }
+    let taken = Vec::from_iter(units.iter().filter_map(|unit| unit.address.as_ref()?.parse().ok()));
+    let local = spare.free_local_address(&taken);
+    ensure!(local.is_some() || spare.has_nets(), "no one could dial its relay; say where that is with --address");
+    Ok(local)
+}
+
+fn change(change: UnitChange, args: UnitArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let request = Request::ChangeUnit { name: args.name, change: change.clone(), key: args.key.key };
+    session.show(&call!(session, request => Unit)?, |unit| {
+        let name = &unit.name;
+        if let Some(address) = change.address.and(unit.address.as_ref()) {
+            return line(format_args!("{name} is dialled at {address} wherever the news reaches."));
+        }
+        line(format_args!("{name} is now under {}.", unit.parent.as_deref().unwrap_or_default()))?;
+        if !unit.also_under.is_empty() {
+            let others = unit.also_under.join(" and ");
+            line(format_args!("Until it has saved the move, the evacuations of {others} bind it too."))?;
+        }
+        Ok(())
+    })
+}
+
+fn retire(retirement: Retirement, args: UnitArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let request = Request::RetireUnit { name: args.name, retirement, key: args.key.key };
+    session.show(&call!(session, request => UnitRetired)?, |UnitRetired { units, devices, .. }| {
+        line(format_args!("Retired {}.", units.join(", ")))?;
+        if devices.is_empty() {
+            return Ok(());
+        }
+        line(format_args!("That takes these devices: {}.", devices.join(", ")))?;
+        line(match retirement.gone {
+            true => "No evacuation waits for them any more.",
+            false => "Each still gets evacuations until it has saved its retirement. If they are off, add --gone.",
+        })
+    })
+}
+
+pub fn units(args: SessionArgs) -> Result<()> {
+    let session = args.open()?;
+    session.show(&call!(session, Request::Units => Units)?, |list| {
+        let rows = list.units.iter().cloned().map(|unit| {
+            let [parent, address] = [unit.parent, unit.address].map(Option::unwrap_or_default);
+            [unit.name, unit.tier, parent, unit.also_under.join(", "), address]
+        });
+        table(["UNIT", "TIER", "PARENT", "ALSO UNDER", "ADDRESS"], rows)?;
+        if list.stale {
+            line("STALE: this node may lack changes to the tree that were made before it started.")?;
+        }
+        Ok(())
+    })
+}
