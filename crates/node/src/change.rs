@@ -30,6 +30,8 @@ pub enum Change {
     Tree(Box<Reshaping>),
     /// More nodes are known to have saved their retirement.
     RetirementSaved,
+    /// Some retired units of other divisions are known no longer.
+    TreeForgotten,
 
     // From the replicator, of events.
     /// A track, a summary or a caller's position.

@@ -117,6 +117,10 @@ async fn every_request_survives_the_trip() {
         {"tallies": {"state": "all"}},
         {"ban": {"certificate": "00112233445566778899aabbccddeeff"}},
         "bans",
+        "units",
+        {"add_unit": {"unit": {"unit": id, "parent": "d1"}, "key": "k"}},
+        {"change_unit": {"name": id, "change": {"parent": "d2"}}},
+        {"retire_unit": {"name": id, "retirement": {"gone": true}}},
     ]);
     let requests: Vec<Request> = from_value(requests).unwrap();
     assert_eq!(requests.len(), routes::all().filter(|route| matches!(route.success, Success::Json(..))).count());

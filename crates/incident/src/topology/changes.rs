@@ -18,6 +18,12 @@ impl Topology {
         Self { overlay: Arc::new(Overlay::new(held, self.deputy_id())), ..self.clone() }
     }
 
+    /// `ids` are sorted.
+    pub fn without(&self, ids: &[TreeChangeId]) -> Self {
+        let kept = self.changes().iter().filter(|it| ids.binary_search(&it.change.id()).is_err()).cloned();
+        Self { overlay: Arc::default(), ..self.clone() }.with_changes(kept)
+    }
+
     /// In the order of their ids.
     pub fn changes(&self) -> &[Held] {
         &self.overlay.held
@@ -42,7 +48,7 @@ impl Topology {
     pub fn is_spent(&self, change: &TreeChange) -> bool {
         match change.retirees() {
             Some(retirees) => retirees.units.is_within(self.added_unit_ids()),
-            None => self.is_retired(change.unit),
+            None => self.is_added(change.unit) && self.is_retired(change.unit),
         }
     }
 
@@ -182,6 +188,12 @@ impl Topology {
     /// The retired that have yet to save that, and so may still be on the ground.
     pub fn leaving(&self) -> &IdSet {
         &self.overlay.leaving
+    }
+
+    /// Every id that a device of a retired crew can have.
+    pub fn at_home_in_retired_crews(&self) -> IdSet {
+        let crews = self.units_of_tier(self.top(), Tier::Crew).intersection(self.retired());
+        IdSet::union([self.children_of(&crews), crews.runs().map(|run| self.spares_of(run)).collect()])
     }
 
     /// Its child units that are not retired.

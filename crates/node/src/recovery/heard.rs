@@ -158,7 +158,12 @@ impl Recovering<'_> {
                 |tree, own| tree.units_in(tree.team_of(own)),
                 |tree, own| tree.lineage(own).map(|unit| unit.0).collect(),
             ];
-            heard.nodes = heard.nodes.minus(&IdSet::union(views.map(|view| view(tree, own).minus(&view(before, own)))));
+            // A move within the division changes no roster here, so it matters only if this disk may have missed it.
+            let views = &views[..if *is_fresh { 1 } else { views.len() }];
+            let gained = views.iter().map(|view| view(tree, own).minus(&view(before, own)));
+            let division = Some(tree.division_of(own)).filter(|&division| division != before.division_of(own));
+            heard.nodes = heard.nodes.minus(&IdSet::union(gained.chain(division.map(|it| IdSet::of(it.0)))));
+            heard.nodes.insert(self.me.0);
             if *is_fresh {
                 heard.arrived.insert_all(&tree.units_in(self.me).minus(&before.units_in(self.me)));
             }

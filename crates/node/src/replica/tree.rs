@@ -7,7 +7,7 @@
 mod model;
 
 use echelon_crdt::{Action, CommandId, Entry, IdSet};
-use echelon_incident::{Held, NodeId, Topology, TreeChange, name};
+use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId, name};
 
 use super::{Interest, Replica};
 
@@ -106,8 +106,35 @@ impl Replica {
     /// The devices of a unit that are on the roster, though their crews are retired.
     pub fn left_behind_in(&self, unit: NodeId) -> IdSet {
         let tree = self.tree();
-        let members = if tree.retired().is_empty() { IdSet::default() } else { self.on_roster(&self.members(unit)) };
-        members.iter().filter(|&device| tree.is_retired(self.crew_of(NodeId(device)))).collect()
+        let visitors = self.away.iter().filter(|&(_, &crew)| tree.is_retired(crew)).map(|(device, _)| device.0);
+        let candidates = self.on_roster(&IdSet::union([tree.at_home_in_retired_crews(), visitors.collect()]));
+        let is_ours = |crew| tree.is_retired(crew) && tree.contains(unit, crew);
+        let is_left = |&device: &u32| match self.crew_of(NodeId(device)) {
+            crew if device == unit.0 => tree.is_retired(crew),
+            crew => is_ours(crew),
+        };
+        candidates.iter().filter(is_left).collect()
+    }
+
+    /// The history of units that have gone home from other divisions, unless an order or a roll call here names them. Sorted.
+    pub fn needless_tree_changes(&self, side: &Interest) -> Vec<TreeChangeId> {
+        let tree = self.tree();
+        if tree.tier(self.me) <= Tier::Division || tree.retired().is_empty() {
+            return Vec::new();
+        }
+        let (around, issuers) = (side.surroundings(tree), self.commands().keys().map(|id| id.issuer()));
+        let units = issuers.chain(tree.stranded().filter_map(|unit| tree.parent(unit))).map(|unit| unit.0).collect();
+        let on_roll_calls = self.receipts.values().flat_map(|all| all.rungs()).map(|(_, nodes)| nodes);
+        let named = IdSet::union(on_roll_calls.chain([&units]));
+        let changes = || tree.changes().iter().map(|held| &held.change);
+        let far = changes().filter(|change| around.nearness(change).is_none_or(|nearness| nearness == Nearness::Far));
+        let unnamed =
+            far.filter_map(|it| it.retirees()).filter(|it| !it.units.meets(&named) && !it.devices.meets(&named));
+        let gone = IdSet::union(unnamed.map(|retirees| &retirees.units));
+        let is_all_gone = |change: &TreeChange| change.retirees().is_none_or(|it| it.units.minus(&gone).is_empty());
+        let spent =
+            changes().filter(|change| tree.is_spent(change) && gone.contains(change.unit.0) && is_all_gone(change));
+        spent.map(|change| change.id()).collect()
     }
 
     /// A retired unit is shown only while someone is left in it.

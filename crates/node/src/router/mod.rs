@@ -64,6 +64,7 @@ impl Routing<'_> {
                 self.route.is_stale = true
             }
             Change::Tree(ref reshaping) => self.follow_tree(reshaping),
+            Change::TreeForgotten => self.retree(),
             Change::Placed(device) => self.follow_move(device),
             Change::OwnMove { from, .. } => self.keep_hosts_after_move(from),
             Change::Amendment(ref amendment) => amendment.retires().iter().for_each(|&radio| self.shut_out(radio)),

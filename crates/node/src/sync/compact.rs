@@ -39,6 +39,9 @@ impl Replicating<'_> {
         self.state.unfounded = UnfoundedReceipts::recount(self.replica);
         self.replica.repack_commands();
         self.renew_worn_sessions();
+        if is_level {
+            self.drop_history_of_tree();
+        }
     }
 
     fn is_at_rest(&self, row: Row, key: Key) -> bool {

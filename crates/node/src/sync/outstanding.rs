@@ -80,7 +80,12 @@ impl Replicating<'_> {
     pub(super) fn review_unconfirmed(&mut self) {
         let awaited: IdSet = self.replica.notes.unconfirmed.keys().map(|radio| radio.0).collect();
         let caught_up = self.state.outstanding.contacts.review(&awaited, CATCHING_UP_TAKES, self.replica, self.now);
-        for radio in IdSet::union([caught_up, awaited.intersection(self.replica.amendments.retired())]).iter() {
+        for radio in IdSet::union([
+            caught_up,
+            awaited.intersection(self.replica.amendments.retired()).minus(&self.replica.leaving()),
+        ])
+        .iter()
+        {
             self.replica.notes.unconfirmed.remove(&NodeId(radio));
             self.saver.mark(self.now, Row::Unconfirmed(NodeId(radio)));
             self.changes.push_back(Change::Command);
@@ -91,7 +96,8 @@ impl Replicating<'_> {
         let replica = &self.replica;
         let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
         let targets = IdSet::union(Receipts::MAY_HAVE.map(rung).into_iter().chain([replica.bound_by(id, entry)]));
-        replica.on_roster(&targets).minus(&rung(Receipts::ENDED))
+        IdSet::union([replica.on_roster(&targets), targets.intersection(&replica.leaving())])
+            .minus(&rung(Receipts::ENDED))
     }
 
     /// Why a target that has not confirmed the cancellation may have the command.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, IdSet, Time};
+use echelon_crdt::{CommandId, IdSet, SECOND, Time};
 use echelon_incident::{Held, NodeId, Topology, TreeChange, TreeChangeId};
 
 use super::Replicating;
@@ -11,6 +11,9 @@ use crate::change::{Change, Reshaping};
 use crate::disk::Row;
 use crate::peer::{Class, Cue, Key, Source};
 use crate::replica::{Interest, Nearness};
+
+/// Few nodes that have run for longer have yet to hear of a change.
+const AGES_KEPT_FOR: Time = 24 * 3_600 * SECOND;
 
 /// No card waits behind the changes of other divisions.
 pub(super) fn class_for(side: &Interest, tree: &Topology, change: &TreeChange) -> Class {
@@ -33,10 +36,12 @@ impl Replicating<'_> {
         {
             self.answer_source(Some(from), Key::TreeSaved(change.id()), true);
         }
-        // The retirement of a unit elsewhere is not compared, so it goes in answer to any word of that unit.
-        let later = tree.changes_of(change.unit).filter(|held| held.supersedes(change));
-        for answer in later.chain(tree.retirements_of(change.unit).filter(|_| change.retirees().is_none())) {
-            self.answer_source(Some(from), Key::TreeChange(answer.id()), true);
+        // The history of a unit elsewhere is not compared, so it goes down in answer to any word of that unit.
+        let is_history = tree.is_spent(change) && !self.is_from_above(Some(from));
+        let later = tree.changes_of(change.unit).filter(|held| is_history || held.supersedes(change));
+        let answers = later.chain(tree.retirements_of(change.unit).filter(|_| is_history)).map(|answer| answer.id());
+        for key in answers.filter(|&id| id != change.id()).flat_map(|id| [Key::TreeChange(id), Key::TreeSaved(id)]) {
+            self.answer_source(Some(from), key, true);
         }
         self.merge_tree_change(change, made_since, Some(from));
     }
@@ -136,6 +141,19 @@ impl Replicating<'_> {
         let is_fresh = made_since >= Some(self.started_at);
         self.changes.push_back(Change::Tree(Box::new(Reshaping { before, change, is_fresh })));
         self.changes.extend(movers.iter().map(NodeId).map(Change::Placed));
+    }
+
+    /// Below a division, which has the memory for a season's. A neighbour that brings one of these back is answered from there.
+    pub(super) fn drop_history_of_tree(&mut self) {
+        let ids = self.replica.needless_tree_changes(&self.route.interest);
+        if !ids.is_empty() {
+            for &id in &ids {
+                self.saver.mark(self.now, Row::TreeChange(id));
+            }
+            self.replica.retree(self.replica.tree().without(&ids));
+            self.changes.push_back(Change::TreeForgotten);
+        }
+        self.replica.tree_changed_at.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
     }
 
     /// After a batch. Says that this node has saved its own move or retirement.

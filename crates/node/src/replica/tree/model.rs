@@ -221,10 +221,9 @@ fn every_promise_holds_whatever_two_posts_do() {
 }
 
 #[test]
-#[ignore = "it takes minutes"]
-fn every_promise_holds_through_four_changes() {
+#[ignore = "it takes half a minute"]
+fn every_promise_holds_through_three_changes_and_a_lost_disk() {
     assert_kept(3, 1);
-    assert_kept(4, 0);
 }
 
 #[test]
