@@ -29,6 +29,9 @@ pub struct LateCopies {
     pub for_deputy: bool,
     /// Since when a backlog of those has been waiting here.
     backlog_since: Option<Time>,
+    /// On the deputy: whether it has compared them with its upstream, and word of any backlog has had time to come.
+    pub has_compared: bool,
+    compared_since: Option<Time>,
 }
 
 impl Recovering<'_> {
@@ -57,6 +60,10 @@ impl Recovering<'_> {
         let link = self.peers.values().find(|peer| peer.is_alive && peer.carries(deputy));
         let outbox = link.and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
         let late = &mut self.progress.late_copies;
+        let mut upstreams = self.peers.live_upstreams().flat_map(|(_, peer)| &peer.exchange);
+        let is_compared = upstreams.any(|with| with.strays.has_offered_criticals);
+        late.compared_since = is_compared.then(|| late.compared_since.unwrap_or(self.now));
+        late.has_compared = late.compared_since.is_some_and(|since| self.now - since > LATE_AFTER);
         let has_backlog = outbox.is_some_and(|outbox| outbox.owes_criticals(Class::Urgent));
         late.backlog_since = has_backlog.then(|| late.backlog_since.unwrap_or(self.now));
         let is_late = late.backlog_since.is_some_and(|since| self.now > since)

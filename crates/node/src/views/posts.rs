@@ -16,10 +16,10 @@ impl View<'_> {
     pub(super) fn sight_of_events(&self) -> Option<Partial> {
         let tree = &self.incident.tree;
         let ic = tree.is_deputy(self.me).then(|| vec![self.name(tree.top())])?;
-        let Some(with) = self.peers.live_upstreams().find_map(|(_, peer)| peer.exchange.as_ref()) else {
+        if self.peers.live_upstreams().next().is_none() {
             return Some(Partial { out_of_reach: ic, ..Partial::default() });
-        };
-        let has_compared = with.strays.has_offered_criticals && self.progress.caught_up.contains(tree.top().0);
+        }
+        let has_compared = self.progress.late_copies.has_compared && self.progress.caught_up.contains(tree.top().0);
         (!has_compared || self.progress.late_copies.for_deputy).then(|| Partial { behind: ic, ..Partial::default() })
     }
 
