@@ -1,6 +1,5 @@
 //! Feeds a node its datagrams, calls, commits and time, and carries out what it asks.
 
-#[allow(dead_code, reason = "no node sends a frame yet")]
 mod modems;
 mod radio;
 mod socket;
@@ -80,6 +79,7 @@ impl Driver {
     /// Runs until the store proves damaged, and returns what is wrong with it. The store is closed by then.
     pub async fn drive(&mut self, mut node: Node, mut storage: Storage) -> io::Result<String> {
         self.count_losses(&storage);
+        self.modems.roles().for_each(|role| node.attach_radio(role));
         // `Reader::open_alone` says why this is kept.
         let mut _first_reader;
         let mut buffer = vec![0; usize::from(u16::MAX)];
@@ -94,11 +94,20 @@ impl Driver {
             self.modems.flush(now());
             let timeout = node.poll_timeout();
             tokio::select! {
-                () = poll_fn(|context| self.radio.poll_receive(context, &mut buffer, |from, bytes| {
-                    node.handle_datagram(now(), Address::udp(RadioId::FIRST, from), bytes);
-                    node.take_mismatch().into_iter().for_each(|found| self.mismatches.log(now(), &self.incident, found));
-                })) => {}
-                () = poll_fn(|context| self.modems.poll_receive(context, |role, bytes| _ = (role, bytes))) => {}
+                () = poll_fn(|context| {
+                    let mut log_mismatch = |node: &mut Node| {
+                        node.take_mismatch().into_iter().for_each(|found| self.mismatches.log(now(), &self.incident, found));
+                    };
+                    let links = self.radio.poll_receive(context, &mut buffer, |from, bytes| {
+                        node.handle_datagram(now(), Address::udp(RadioId::FIRST, from), bytes);
+                        log_mismatch(&mut node);
+                    });
+                    let nets = self.modems.poll_receive(context, |role, bytes| {
+                        node.handle_frame(now(), role, bytes);
+                        log_mismatch(&mut node);
+                    });
+                    if links.is_ready() { links } else { nets }
+                }) => {}
                 Some(message) = self.messages.recv() => self.handle_message(&mut node, message),
                 news = storage.news() => match news {
                     News::Committed(Err(StoreError::Damaged(damage))) => {
@@ -127,6 +136,7 @@ impl Driver {
             warn!("the store has opened; starting again on it");
             self.waiting.clear();
             *node = successor;
+            self.modems.roles().for_each(|role| node.attach_radio(role));
         }
         self.count_losses(&storage);
         (self.announce)(self.radio.address());

@@ -21,11 +21,12 @@ const ALARMS: [(&str, &str); 2] = [
 pub struct Monitor {
     looked_at: Micros,
     before: Option<Status>,
+    foreign: Hush,
 }
 
 impl Monitor {
     pub fn new(now: Micros) -> Self {
-        Self { looked_at: now, before: None }
+        Self { looked_at: now, before: None, foreign: Hush::default() }
     }
 
     /// Says so once in each period.
@@ -39,6 +40,13 @@ impl Monitor {
 
     pub fn look(&mut self, status: Status) {
         log_changes(self.before.as_ref(), &status);
+        let foreign = |status: &Status| status.counters.get("net_frames_foreign").copied().unwrap_or(0);
+        if foreign(&status) > self.before.as_ref().map_or(0, foreign) && self.foreign.admits(self.looked_at) {
+            warn!(
+                count = foreign(&status),
+                "a radio hears frames that are not Echelon's; another program may be on its channel"
+            );
+        }
         self.before = Some(status);
     }
 }

@@ -46,6 +46,10 @@ impl Modems {
         Ok(Self(addresses.into_iter().filter_map(open).collect()))
     }
 
+    pub fn roles(&self) -> impl Iterator<Item = Role> {
+        self.0.iter().map(|modem| modem.role)
+    }
+
     /// It leaves with the next [`Self::flush`].
     pub fn queue(&mut self, role: Role, bytes: Vec<u8>) {
         if let Some(modem) = self.0.iter_mut().find(|modem| modem.role == role) {
