@@ -23,6 +23,8 @@ const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
 /// A burst has so many frames of letters. With their copies it stays within the 2 kB that any modem queues.
 const BURST_FRAMES: usize = 4;
 const BURST_FRAMES_WITH_COPIES: usize = 8;
+/// An order has to wait for a long turn to end, so only a backlog gets one.
+const OVERFLOWS_FOR_LONG_TURN: u8 = 3;
 const PERIOD_STEP: Time = 250 * MILLISECOND;
 /// After so many turns in a row with nothing heard, someone is likely to be talking, and the radio keeps all that it is given.
 const HUSHED_AFTER_TURNS: usize = 10;
@@ -79,6 +81,8 @@ pub struct Access {
     turn_had_at: Time,
     sent_until: Time,
     wish: Size,
+    /// How many turns in a row have been too small.
+    overflows: u8,
     /// How often we have knocked since our last turn.
     knocks: u32,
     blind_knock_at: Time,
@@ -117,6 +121,7 @@ impl Access {
             turn_had_at: now,
             sent_until: now,
             wish: Size::Full,
+            overflows: 0,
             knocks: 0,
             blind_knock_at: now + timing.scaled(BLIND_KNOCK_PERIOD),
             period: timing.scaled(SECOND),
@@ -315,7 +320,7 @@ impl Access {
     /// When [`Self::grant`] may next give something.
     pub fn due(&self) -> Time {
         let turn = self.turn.filter(|&(at, size, _)| size.is_some() || self.wants_door(at)).map(|(at, ..)| at);
-        let other = self.round_at().unwrap_or(self.blind_knock_at);
+        let other = if self.role == Role::Child { self.blind_knock_at } else { self.round_at().unwrap_or(Time::MAX) };
         turn.map_or(other, |at| at.min(other))
     }
 
@@ -383,10 +388,13 @@ impl Access {
         self.put_off_blind_knock(now);
         self.sent_until = now + grant.size.map_or(self.timing.door(), |size| self.timing.turn(size));
         let is_light = grant.load.bytes() + self.frame().length() < self.timing.frames(Size::Medium).1;
+        if grant.size > Some(Size::Short) {
+            self.overflows = if has_rest { self.overflows.saturating_add(1) } else { 0 };
+        }
         self.wish = match grant.size {
-            Some(Size::Full | Size::Long) if has_rest => Size::Long,
-            Some(Size::Medium) if has_rest => Size::Full,
             Some(Size::Short) | None => self.wish,
+            Some(_) if self.overflows >= OVERFLOWS_FOR_LONG_TURN => Size::Long,
+            Some(_) if has_rest => Size::Full,
             Some(_) if is_light => Size::Medium,
             Some(_) => Size::Full,
         };

@@ -178,7 +178,8 @@ impl Roll {
                 () if station.has_more || now - station.heard_at >= routine => station.wish,
                 () => station.is_awaited.then_some(station.wish.min(Size::Full))?,
             };
-            Some((station.called_at, id, size))
+            // One that has lost a turn keeps its place for another try.
+            Some((if station.misses == 1 { station.heard_at } else { station.called_at }, id, size))
         };
         let mut due: Vec<_> = self.stations.iter().filter_map(turn).collect();
         due.sort_unstable();

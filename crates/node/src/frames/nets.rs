@@ -17,8 +17,10 @@ use super::Framing;
 use crate::Output;
 use crate::peer::{Class, Exchange, Net, Peer, share_net};
 
-/// A child turns to the standby once its head has sent it nothing for this long, and two periods more.
+/// A child turns to the standby once its head has given it neither a letter nor a proper turn for this long, and three periods more.
 const LOST_AFTER: Time = 6 * SECOND;
+/// A standby spends no more of its turns on a child that has not answered for this long.
+const GONE_AFTER: Time = 15 * SECOND;
 /// How long a roll call may keep all else off a caller's bursts.
 const BULK_HELD_FOR: Time = 2_500 * MILLISECOND;
 /// Broadcasts of the roster leave so many frames of a burst for letters.
@@ -122,7 +124,7 @@ impl Framing<'_> {
         }
         if net.role == Role::Child {
             let standby = self.incident.tree.ring_next(net.access.net()).and_then(|id| self.peers.get(&id));
-            let is_unserved = self.now - net.served_at > LOST_AFTER + 2 * net.access.period();
+            let is_unserved = self.now - net.served_at > LOST_AFTER + 3 * net.access.period();
             net.access.set_lost(is_unserved || standby.is_some_and(|peer| peer.is_upstream));
         }
         let need = self.need_of_net(net, true);
@@ -145,7 +147,12 @@ impl Framing<'_> {
         let is_there = |id: NodeId| match net.role {
             Role::Child => [Some(head), standby, caller].contains(&Some(id)),
             Role::Head => net.access.misses(id).is_some(),
-            Role::Standby => true,
+            Role::Standby => {
+                id == head
+                    || net.access.misses(id).is_some()
+                    || caller.is_none() && net.stands_in
+                    || self.endpoint.session(id).is_some_and(|session| session.overdue(self.now) < GONE_AFTER)
+            }
         };
         let letter_at = |peer: &Peer| Some(peer.exchange.as_ref()?.on_net.as_ref()?.letter_at);
         let ours =
@@ -185,7 +192,14 @@ impl Framing<'_> {
     /// Returns whether anything found no room.
     fn fill_turn(&mut self, sending: &mut Sending, size: Size) -> bool {
         let (caller, peers) = (sending.grant.caller, sending.peers.clone());
-        self.give_up(caller);
+        // A standby may have a private link to its head.
+        let is_to_caller = peers.contains(&caller);
+        if is_to_caller {
+            self.give_up(caller);
+        }
+        if caller == sending.net.access.net() && size > Size::Short {
+            sending.net.served_at = sending.net.served_at.max(self.now);
+        }
         self.add_handshakes(sending);
         // What is for the other unit is rare, and the caller's could fill every turn.
         if size > Size::Short {
@@ -194,7 +208,9 @@ impl Framing<'_> {
             let starved: Vec<NodeId> = peers.iter().filter(is_starved).copied().collect();
             starved.into_iter().for_each(|id| _ = self.add_due_letter(sending, id, Takes::All));
         }
-        self.add_letter(sending, caller, if size > Size::Short { Takes::All } else { Takes::Urgent }, true);
+        if is_to_caller {
+            self.add_letter(sending, caller, if size > Size::Short { Takes::All } else { Takes::Urgent }, true);
+        }
         for id in peers.iter().copied().filter(|_| size > Size::Short) {
             while self.add_due_letter(sending, id, Takes::All) {}
         }

@@ -207,11 +207,13 @@ impl Framing<'_> {
         cards.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
         let cards: BTreeSet<Key> = cards.into_iter().take(BULK_CARDS_MAX).map(|(key, _)| key).collect();
         // A station is given again what it has, so that its frame is like the others'. It is never given what it should not hold.
+        let mut padding = Vec::new();
         for &id in &audience {
             let Some(exchange) = self.peers.exchange_mut(id) else { continue };
             for &key in &cards {
                 if matches!(key, Key::Card(device) if exchange.interest.wants_card(self.replica, device, self.replica.crew_of(device)))
                 {
+                    padding.extend((!exchange.outbox.is_pending(key)).then_some((id, key)));
                     exchange.outbox.mark(Class::Roster, key);
                 }
             }
@@ -228,6 +230,9 @@ impl Framing<'_> {
         let overhead = broadcast_overhead_bytes(&audience.iter().map(|id| id.0).collect::<IdSet>());
         let fill_bytes = (PARTS_MAX * sending.grant.load.part_bytes()).saturating_sub(overhead).max(1);
         self.say_once(sending, &audience, Some(keys), fill_bytes, 2);
+        for (id, key) in padding {
+            self.peers.exchange_mut(id).into_iter().for_each(|exchange| exchange.outbox.forget(key));
+        }
     }
 
     /// With no keys it takes orders. Returns whether anything went.

@@ -70,7 +70,6 @@ impl Framing<'_> {
         } else if Class::ALL
             .into_iter()
             .any(|class| has(class, |key| !key.is_periodic() && !matches!(key, Key::MaydayFix(_))))
-            || exchange.has_fresh(Class::Backfill, peer.is_upstream)
         {
             Need::Soon
         } else {
@@ -89,7 +88,9 @@ impl Framing<'_> {
     }
 
     pub(super) fn has_readings(&self, id: NodeId) -> bool {
-        self.peers[&id].exchange.as_ref().is_some_and(|with| with.has_fresh(Class::Readings, true))
+        let peer = &self.peers[&id];
+        let has = |class| peer.exchange.as_ref().is_some_and(|with| with.has_fresh(class, peer.is_upstream));
+        has(Class::Readings) || has(Class::Backfill)
     }
 
     pub(super) fn letter_at(&self, id: NodeId) -> Time {
