@@ -150,6 +150,9 @@ fn no_list_gives_an_all_clear_while_a_node_cannot_read_its_store() {
         incident.ok("order notice d1-s1-c1-u2 check --wait");
         assert_eq!(incident.json("maydays")["partial"]["behind"].as_array().unwrap().last().unwrap(), "d1");
         if name == CREW {
+            // Any crew is behind for a moment after its start. This one stays so, though its devices confirm.
+            let waited = incident.run(&format!("order notice {CREW} check --wait --timeout 10"));
+            assert_eq!(waited.code, Some(3), "{}", waited.out);
             for reader in ["ic", DEVICE] {
                 incident.until(&format!("orders --node {reader}"), |list| list["partial"]["behind"][0] == CREW);
             }

@@ -139,7 +139,11 @@ export function rollCall(desk, picture) {
 
 /** @param {number | null} age */
 function asOf(age) {
-  return h("p.note", { key: "as of" }, `Covers all who had joined as of ${age === null ? "the order's issue" : ago(age)}.`);
+  return h(
+    "p.note",
+    { key: "as of" },
+    `Covers all who had joined as of ${age === null ? "the order's issue" : ago(age)}.`,
+  );
 }
 
 /**
