@@ -191,7 +191,7 @@ fn list_released(roll_call: &RollCall) -> Result<()> {
         [device.clone(), state.to_owned(), reply.as_ref().map(word).unwrap_or_default()]
     };
     line("")?;
-    line(format_args!("Revoked since the order was given ({}):", roll_call.released.len()))?;
+    line(format_args!("Revoked or retired ({}):", roll_call.released.len()))?;
     table(["DEVICE", "STATE", "ANSWER"], roll_call.released.iter().map(row))
 }
 
