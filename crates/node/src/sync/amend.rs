@@ -111,9 +111,21 @@ impl Replicating<'_> {
         }
     }
 
+    /// A reassignment can likewise overtake the addition of the crew that it leads to.
+    pub(super) fn ask_for_unit(&mut self, unit: NodeId, source: Source) {
+        let Some(peer) = source.filter(|_| !self.incident.tree.is_placed(unit)) else { return };
+        if let Some(exchange) = self.peers.exchange_mut(peer).filter(|to| to.outbox.message_count() < QUEUED_MAX) {
+            exchange.outbox.post(self.now, Class::Urgent, Message::WhoIs(unit));
+        }
+    }
+
     /// If we lack it too, it is passed on when it comes.
     pub(super) fn tell_name(&mut self, device: NodeId, peer: NodeId) {
         let Some(exchange) = self.peers.exchange_mut(peer) else { return };
+        if self.incident.tree.is_unit(device) {
+            let changes = self.incident.tree.changes_to_start_in(device);
+            changes.iter().for_each(|change| exchange.outbox.mark(Class::Roster, Key::TreeChange(change.id())));
+        }
         for amendment in self.replica.amendments.of(device) {
             exchange.outbox.mark(Class::Urgent, Key::Amendment(amendment.id()));
         }

@@ -166,8 +166,9 @@ impl Replicating<'_> {
             return;
         }
         self.command_changed(id);
-        if entry.body.is_some() {
+        if let Some(body) = &entry.body {
             self.ask_name(entry.header.target, source);
+            body.action.destination().into_iter().for_each(|crew| self.ask_for_unit(crew, source));
         }
         if let Some((mayday, clearing)) = clearing_in(id, entry) {
             self.receive_clearing(mayday, clearing, source);

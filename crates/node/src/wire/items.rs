@@ -196,7 +196,7 @@ pub enum Message {
     Missing(StreamId, IdSet),
     /// No node on the way to their issuer has them. With `true`, the issuer has lost them too.
     OutOfReach(StreamId, IdSet, bool),
-    /// Asks for a radio's enrolment. A device is also sent its card.
+    /// Asks for a radio's enrolment. A device is also sent its card. For a unit, it asks what is needed to dial that.
     WhoIs(NodeId),
     /// From a device that has joined this crew: the last command that it has of each unit above.
     Arrival {

@@ -114,7 +114,12 @@ impl Drafting<'_> {
         // A radio that has saved its retirement takes only the orders that had been waiting for it.
         let has_gone = replica.tree().is_retired(self.me) && !replica.tree().leaving().contains(self.me.0);
         let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
-        let binds = |id, entry: &Entry| replica.binds(id, entry, self.me) && !void.contains(&id) && counts(id);
+        // It must not walk off to an added crew that it can't dial. No later order waits for the news of that.
+        let can_go = |entry: &Entry| {
+            entry.body.iter().filter_map(|body| body.action.destination()).all(|crew| replica.tree().is_placed(crew))
+        };
+        let binds =
+            |id, entry: &Entry| replica.binds(id, entry, self.me) && can_go(entry) && !void.contains(&id) && counts(id);
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)
     }

@@ -74,6 +74,22 @@ fn a_device_that_loses_its_disk_in_an_added_crew_is_told_how_to_dial_it() {
 }
 
 #[test]
+fn a_device_is_not_sent_to_an_added_crew_before_it_can_dial_that() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[("d1", "1x1")], 1);
+    cluster.kill(FAR);
+    for number in 0..200 {
+        cluster.call("ic", addition(&format!("Team {number}"), "d1")).unwrap();
+    }
+    bring_in(&mut cluster, &["d1-s2", "d1-s2-c1", "d1-s2-c1-u1"]);
+    cluster.run_for(2 * MINUTE);
+    let id = cluster.at("ic").issue(reassignment(FAR, "d1-s2-c1"));
+    cluster.start(FAR, StartDisk::Kept);
+    cluster.expect_delivery(FAR, &id);
+    cluster.walk(FAR, "d1-s2-c1");
+    cluster.expect_service(FAR);
+}
+
+#[test]
 fn units_whose_relays_have_yet_to_start_keep_no_one_stale_and_block_no_enrolment() {
     let mut cluster = Cluster::ready("2x1x1x1", 1);
     cluster.run_for(20 * SECOND);
