@@ -16,6 +16,12 @@ pub struct NewUnit {
     /// It is the second command post. That is named `ic2`, and has no parent.
     #[serde(default)]
     pub deputy: bool,
+    /// The unit exists, and is to have a new relay in place of its present one. It takes no parent.
+    #[serde(default)]
+    pub replace: bool,
+    /// With `replace`: of what the old relay has signed, only what this post knows of is to count.
+    #[serde(default)]
+    pub stolen: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

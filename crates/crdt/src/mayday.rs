@@ -50,6 +50,14 @@ impl Clearing {
         }
     }
 
+    pub fn unit_signature(&self) -> Option<&Signature> {
+        if let Self::ByUnit { signature, .. } | Self::SealedByUnit { signature, .. } = self {
+            Some(signature)
+        } else {
+            None
+        }
+    }
+
     /// The unit and its reason, unless a radio has cleared it.
     pub fn by_unit(&self) -> Option<(NodeId, &str)> {
         match self {

@@ -107,6 +107,17 @@ impl Credentials {
         (act, Self::certify(unit, &secret, &self.signing_key()))
     }
 
+    /// Likewise for a unit's next relay.
+    pub fn for_new_relay(&self, unit: NodeId, salt: [u8; 8]) -> (Act, Self) {
+        let mut hasher = blake3::Hasher::new_derive_key("echelon 1 new relay");
+        hasher.update(&self.secret).update(&layout::to_bytes::<EnrolledKey>(&(unit, salt)));
+        let secret = SigningKey::from_bytes(hasher.finalize().as_bytes());
+        (
+            Act::Replace { key: secret.verifying_key().to_bytes(), salt },
+            Self::certify(unit, &secret, &self.signing_key()),
+        )
+    }
+
     /// With what its node needs of this tree at its first start.
     pub fn to_start_in(self, tree: &Topology) -> Self {
         let unit = tree.lineage(self.node).find(|&node| tree.is_unit(node)).expect("the top is a unit");
@@ -226,7 +237,20 @@ impl PublicKeys {
     }
 
     pub fn is_by(&self, tree: &Topology, unit: NodeId, statement: &[u8], signature: &Signature) -> bool {
-        self.all_of(tree, unit).any(|key| key.verify_strict(statement, signature).is_ok())
+        let mut trusted = self.all_of(tree, unit).filter(|key| tree.trusts(unit, key.as_bytes(), signature));
+        trusted.any(|key| key.verify_strict(statement, signature).is_ok())
+    }
+
+    /// Whether a relay that was stolen from the unit has signed it, unknown to the post that said so.
+    pub fn is_by_thief(&self, tree: &Topology, unit: NodeId, statement: &[u8], signature: &Signature) -> bool {
+        let mut stolen = self.all_of(tree, unit).filter(|key| !tree.trusts(unit, key.as_bytes(), signature));
+        tree.was_robbed(unit) && stolen.any(|key| key.verify_strict(statement, signature).is_ok())
+    }
+
+    /// Whether it is the key of a relay that has been replaced. One that is unknown may be a later relay's.
+    pub fn is_replaced(&self, tree: &Topology, unit: NodeId, key: &[u8; 32]) -> bool {
+        tree.last_replacement(unit).is_some()
+            && self.all_of(tree, unit).skip(1).any(|earlier| link_key(&earlier) == *key)
     }
 
     /// The X25519 key with which a unit answers handshakes.
@@ -234,7 +258,7 @@ impl PublicKeys {
         self.unit(tree, unit).as_ref().map(link_key)
     }
 
-    /// The authority speaks for the founders, and either post for the nodes that come later.
+    /// The authority speaks for the founders, and either post for the nodes and relays that come later.
     pub fn certifies(&self, tree: &Topology, node: NodeId, link_key: &[u8; 32], certificate: &Signature) -> bool {
         let statement = certified(node, link_key);
         if tree.is_spare(node) || tree.is_added(node) {
@@ -242,7 +266,9 @@ impl PublicKeys {
         } else if tree.is_deputy(node) && tree.deputy_key().is_none() {
             self.is_by(tree, tree.top(), &statement, certificate)
         } else {
-            tree.has(node) && self.authority.verify_strict(&statement, certificate).is_ok()
+            let is_new_relay =
+                || tree.is_unit(node) && !tree.is_post(node) && self.is_by_post(tree, &statement, certificate);
+            (tree.has(node) && self.authority.verify_strict(&statement, certificate).is_ok()) || is_new_relay()
         }
     }
 

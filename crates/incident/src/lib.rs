@@ -37,7 +37,7 @@ pub use settings::{Duplex, Radio, SettingError, Settings, within};
 pub use shape::Shape;
 pub use topology::{Held, Rank, Topology};
 pub use tree::{NodeId, Tier, Tree};
-pub use tree_change::{Act, Retirees, TreeChange, TreeChangeId, Version};
+pub use tree_change::{Act, Retirees, TreeChange, TreeChangeId, Version, signature_digest};
 
 /// Everything public about an incident. Every node starts from the same one.
 #[derive(Debug, Clone)]

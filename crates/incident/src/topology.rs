@@ -14,6 +14,7 @@ mod changes;
 mod ids;
 mod overlay;
 mod pool;
+mod relays;
 #[cfg(test)]
 mod tests;
 

@@ -27,6 +27,18 @@ pub enum Act {
     },
     Address(String),
     Retire(Box<Retirees>),
+    /// Gives the unit a new relay, and shuts out the earlier ones. What those have signed stays valid.
+    Replace {
+        key: [u8; 32],
+        /// With the post's secret, it gives the relay's.
+        salt: [u8; 8],
+    },
+    /// A stolen relay's key. Of its signatures, only those that the post knew of stay valid.
+    Distrust {
+        key: [u8; 32],
+        /// Their [digests](signature_digest), sorted.
+        kept: Vec<[u8; 12]>,
+    },
 }
 
 /// Those whom a retirement takes.
@@ -74,6 +86,8 @@ layouts! { Signed:
         1 = Move { parent: NodeId, formers: Vec<NodeId>, bound: u32 },
         2 = Address { 0: String },
         3 = Retire { 0: Box<Retirees> },
+        4 = Replace { key: [u8; 32], salt: [u8; 8] },
+        5 = Distrust { key: [u8; 32], kept: Vec<[u8; 12]> },
     }
 }
 
@@ -94,8 +108,14 @@ impl<F> Decode<F> for TreeChange {
 impl Act {
     /// Whether both write the same register of a unit.
     pub fn rivals(&self, other: &Self) -> bool {
-        matches!((self, other), (Self::Move { .. }, Self::Move { .. }) | (Self::Address(_), Self::Address(_)))
+        matches!(self, Self::Move { .. } | Self::Address(_) | Self::Replace { .. })
+            && std::mem::discriminant(self) == std::mem::discriminant(other)
     }
+}
+
+/// Long enough that a thief can't find another signature with the same.
+pub fn signature_digest(signature: &Signature) -> [u8; 12] {
+    *blake3::hash(&signature.to_bytes()).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 impl TreeChange {
@@ -129,11 +149,17 @@ impl TreeChange {
 
     /// This is transitive, so what is left is the same in whatever order changes come.
     pub fn supersedes(&self, other: &Self) -> bool {
-        let is_long_past =
-            || other.version().generation < self.version().generation.saturating_sub(Self::GENERATIONS_NAMED);
         self.unit == other.unit
             && self.act.rivals(&other.act)
-            && (self.seen.contains(&other.version()) || is_long_past())
+            // An earlier relay's key must still check what it signed.
+            && other.key().is_none()
+            && !self.is_blind_to(other)
+    }
+
+    /// For another change of the same register, whether this one was made without it.
+    pub(crate) fn is_blind_to(&self, other: &Self) -> bool {
+        let is_recent = other.version().generation >= self.version().generation.saturating_sub(Self::GENERATIONS_NAMED);
+        is_recent && !self.seen.contains(&other.version())
     }
 
     pub fn retirees(&self) -> Option<&Retirees> {
@@ -142,6 +168,15 @@ impl TreeChange {
 
     pub fn is_move(&self) -> bool {
         matches!(self.act, Act::Move { .. })
+    }
+
+    /// The key that it gives to its unit's relay.
+    pub fn key(&self) -> Option<&[u8; 32]> {
+        if let Act::Add { key, .. } | Act::Replace { key, .. } = &self.act { Some(key) } else { None }
+    }
+
+    pub fn is_replacement(&self) -> bool {
+        matches!(self.act, Act::Replace { .. })
     }
 
     /// The name that it gives to a new unit.
@@ -192,6 +227,8 @@ impl TreeChange {
             }
             Act::Move { formers, bound, .. } => (1..=formers.len()).contains(&(*bound as usize)),
             Act::Address(address) => is_address(address),
+            Act::Replace { .. } => !tree.is_post(self.unit),
+            Act::Distrust { kept, .. } => !tree.is_post(self.unit) && kept.is_sorted(),
             Act::Retire(retirees) => {
                 let Retirees { units, devices, left, .. } = &**retirees;
                 let are_lower_units = |ids: &IdSet| {

@@ -10,6 +10,9 @@ pub trait Directory: Send + Sync {
     /// Whether the certificate shows the key to be that node's.
     fn certifies(&self, node: NodeId, key: &[u8; 32], certificate: &Signature) -> bool;
 
+    /// For a unit whose relay has been replaced, what tells a dialler which key to use.
+    fn proof_of_new_key(&self, unit: NodeId) -> Option<Vec<u8>>;
+
     /// The rate of a link that has one of its own, in place of its radio's.
     fn kbps_between(&self, ends: [NodeId; 2]) -> Option<f64>;
 }
@@ -20,7 +23,11 @@ impl Directory for Incident {
     }
 
     fn certifies(&self, node: NodeId, key: &[u8; 32], certificate: &Signature) -> bool {
-        self.keys.certifies(&self.tree, node, key, certificate)
+        !self.keys.is_replaced(&self.tree, node, key) && self.keys.certifies(&self.tree, node, key, certificate)
+    }
+
+    fn proof_of_new_key(&self, unit: NodeId) -> Option<Vec<u8>> {
+        postcard::to_stdvec(&**self.tree.last_replacement(unit)?).ok()
     }
 
     fn kbps_between(&self, ends: [NodeId; 2]) -> Option<f64> {

@@ -272,6 +272,7 @@ impl<T> Endpoint<T> {
             Packet::Terms(terms) => self.receive_terms(from, terms),
             Packet::Dismissal(sealed) => self.receive_piece(sealed, Incoming::Dismissed),
             Packet::Summons(sealed) => self.receive_piece(sealed, Incoming::Summoned),
+            Packet::NewKey(proof) => Incoming::Summoned(proof.to_vec()),
             Packet::Protest(sealed) => self.receive_piece(sealed, Incoming::Protest),
         };
         if matches!(incoming, Incoming::Frame { .. } | Incoming::Opened(_)) {
@@ -373,7 +374,10 @@ impl<T> Endpoint<T> {
         let known = offers.find(|(_, offer)| offer.hello == hello).map(|(peer, offer)| (peer, offer.welcome.clone()));
         drop(offers);
         let Some((peer, welcome)) = known.or_else(|| self.offer(now, from, copies, hello)) else {
-            return Incoming::Refused(Refusal::Stranger, self.hint(from, Packet::Terms(&self.terms.to_bytes()), hello));
+            // A dialler that is set up wrong asks for the terms by itself.
+            let (proof, terms) = (self.identity.directory.proof_of_new_key(self.identity.node), self.terms.to_bytes());
+            let hint = proof.as_deref().map_or(Packet::Terms(&terms), Packet::NewKey);
+            return Incoming::Refused(Refusal::Stranger, self.hint(from, hint, hello));
         };
         let answer = Transmit { peer, heard_at: Some(from), bytes: Packet::Welcome(&welcome).to_bytes() };
         let asking =

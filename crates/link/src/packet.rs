@@ -21,6 +21,7 @@ const BECKON: u8 = 0xc3;
 const DISMISSAL: u8 = 0xc4;
 const HAIL: u8 = 0xc5;
 const INVITATION: u8 = 0xc6;
+const NEW_KEY: u8 = 0xcd;
 const PROTEST: u8 = 0xce;
 const SUMMONS: u8 = 0xcf;
 
@@ -77,6 +78,8 @@ pub enum Packet<'a> {
     Summons(&'a [u8]),
     /// A piece of a radio's answer to a dismissal.
     Protest(&'a [u8]),
+    /// In answer to a hello that may have been meant for an earlier relay. It is signed, and so needs no seal.
+    NewKey(&'a [u8]),
 }
 
 impl<'a> Packet<'a> {
@@ -104,6 +107,7 @@ impl<'a> Packet<'a> {
             TERMS => Self::Terms(rest),
             DISMISSAL => Self::Dismissal(rest),
             SUMMONS => Self::Summons(rest),
+            NEW_KEY => Self::NewKey(rest),
             PROTEST => Self::Protest(rest),
             _ => return None,
         })
@@ -131,6 +135,7 @@ impl<'a> Packet<'a> {
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),
             Self::Summons(sealed) => join(&[SUMMONS], sealed),
+            Self::NewKey(proof) => join(&[NEW_KEY], proof),
             Self::Protest(sealed) => join(&[PROTEST], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
             Self::Hail(ref reach) => join(&[HAIL], &reach.to_bytes()),

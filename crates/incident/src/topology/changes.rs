@@ -209,16 +209,11 @@ impl Topology {
     }
 }
 
-// Names, keys, addresses and conflicts.
+// Names, addresses and conflicts.
 impl Topology {
     /// Each addition's unit and name.
     pub fn added_names(&self) -> impl Iterator<Item = (NodeId, &str)> {
         self.changes().iter().filter_map(|it| Some((it.change.unit, it.change.name()?)))
-    }
-
-    /// The keys that changes have given to a unit.
-    pub(crate) fn keys_given(&self, unit: NodeId) -> impl Iterator<Item = &[u8; 32]> {
-        self.changes_of(unit).filter_map(|change| if let Act::Add { key, .. } = &change.act { Some(key) } else { None })
     }
 
     /// Where a post has said that a unit is dialled.
@@ -239,6 +234,10 @@ impl Topology {
             }
             Act::Move { parent, .. } => self.parent(change.unit) != Some(*parent),
             Act::Address(address) => !self.is_retired(change.unit) && self.address(change.unit) != Some(address),
+            Act::Replace { .. } => {
+                let has_lost_to = |last: &Arc<TreeChange>| last != *change && last.is_blind_to(change);
+                !self.is_retired(change.unit) && self.last_replacement(change.unit).is_some_and(has_lost_to)
+            }
             _ => false,
         })
     }

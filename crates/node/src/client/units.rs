@@ -121,6 +121,10 @@ impl Lookup<'_> {
                 format!("gave {unit} the address {address}"),
                 format!("It is dialled at {}. Give its address again to settle this", tree.address(lost.unit)?),
             ),
+            Act::Replace { .. } => (
+                format!("gave {unit} a new relay"),
+                "That relay is shut out. Use the other one, or replace it again to settle this".to_owned(),
+            ),
             _ => return None,
         };
         let text = format!("{post} {what}, but that has lost to a change which {post} had not seen. {outcome}.");

@@ -1,5 +1,7 @@
 //! Maydays on disk: a row for each open one, and a row for each clearing, which stays for good.
 
+use std::collections::BTreeMap;
+
 use echelon_crdt::{Clearing, EventId, Fix, Incarnation, Location, Sighting, Time};
 use echelon_incident::layout::Tail;
 use echelon_incident::{Incident, NodeId};
@@ -88,6 +90,20 @@ impl Saver {
             None if !self.has_saved_row(Row::Clearing(id)) => Ok(None),
             None => Ok(self.get::<(EventId, Clearing)>(&Row::Clearing(id).key())?.map(|(_, clearing)| clearing)),
         }
+    }
+
+    /// All that a unit has signed. It reads every clearing of the season.
+    pub fn clearings_by(&self, maydays: &Maydays, unit: NodeId) -> Result<BTreeMap<EventId, Clearing>, DiskError> {
+        let is_wanted = |clearing: &Clearing| clearing.by_unit().is_some_and(|(by, _)| by == unit);
+        let mut all = BTreeMap::new();
+        let visit = |(id, clearing): (EventId, Clearing)| {
+            all.extend((is_wanted(&clearing) && self.has_saved_row(Row::Clearing(id))).then_some((id, clearing)))
+        };
+        Table::Clearings.each(&*self.disk, |_| true, visit)?;
+        all.extend(
+            maydays.unsaved().iter().filter(|(_, clearing)| is_wanted(clearing)).map(|(&id, it)| (id, it.clone())),
+        );
+        Ok(all)
     }
 
     /// All of a device's maydays that have been cleared.

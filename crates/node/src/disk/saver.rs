@@ -134,6 +134,14 @@ impl Saver {
         }
     }
 
+    /// Those of a unit's streams that are saved.
+    pub fn sweeps_by(&self, unit: NodeId) -> Result<Vec<std::sync::Arc<echelon_crdt::Sweep>>, DiskError> {
+        let mut all = Vec::new();
+        let visit = |(stream, sweep): (echelon_crdt::StreamId, _)| all.extend((stream.issuer == unit).then_some(sweep));
+        Table::Sweeps.each(&*self.disk, |_| true, visit)?;
+        Ok(all)
+    }
+
     /// Visits the saved tracks from this one on, until `visit` returns false.
     pub fn scan_tracks(&self, from: TrackId, mut visit: impl FnMut(TrackId, Track) -> bool) -> Result<(), DiskError> {
         Table::Tracks.scan(&*self.disk, &Row::Track(from).key(), |(id, track), _| visit(id, track))

@@ -42,7 +42,7 @@ pub(super) fn without_secret(draft: &Draft, reply: &Reply) -> Reply {
             Reply::Enrolled(Enrolled { key: stand_in(enrolment.id()), ..enrolled })
         }
         (Reply::UnitAdded(added), Some(Effect::TreeChange(change))) => {
-            Reply::UnitAdded(UnitAdded { key: change.unit.0.to_string(), ..added })
+            Reply::UnitAdded(UnitAdded { key: super::relays::stand_in(change), ..added })
         }
         (reply, _) => reply,
     }

@@ -16,6 +16,7 @@ mod own_card;
 mod patience;
 mod questions;
 mod reassigned;
+mod relays;
 mod stays;
 mod twins;
 mod units;

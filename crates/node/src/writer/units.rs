@@ -8,6 +8,7 @@ use echelon_crdt::{IdSet, fingerprint};
 use echelon_incident::{Act, DEPUTY_NAME, NodeId, Retirees, Tier, TreeChange, address, name};
 
 use super::enrol::{conflict, tidy};
+use super::relays::stand_in;
 use super::{Draft, Drafting};
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Row, put};
@@ -16,7 +17,7 @@ fn noun(tier: Tier) -> &'static str {
     ["command post", "division", "strike team", "crew", "device"][tier as usize]
 }
 
-fn read_address(text: &str) -> Outcome<String> {
+pub(super) fn read_address(text: &str) -> Outcome<String> {
     let problem = match text.trim().parse::<SocketAddr>().map(address::check) {
         Ok(Ok(address)) if address.port() != 0 && !address.ip().is_unspecified() => return Ok(address.to_string()),
         Ok(Err(problem)) => problem,
@@ -33,7 +34,7 @@ impl Drafting<'_> {
         self.require_caught_up()
     }
 
-    fn draft_tree_change(&self, draft: &mut Draft, unit: NodeId, act: Act) -> Arc<TreeChange> {
+    pub(super) fn draft_tree_change(&self, draft: &mut Draft, unit: NodeId, act: Act) -> Arc<TreeChange> {
         let change = Arc::new(TreeChange::sign(&self.incident.tree, unit, act, self.credentials, &draft.mark));
         draft.own.writes.push(put(Row::TreeChange(change.id()).key(), &(&change, IdSet::default())));
         draft.own.effects.push(Effect::TreeChange(change.clone()));
@@ -44,6 +45,9 @@ impl Drafting<'_> {
     pub(super) fn draft_addition(&self, draft: &mut Draft, new: &NewUnit) -> Outcome<UnitAdded> {
         self.require_post()?;
         let (tree, name) = (&self.incident.tree, tidy("name", &new.unit)?);
+        if new.replace || new.stolen {
+            return self.draft_replacement(draft, &name, new);
+        }
         if new.deputy {
             return self.draft_deputy(draft, &name, new);
         }
@@ -127,6 +131,11 @@ impl Drafting<'_> {
     pub(super) fn added_again(&self, UnitAdded { unit: name, key, .. }: &UnitAdded) -> Outcome<UnitAdded> {
         self.require_caught_up()?;
         let tree = &self.incident.tree;
+        if let Some(change) =
+            tree.changes().iter().map(|it| &it.change).find(|it| it.is_replacement() && stand_in(it) == *key)
+        {
+            return self.replaced_by(tree, change);
+        }
         let mut changes = key.parse().into_iter().flat_map(|unit| tree.changes_of(NodeId(unit)));
         let change = changes.find(|change| change.name() == Some(name) && !tree.is_retired(change.unit));
         change.and_then(|change| self.added_by(change)).ok_or_else(|| {
@@ -138,8 +147,12 @@ impl Drafting<'_> {
     pub(super) fn recall_tree_change(&self, request: &Request, name: &str, mark: &[u8]) -> Option<Reply> {
         let (tree, units) = (&self.incident.tree, self.replica.namesakes(&name::tidy(name)));
         let mut changes = units.iter().flat_map(|&unit| tree.changes_of(unit));
-        let change = changes.find(|change| change.has_mark(self.credentials, mark))?;
+        let is_main = |change: &TreeChange| change.key().is_some() || !matches!(request, Request::AddUnit { .. });
+        let change = changes.find(|change| is_main(change) && change.has_mark(self.credentials, mark))?;
         Some(match request {
+            _ if change.is_replacement() => {
+                Reply::UnitAdded(UnitAdded { key: stand_in(change), ..UnitAdded::default() })
+            }
             Request::AddUnit { .. } => {
                 Reply::UnitAdded(UnitAdded { key: change.unit.0.to_string(), ..self.added_by(change)? })
             }

@@ -45,6 +45,7 @@ mod many_clearings;
 mod many_orders;
 mod maydays;
 mod movers;
+mod new_relays;
 mod old_clearings;
 mod old_reassignments;
 mod open_bounds;

@@ -1,0 +1,88 @@
+//! A command post gives a unit a new relay, in place of one that is burnt or stolen.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use echelon_api::{ApiError, ErrorCode, NewUnit, UnitAdded};
+use echelon_crdt::fingerprint;
+use echelon_incident::{Act, NodeId, Topology, TreeChange, signature_digest};
+
+use super::enrol::conflict;
+use super::units::read_address;
+use super::{Draft, Drafting};
+use crate::client::{Outcome, bad_request};
+use crate::wire::Item;
+
+/// The most signatures that one change can keep.
+const KEPT_MAX: usize = (Item::BYTES_MAX - 256) / 12;
+
+/// What a disk keeps of a reply in place of its key.
+pub(super) fn stand_in(change: &TreeChange) -> String {
+    let tag = change.is_replacement().then(|| format!(" {}", u32::from_be_bytes(change.id().tag)));
+    change.unit.0.to_string() + &tag.unwrap_or_default()
+}
+
+impl Drafting<'_> {
+    pub(super) fn draft_replacement(&self, draft: &mut Draft, name: &str, new: &NewUnit) -> Outcome<UnitAdded> {
+        if !new.replace || new.deputy || new.parent.is_some() {
+            return Err(bad_request("a new relay needs `replace`, and takes neither `parent` nor `deputy`"));
+        }
+        let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
+        if tree.is_post(unit) {
+            let message = format!("{} is a command post, and no post can replace one", self.name(unit));
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        let address = new.address.as_deref().map(read_address).transpose()?.map(Act::Address);
+        let stolen = self.incident.keys.unit(tree, unit).filter(|_| new.stolen);
+        let distrust = stolen
+            .map(|key| self.signed_by(unit).map(|kept| Act::Distrust { key: key.to_bytes(), kept }))
+            .transpose()?;
+        // A post that has lost its disk must not give out the stolen key again.
+        let salt = fingerprint(&(self.incarnation, self.now, tree.changes_of(unit).count())).to_be_bytes();
+        let acts = address.into_iter().chain(distrust).chain([self.credentials.for_new_relay(unit, salt).0]);
+        let changes = Vec::from_iter(acts.map(|act| self.draft_tree_change(draft, unit, act)));
+        self.replaced_by(&tree.with_changes(changes.clone()), changes.last().expect("the new key comes last"))
+    }
+
+    /// The digests of all the unit's signatures that this post holds.
+    fn signed_by(&self, unit: NodeId) -> Outcome<Vec<[u8; 12]>> {
+        let mut all = BTreeSet::new();
+        for (id, entry) in self.replica.commands() {
+            let body = entry.body.as_ref().filter(|_| id.issuer() == unit).map(|body| &body.signature);
+            let cancel = entry.cancel.as_ref().filter(|cancel| cancel.by == unit).map(|cancel| &cancel.signature);
+            all.extend(body.into_iter().chain(cancel).map(signature_digest));
+        }
+        let held =
+            self.replica.sweeps().iter().filter(|(stream, _)| stream.issuer == unit).map(|(_, sweep)| sweep.clone());
+        all.extend(held.chain(self.saver.sweeps_by(unit)?).map(|sweep| signature_digest(&sweep.signature)));
+        let clearings = self.saver.clearings_by(&self.replica.maydays, unit)?;
+        all.extend(clearings.values().filter_map(|clearing| clearing.unit_signature()).map(signature_digest));
+        if all.len() > KEPT_MAX {
+            let message = format!(
+                "{} has signed {} things that still count, and the most is {KEPT_MAX}; leave out `stolen`, which still shuts the relay out",
+                self.name(unit),
+                all.len()
+            );
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        Ok(all.into_iter().collect())
+    }
+
+    /// The reply to a replacement that this post has signed. Whoever repeats the request must not get a key that has died since.
+    pub(super) fn replaced_by(&self, tree: &Topology, change: &Arc<TreeChange>) -> Outcome<UnitAdded> {
+        let (unit, is_last) = (change.unit, tree.last_replacement(change.unit) == Some(change));
+        let (&Act::Replace { salt, .. }, true, Some(parent)) = (&change.act, is_last, tree.parent(unit)) else {
+            let name = self.name(unit);
+            return Err(conflict(format!(
+                "{name} got a relay by this request, but has had another since; nothing was changed"
+            )));
+        };
+        Ok(UnitAdded {
+            unit: self.name(unit),
+            tier: tree.tier(unit).name().to_owned(),
+            parent: self.name(parent),
+            key: self.credentials.for_new_relay(unit, salt).1.to_start_in(tree).to_text(),
+            doubts: Vec::new(),
+        })
+    }
+}

@@ -1,0 +1,102 @@
+//! A unit gets a new relay, in place of one that is burnt or stolen.
+
+use echelon_api::*;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::support::*;
+
+fn new_relay(unit: &str, stolen: bool, key: Option<&str>) -> Request {
+    let unit = NewUnit { unit: unit.to_owned(), replace: true, stolen, ..NewUnit::default() };
+    Request::AddUnit { unit, key: key.map(str::to_owned) }
+}
+
+fn reaches_command(cluster: &mut Cluster, node: &str) -> bool {
+    cluster.at(node).status().chain.last().is_some_and(|ic| ic.in_reach)
+}
+
+/// With one unit in each tier, those below have no way to the news but the new relay itself.
+#[test]
+fn those_below_find_the_new_relay_and_the_old_ones_orders_stand() {
+    for (unit, stolen) in [("d1", false), (STRIKE, true), (CREW, false), (CREW, true)] {
+        let mut cluster = Cluster::ready("1x1x1x2", 1);
+        let [stands, ended] = [(); 2].map(|()| cluster.at(unit).evacuate(unit));
+        cluster.at(unit).call(cancel(&ended)).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.kill(unit);
+        let key = key_from(&mut cluster, "ic", new_relay(unit, stolen, None));
+        cluster.start_new(unit, &key);
+        let order = cluster.at(unit).evacuate(unit);
+        cluster.expect_delivery(DEVICE, &order);
+        cluster.expect_service(DEVICE);
+
+        ["ic", MATE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+        [&stands, &order].into_iter().for_each(|id| cluster.expect_delivery(MATE, id));
+        cluster.run_for(MINUTE);
+        for node in ["ic", unit] {
+            let standing = cluster.at(node).standing();
+            assert_eq!(
+                [&stands, &ended, &order].map(|id| standing.contains(id)),
+                [true, false, true],
+                "{unit} at {node}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_old_relay_that_keeps_running_is_shut_out_and_its_crews_go_round_it() {
+    let mut cluster = Cluster::ready("1x2x2x2", 1);
+    key_from(&mut cluster, "ic", new_relay(STRIKE, false, None));
+    cluster.run_for(MINUTE);
+    assert!(!reaches_command(&mut cluster, STRIKE) && reaches_command(&mut cluster, DEVICE));
+    let order = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.expect_service(DEVICE);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&order), []);
+}
+
+#[test]
+fn a_repeat_gets_the_same_key_through_a_lost_disk_but_never_a_dead_one() {
+    let mut cluster = Cluster::ready("1x2x1x1", 1);
+    let request = || new_relay(CREW, true, Some("once"));
+    let key = key_from(&mut cluster, "ic", request());
+    cluster.start_new(CREW, &key);
+    for disk in [StartDisk::Kept, StartDisk::Empty] {
+        cluster.run_for(20 * SECOND);
+        cluster.restart("ic", disk);
+        cluster.run_for(MINUTE);
+        assert_eq!(key_from(&mut cluster, "ic", request()), key);
+    }
+    assert_ne!(key_from(&mut cluster, "ic", new_relay(CREW, false, None)), key);
+    assert_eq!(cluster.at("ic").refusal(request()), ErrorCode::Conflict);
+    cluster.expect("the second relay is shut out too", |cluster| !reaches_command(cluster, CREW));
+}
+
+#[test]
+fn only_a_post_replaces_a_relay_and_never_a_posts() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    assert_eq!(cluster.at("d1").refusal(new_relay(CREW, false, None)), ErrorCode::WrongTier);
+    assert_eq!(cluster.at("ic").refusal(new_relay(DEVICE, false, None)), ErrorCode::BadRequest);
+    for post in ["ic", "ic2"] {
+        assert_eq!(cluster.at("ic").refusal(new_relay(post, false, None)), ErrorCode::Forbidden);
+    }
+}
+
+#[test]
+fn of_two_relays_that_two_posts_give_one_unit_one_works_and_both_posts_say_so() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    cluster.partition([&["ic"], &["ic2"]]);
+    let keys = ["ic", "ic2"].map(|post| key_from(&mut cluster, post, new_relay(CREW, false, None)));
+    cluster.heal();
+    let works = keys.map(|key| {
+        cluster.start_new(CREW, &key);
+        cluster.run_for(MINUTE);
+        reaches_command(&mut cluster, DEVICE)
+    });
+    assert_ne!(works[0], works[1]);
+    let has_alarm =
+        |cluster: &mut Cluster, post| cluster.at(post).status().doubts.iter().any(|it| it.code == "change_lost");
+    assert!(has_alarm(&mut cluster, "ic") && has_alarm(&mut cluster, "ic2"));
+    key_from(&mut cluster, "ic", new_relay(CREW, false, None));
+    assert!(!has_alarm(&mut cluster, "ic"));
+}
