@@ -40,7 +40,7 @@ impl Bounds {
             Self { joins: Vec::new(), leaves: Vec::new(), unsettled: Spans::default(), capabilities: BTreeMap::new() };
         for &device in truth.placements.visitors(&unit) {
             let (maybe, surely) = (truth.placements.maybe_in(device, unit), truth.placements.surely_in(device, unit));
-            let maybe = maybe.or(&truth.placements.carried_in(device, unit));
+            let maybe = maybe.or(&truth.seemed_in(device, unit));
             bounds.joins.extend(maybe.first());
             bounds
                 .leaves

@@ -40,6 +40,11 @@ fn judge_final(truth: &Truth, list: &UnitList, findings: &mut Findings) {
     let (tree, shown) = (truth.tree, || truth.shown(list.read));
     findings
         .check_settled(Promise::CaughtUp, !list.stale, || format!("{} was still catching up, by its units", shown()));
+    // A move that has lost is never saved.
+    let in_transit = list.in_transit.filter(|&unit| !may_have_lost_a_move(truth, unit, list));
+    findings.check_settled(Promise::Converged, in_transit.is_none(), || {
+        format!("{} still had {} under two parents", shown(), truth.name(in_transit.unwrap_or_default()))
+    });
     let rows = |unit| [list.parents.get(&unit).copied(), tree.exists(unit).then(|| tree.parent(unit))];
     let odd = tree.units().find(|&unit| rows(unit)[0] != rows(unit)[1]);
     findings.check_settled(Promise::Converged, odd.is_none(), || {

@@ -38,7 +38,28 @@ impl Truth<'_> {
 
     /// The same for a node that has news of the device and news of the tree from different times.
     pub fn seemed_bound(&self, order: &Order, device: NodeId) -> Spans {
-        self.maybe_bound(order, device).or(&self.placements.carried_in(device, self.reach(order)))
+        self.maybe_bound(order, device).or(&self.seemed_in(device, self.reach(order)))
+    }
+
+    /// When a device seems to come into a unit by such news: its former crew is moved in, or it joins one that has been moved out.
+    pub fn seemed_in(&self, device: NodeId, unit: NodeId) -> Spans {
+        let (chains, placement) = (self.chains(), self.placements.of(device));
+        let may_be_unheard = |mover, saved, at| {
+            let lacks = |node| {
+                self.heard_by(mover, node, saved) > at || self.facts.faults.of(node).lost_disk_within(saved, NEVER)
+            };
+            saved <= at && self.units_above(unit).into_iter().chain(self.tree.deputy()).any(lacks)
+        };
+        let seems_inside = |crew, at| {
+            chains.under(crew, unit, Certainty::Maybe).touches(0, at)
+                && chains
+                    .ever_above(crew)
+                    .into_iter()
+                    .any(|mover| chains.transfers(mover).iter().any(|moved| may_be_unheard(mover, moved.saved, at)))
+        };
+        let joins = placement.moves.iter().filter(|_| !placement.is_fixed).map(|moved| moved.version);
+        let joins = joins.filter(|join| seems_inside(join.value, join.sent)).map(|join| (join.sent, join.sent + 1));
+        joins.collect::<Spans>().or(&self.placements.carried_in(device, unit))
     }
 
     /// When a device may have taken a command. One that was on its way as the device's unit saved a move still binds it, until

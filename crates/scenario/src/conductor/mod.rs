@@ -117,6 +117,8 @@ struct Contact {
     trail: Trail,
     /// Whether its first capabilities are saved.
     equipped: bool,
+    /// Whether a retirement has listed it.
+    is_retired: bool,
     /// Polls that wait for it to start again.
     parked: Vec<Poll>,
 }

@@ -108,7 +108,8 @@ impl Conductor {
             (_, Reply::Enrolled(enrolled)) => self.plan_chore(at, Chore::Arrive { node, key: enrolled.key }),
             (_, Reply::UnitRetired(retired)) => {
                 let names = [retired.units, retired.devices].concat();
-                let nodes = names.iter().filter_map(|name| self.tree().find(name)).collect();
+                let nodes = Vec::from_iter(names.iter().filter_map(|name| self.tree().find(name)));
+                nodes.iter().for_each(|&node| self.contact(node).is_retired = true);
                 let farewell = Farewell { post, losses, unit: node, nodes };
                 self.plan_chore(at + RETIRED_RUN_FOR, Chore::Dismiss(farewell));
                 return names;

@@ -20,9 +20,12 @@ pub(super) struct Replacement {
 }
 
 impl Conductor {
-    /// Nothing happens while `ic` is away, or to a device that is off already.
+    /// Nothing happens while `ic` is away, or to a device that is off already or is going home.
     pub(super) fn replace(&mut self, due: Micros, device: NodeId, revoked_for: Option<Micros>) {
-        if self.contact(TOP).health.is_running() && !self.contact(device).health.killed {
+        if self.contact(TOP).health.is_running()
+            && !self.contact(device).health.killed
+            && !self.contact(device).is_retired
+        {
             let switched_off = self.begin_fault(SWITCH_OFF, &[(device, None)], None);
             let replacement = Replacement { device, switched_off, is_in_doubt: false };
             let Some(revoked_for) = revoked_for else { return self.enrol(due, replacement) };
