@@ -1,19 +1,16 @@
 //! `echelon init`
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, local_deputy};
 use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Roster, Settings, Shape, Tree, Worst};
 
 use crate::nets::NetArgs;
-use crate::{HAS_TEST_BENCH, output, parse};
-
-const NAMES_SHOWN: usize = 12;
+use crate::{HAS_TEST_BENCH, output, parse, roster_file};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("members").required(true).args(["shape", "roster"]))]
@@ -101,16 +98,8 @@ impl ReadingArg {
 
 /// Says what was made of the file wherever that is not plain from the file itself.
 fn read_roster(file: &Path, catalogue: &Catalogue, port: u16, has_nets: bool, is_confirmed: bool) -> Result<Roster> {
-    let bytes = fs::read(file).with_context(|| format!("can't read the roster {}", file.display()))?;
-    let roster = Roster::read_for(&bytes, catalogue.clone(), port, has_nets)
-        .map_err(|problems| anyhow!("{} can't be used, and nothing was made:\n{problems}", file.display()))?;
+    let roster = roster_file::read(file, catalogue, port, has_nets, is_confirmed)?;
     let Roster { tree, addresses, doubts, .. } = &roster;
-    ensure!(
-        is_confirmed || doubts.is_empty(),
-        "{} has rows that may be slips, and nothing was made:\n{}\nMend any that is wrong. If they are right, give --confirm-rows.",
-        file.display(),
-        doubts.join("\n")
-    );
     doubts.iter().try_for_each(output::line)?;
     let is_local = addresses.values().all(|address| address.ip().is_loopback());
     let unplaced = tree.units().filter(|unit| !is_local && !addresses.contains_key(unit)).map(|unit| tree.name(unit));
@@ -120,11 +109,7 @@ fn read_roster(file: &Path, catalogue: &Catalogue, port: u16, has_nets: bool, is
         ("Units that share a name, and so take their parent's first", &roster.qualified),
         ("Units on loopback (to place one, give it a row of kind `relay`)", &unplaced.collect::<Vec<_>>()),
     ];
-    for (title, names) in notes.into_iter().filter(|(_, names)| !names.is_empty()) {
-        let (shown, rest) = names.split_at(names.len().min(NAMES_SHOWN));
-        let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
-        output::line(format_args!("{title}: {}{more}", shown.join(", ")))?;
-    }
+    output::lines(roster_file::notes(notes))?;
     Ok(roster)
 }
 

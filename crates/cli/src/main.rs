@@ -8,6 +8,7 @@ mod nets;
 mod node;
 mod output;
 mod parse;
+mod roster_file;
 mod session;
 mod tak;
 mod verbs;
@@ -141,10 +142,11 @@ enum Command {
         /// The shell to write it for
         shell: clap_complete::Shell,
     },
-    /// Add a device to the running incident, or replace a lost radio, and make its folder
+    /// Add a device to the running incident, or replace a lost radio, and make its folder. Or apply the day's roster
     #[command(after_help = examples!(
         "enrol \"Engine 12\" --crew d1-s1-c2 --kind engine --capability pump_lpm=1900",
-        "enrol d1-s1-c1-u1 --replace --out spare"
+        "enrol d1-s1-c1-u1 --replace --out spare",
+        "enrol --roster today.csv --apply"
     ))]
     Enrol(enrol::EnrolArgs),
     /// Shut a stolen radio out, and take it off the roster

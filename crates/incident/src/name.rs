@@ -44,6 +44,39 @@ pub fn lower(text: &str) -> String {
     tidy(text).nfkc().map(straighten).flat_map(char::to_lowercase).collect()
 }
 
+/// `ST 02101-C` and `s/t2101c.` sound alike. Taking such a slip for a second unit would leave its people out of the first's
+/// orders. A break between two digits counts, so `1-2` is not `12`.
+pub fn spoken(name: &str) -> String {
+    let is_silent = |c: char| {
+        c.is_ascii_punctuation()
+            || matches!(c, ' ' | '·' | '°' | '\u{2000}'..='\u{206f}' | '\u{2212}' | '\u{fe0e}' | '\u{fe0f}')
+    };
+    let mut spoken = String::new();
+    let (mut is_after_break, mut digits) = (false, 0);
+    // A letter by itself, as in `Division Å`, is a place in its alphabet.
+    let unaccented = |word: &str| match word.nfc().count() {
+        1 => word.nfc().collect::<String>(),
+        _ => word.nfd().filter(|c| !matches!(c, '\u{300}'..='\u{36f}')).collect(),
+    };
+    for c in fold(name).split(' ').map(unaccented).collect::<Vec<_>>().join(" ").chars() {
+        if is_silent(c) {
+            is_after_break = true;
+            continue;
+        }
+        if std::mem::take(&mut is_after_break) && digits > 0 && c.is_numeric() {
+            spoken.push(' ');
+            digits = 0;
+        }
+        digits = if c.is_numeric() { digits + 1 } else { 0 };
+        if digits == 2 && spoken.ends_with('0') {
+            spoken.pop();
+            digits = 1;
+        }
+        spoken.push(c);
+    }
+    spoken
+}
+
 /// Says what is wrong with a tidy name or kind, as the rest of a sentence about it.
 pub fn check(name: &str) -> Result<(), String> {
     let is_code = |c: &char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');

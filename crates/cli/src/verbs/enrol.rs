@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use echelon_api::{NewDevice, NodeState, Request, Revocation, Revoked, UnitQuery};
-use echelon_daemon::folder::SpareFolder;
+use echelon_api::{Enrolled, NewDevice, NodeState, Request, Revocation, Revoked, UnitQuery};
+use echelon_daemon::folder::{SharedFiles, SpareFolder};
 use echelon_incident::name;
 
 use super::KeyArg;
+use super::muster::{self, MusterArgs};
 use crate::output::{command, line};
 use crate::parse;
 use crate::session::{Session, SessionArgs, call};
@@ -16,7 +17,8 @@ use crate::session::{Session, SessionArgs, call};
 #[derive(clap::Args)]
 pub struct EnrolArgs {
     /// The device's call sign
-    device: String,
+    #[arg(required_unless_present = "roster")]
+    device: Option<String>,
     /// The crew that it joins [default: that of the radio it replaces]
     #[arg(long)]
     crew: Option<String>,
@@ -32,11 +34,13 @@ pub struct EnrolArgs {
     /// Where its radio listens
     #[arg(long, value_name = "IP:PORT", value_parser = parse::listening)]
     listen: Option<SocketAddr>,
-    /// The folder to make for it [default: DIR/nodes/NAME]
+    /// The folder to make for it [default: DIR/nodes/NAME]. With --roster, the folder to make the new ones in
     #[arg(long, value_name = "FOLDER")]
     out: Option<PathBuf>,
     #[command(flatten)]
     key: KeyArg,
+    #[command(flatten)]
+    muster: MusterArgs,
     #[command(flatten)]
     session: SessionArgs,
 }
@@ -50,14 +54,33 @@ pub(super) struct FolderPlace<'a> {
 }
 
 pub fn enrol(args: EnrolArgs) -> Result<()> {
+    if let Some(file) = &args.muster.roster {
+        return muster::run(file, &args.muster, args.out.as_deref(), &args.session);
+    }
     let session = args.session.open()?;
-    let device = name::tidy(&args.device);
+    let device = name::tidy(&args.device.unwrap_or_default());
     anyhow::ensure!(!device.is_empty(), "the name is empty; give the device's call sign");
     let capabilities = (!args.capabilities.is_empty()).then(|| args.capabilities.into_iter().collect());
-    let new =
-        NewDevice { device: device.clone(), crew: args.crew, kind: args.kind, capabilities, replace: args.replace };
-    let keyed = args.key.key.as_ref().map(|key| serde_json::to_string(&(key, &new))).transpose()?;
-    let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref(), keyed)
+    let new = NewDevice { device, crew: args.crew, kind: args.kind, capabilities, replace: args.replace };
+    let place = FolderPlace { dir: &args.session.target.dir, out: args.out.as_deref(), listen: args.listen };
+    let (enrolled, start) = enrol_with_folder(&session, new, place, args.key.key)?;
+    session.show(&enrolled, |enrolled| {
+        let fate = if enrolled.replaced { " Its earlier radio is shut out wherever the news reaches." } else { "" };
+        line(format_args!("Enrolled {} in {}.{fate}", enrolled.device, enrolled.crew))?;
+        line(format_args!("Copy its folder to it, and start it: {}", command(&start)?))
+    })
+}
+
+/// Also gives the arguments that start the new node.
+pub(super) fn enrol_with_folder(
+    session: &Session,
+    new: NewDevice,
+    place: FolderPlace,
+    key: Option<String>,
+) -> Result<(Enrolled, Vec<String>)> {
+    let device = new.device.clone();
+    let keyed = key.as_ref().map(|key| serde_json::to_string(&(key, &new))).transpose()?;
+    let spare = SpareFolder::prepare(place.dir, &device, place.out, keyed)
         .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
     let enrolled = match spare.first_result() {
         Some(mut enrolled) => {
@@ -77,27 +100,23 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
             enrolled
         }
         None => {
-            require_same_incident(&session, &spare, &args.session.target.dir, &format!("{device:?} was not enrolled"))?;
-            call!(session, Request::Enrol { device: new, key: args.key.key } => Enrolled)?
+            require_same_incident(session, spare.shared(), place.dir, &format!("{device:?} was not enrolled"))?;
+            call!(session, Request::Enrol { device: new, key } => Enrolled)?
         }
     };
-    let folder = spare.fill(&enrolled, args.listen).context(
+    let folder = spare.fill(&enrolled, place.listen).context(
         "the device was enrolled, but has no folder; repeat this with the same --key, or enrol it again with --replace",
     )?;
-    session.show(&enrolled, |enrolled| {
-        let fate = if enrolled.replaced { " Its earlier radio is shut out wherever the news reaches." } else { "" };
-        line(format_args!("Enrolled {} in {}.{fate}", enrolled.device, enrolled.crew))?;
-        let mut words = vec!["node".to_owned(), folder.path().display().to_string()];
-        words.extend(spare.displaced_crews(&enrolled.crew).iter().map(|(crew, at)| format!("--peer={crew}={at}")));
-        line(format_args!("Copy its folder to it, and start it: {}", command(&words)?))
-    })
+    let mut words = vec!["node".to_owned(), folder.path().display().to_string()];
+    words.extend(spare.displaced_crews(&enrolled.crew).iter().map(|(crew, at)| format!("--peer={crew}={at}")));
+    Ok((enrolled, words))
 }
 
-pub(super) fn require_same_incident(session: &Session, spare: &SpareFolder, dir: &Path, refusal: &str) -> Result<()> {
+pub(super) fn require_same_incident(session: &Session, shared: &SharedFiles, dir: &Path, refusal: &str) -> Result<()> {
     // An earlier release gives none.
     let theirs = session.status()?.fingerprint;
     anyhow::ensure!(
-        theirs.is_empty() || theirs == spare.fingerprint(),
+        theirs.is_empty() || theirs == shared.incident().fingerprint_text(),
         "{refusal}, as it could not link: the node that was called has another catalogue than {}, or is of another \
          incident. Give that file the node's catalogue",
         dir.join("settings.toml").display()

@@ -5,6 +5,7 @@ pub mod device;
 pub mod enrol;
 pub mod events;
 pub mod maydays;
+mod muster;
 pub mod orders;
 pub mod picture;
 mod roll_call;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use echelon_api::{NewUnit, NodeState, Request, Retirement, Unit, UnitAdded, UnitChange, UnitRetired};
-use echelon_daemon::folder::{NodeFolder, SpareFolder};
+use echelon_daemon::folder::{NodeFolder, SharedFiles, SpareFolder};
 use echelon_incident::name;
 
 use super::KeyArg;
@@ -130,12 +130,12 @@ pub(super) fn add_with_folder(
         ensure!(is_live, "{unit:?} was added by this request, but is no longer in the tree; nothing was changed");
         added
     } else {
-        require_same_incident(session, &spare, place.dir, &refusal)?;
+        require_same_incident(session, spare.shared(), place.dir, &refusal)?;
         if new.address.is_none() {
             // A repeat must ask for the address that the first try chose. Any other use of the name is the node's to refuse.
             new.address = match namesakes.first() {
                 Some(first_try) => first_try.address.clone(),
-                None => choose_address(&spare, &units, place.listen).context(refusal)?.map(|at| at.to_string()),
+                None => choose_address(spare.shared(), &units, place.listen).context(refusal)?.map(|at| at.to_string()),
             };
         }
         call!(session, Request::AddUnit { unit: new, key } => UnitAdded)?
@@ -147,13 +147,13 @@ pub(super) fn add_with_folder(
 }
 
 /// A unit on nets may need none. One that is told to listen on a port can be given its address later.
-fn choose_address(spare: &SpareFolder, units: &[Unit], listen: Option<SocketAddr>) -> Result<Option<SocketAddr>> {
+fn choose_address(shared: &SharedFiles, units: &[Unit], listen: Option<SocketAddr>) -> Result<Option<SocketAddr>> {
     if let Some(listen) = listen {
         return Ok((listen.port() != 0 && !listen.ip().is_unspecified()).then_some(listen));
     }
     let taken = Vec::from_iter(units.iter().filter_map(|unit| unit.address.as_ref()?.parse().ok()));
-    let local = spare.free_local_address(&taken);
-    ensure!(local.is_some() || spare.has_nets(), "no one could dial its relay; say where that is with --address");
+    let local = shared.free_local_address(&taken);
+    ensure!(local.is_some() || shared.has_nets(), "no one could dial its relay; say where that is with --address");
     Ok(local)
 }
 

@@ -13,6 +13,7 @@ mod addresses;
 mod files;
 mod incident_dir;
 mod node_folder;
+mod shared;
 mod spare;
 
 pub use addresses::AddressBook;
@@ -21,6 +22,7 @@ pub(crate) use files::{At, random_bytes};
 pub use incident_dir::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, fresh_authority, local_deputy};
 pub use node_folder::{Bound, Endpoints, NodeFolder};
 pub(crate) use node_folder::{make_data_folder, metrics_token};
+pub use shared::SharedFiles;
 pub use spare::SpareFolder;
 
 #[cfg(test)]

@@ -1,18 +1,18 @@
 //! The folder of a device that is enrolled in a running incident, or of the relay of a unit that is added to it.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use echelon_api::{Enrolled, UnitAdded};
-use echelon_incident::{Credentials, Incident, NodeId, Tier};
+use echelon_incident::{Credentials, Tier};
 
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::files::{self, At, FolderError};
 use super::node_folder::Config;
-use super::{AddressBook, Endpoints, NodeFolder};
+use super::{Endpoints, NodeFolder, SharedFiles};
 
 /// In a folder whose enrolment had an idempotency key, the request and its reply.
 const RECEIPT: &str = "enrolment.json";
@@ -20,8 +20,7 @@ const RECEIPT: &str = "enrolment.json";
 /// Made before the device is enrolled, so that what can go wrong does so before any key has been killed.
 pub struct SpareFolder {
     dir: PathBuf,
-    incident: Incident,
-    book: AddressBook,
+    shared: SharedFiles,
     folder: NodeFolder,
     /// The lock on the folder of the radio that had the name, if this one takes its place.
     predecessor: Option<File>,
@@ -32,13 +31,12 @@ impl SpareFolder {
     /// `dir` has the shared files. Without `out`, the folder takes its place among the nodes of `dir`. `request` spells out an
     /// enrolment that has an idempotency key.
     pub fn prepare(dir: &Path, name: &str, out: Option<&Path>, request: Option<String>) -> Result<Self, FolderError> {
-        let incident = files::read_incident(dir)?;
-        let book = AddressBook::read(&dir.join(files::ADDRESSES), &incident.founding)?;
+        let shared = SharedFiles::read(dir)?;
         let old = NodeFolder::named(dir, name).filter(|_| out.is_none());
         let has_predecessor = old.is_some();
         let folder =
             old.or(out.map(|out| NodeFolder(out.to_owned()))).unwrap_or_else(|| NodeFolder::in_incident(dir, name));
-        let mut spare = Self { dir: dir.to_owned(), incident, book, folder, predecessor: None, request };
+        let mut spare = Self { dir: dir.to_owned(), shared, folder, predecessor: None, request };
         let path = spare.folder.path();
         if spare.first_reply::<IgnoredAny>().is_some() {
             return Ok(spare);
@@ -52,9 +50,8 @@ impl SpareFolder {
         Ok(spare)
     }
 
-    /// That of a node which starts from this folder.
-    pub fn fingerprint(&self) -> String {
-        self.incident.fingerprint_text()
+    pub fn shared(&self) -> &SharedFiles {
+        &self.shared
     }
 
     /// If this very request has made the folder. `ic` must then not be asked: a restored one would take the request for a new
@@ -72,20 +69,7 @@ impl SpareFolder {
 
     /// That of the radio or unit which has this key.
     pub fn code(&self, key: &str) -> Option<String> {
-        Credentials::from_text(key).map(|credentials| self.incident.tree.code(credentials.node))
-    }
-
-    pub fn has_nets(&self) -> bool {
-        self.incident.settings.net.is_some()
-    }
-
-    /// If the whole incident is on this machine's loopback, the first free port after those that `init` gave out.
-    pub fn free_local_address(&self, taken: &[SocketAddr]) -> Option<SocketAddr> {
-        let is_local = self.book.roaming_address().is_none() && taken.iter().all(|taken| taken.ip().is_loopback());
-        let ic = self.book.get(NodeId::IC).filter(|_| is_local)?;
-        let deputy = u16::try_from(u32::from(ic.port()) + self.incident.founding.node_count()).ok()?;
-        let mut addresses = (deputy..=u16::MAX).skip(1).map(|port| SocketAddr::new(ic.ip(), port));
-        addresses.find(|address| !taken.contains(address) && UdpSocket::bind(address).is_ok())
+        Credentials::from_text(key).map(|credentials| self.shared.incident.tree.code(credentials.node))
     }
 
     /// A folder that takes another's place keeps its addresses. It appears whole or
@@ -98,11 +82,13 @@ impl SpareFolder {
     pub fn fill_relay(&self, added: &UnitAdded, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {
         let by_its_address = || {
             let credentials = Credentials::from_text(&added.key)?;
-            Some(match self.incident.as_known_to(&credentials)?.tree.address(credentials.node)?.parse().ok()? {
-                dialled if SocketAddr::ip(&dialled).is_loopback() => dialled,
-                SocketAddr::V4(dialled) => (Ipv4Addr::UNSPECIFIED, dialled.port()).into(),
-                SocketAddr::V6(dialled) => (Ipv6Addr::UNSPECIFIED, dialled.port()).into(),
-            })
+            Some(
+                match self.shared.incident.as_known_to(&credentials)?.tree.address(credentials.node)?.parse().ok()? {
+                    dialled if SocketAddr::ip(&dialled).is_loopback() => dialled,
+                    SocketAddr::V4(dialled) => (Ipv4Addr::UNSPECIFIED, dialled.port()).into(),
+                    SocketAddr::V6(dialled) => (Ipv6Addr::UNSPECIFIED, dialled.port()).into(),
+                },
+            )
         };
         self.fill_with(&added.key, added, listen.or_else(by_its_address))
     }
@@ -113,7 +99,7 @@ impl SpareFolder {
         reply: &impl Serialize,
         listen: Option<SocketAddr>,
     ) -> Result<&NodeFolder, FolderError> {
-        let credentials = Credentials::from_text(key).filter(|credentials| self.incident.owns(credentials));
+        let credentials = Credentials::from_text(key).filter(|credentials| self.shared.incident.owns(credentials));
         let credentials = credentials.ok_or("the node that was called is of another incident").at(&self.dir)?;
         let path = self.folder.path();
         // The enrolment was a repeat, and its folder may have a disk by now.
@@ -121,7 +107,8 @@ impl SpareFolder {
             return files::sync_folder(path).map(|()| &self.folder);
         }
         let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
-        let mut endpoints = Config::from(Endpoints { listen: self.book.roaming_address().unwrap_or(any), api: any });
+        let mut endpoints =
+            Config::from(Endpoints { listen: self.shared.book.roaming_address().unwrap_or(any), api: any });
         if self.predecessor.is_some() {
             endpoints = self.folder.config().unwrap_or(endpoints);
         }
@@ -129,7 +116,7 @@ impl SpareFolder {
 
         let staging = tempfile::tempdir_in(path.with_file_name(".")).at(path)?;
         let draft = NodeFolder(staging.path().join("node"));
-        draft.create(&credentials.name(&self.incident.founding), &credentials, endpoints)?;
+        draft.create(&credentials.name(&self.shared.incident.founding), &credentials, endpoints)?;
         for name in files::SHARED {
             fs::copy(self.dir.join(name), draft.path().join(name)).at(&path.join(name))?;
         }
@@ -156,10 +143,10 @@ impl SpareFolder {
 
     /// The crews near `crew` that are running on this machine, but not where the address book says, as under `up`.
     pub fn displaced_crews(&self, crew: &str) -> Vec<(String, SocketAddr)> {
-        let tree = &self.incident.founding;
+        let tree = &self.shared.incident.founding;
         let strike = tree.find(crew).and_then(|crew| tree.ancestor(crew, Tier::Strike));
         let displaced = |crew| {
-            let (name, listed) = (tree.name(crew), self.book.get(crew));
+            let (name, listed) = (tree.name(crew), self.shared.book.get(crew));
             let listen = NodeFolder::in_incident(&self.dir, &name).bound()?.listen;
             (listen.ip().is_loopback() && listed != Some(listen)).then_some((name, listen))
         };

@@ -6,7 +6,7 @@ mod doubts;
 mod outline;
 mod sheet;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 
 use columns::{Columns, TIERS};
@@ -25,6 +25,8 @@ pub struct Roster {
     /// The catalogue that was given, with any capabilities that the columns add.
     pub catalogue: Catalogue,
     pub addresses: BTreeMap<NodeId, SocketAddr>,
+    /// The nodes whose addresses were written with no port.
+    pub portless: BTreeSet<NodeId>,
     pub channels: Channels,
     /// The titles of the columns that were left out.
     pub unused_columns: Vec<String>,
@@ -94,10 +96,11 @@ impl Roster {
             capabilities: entry.capabilities.clone(),
         });
         let addresses = tree.nodes().zip(&entries).filter_map(|(node, entry)| Some((node, entry.address?))).collect();
+        let portless = tree.nodes().filter(|node| entries[node.0 as usize].is_portless).collect();
         let tree = tree.with_listings(Listings::new(&listings.collect::<Vec<_>>()));
         let doubts = doubts::find(&sheet, &columns);
         let channels = entries.iter().filter_map(|entry| Some((&*entry.name, &*entry.channel.as_ref()?.0))).collect();
-        Ok(Self { tree, catalogue, addresses, channels, unused_columns: columns.unused, qualified, doubts })
+        Ok(Self { tree, catalogue, addresses, portless, channels, unused_columns: columns.unused, qualified, doubts })
     }
 }
 
@@ -157,6 +160,7 @@ impl Reader<'_> {
             .filter(|&index| !row.cell(index).is_empty())
             .map(|index| columns::address(row.cell(index), self.port).map_err(|advice| about(index, advice)));
         let address = address.transpose()?;
+        let has_port = columns.address.is_some_and(|index| row.cell(index).parse::<SocketAddr>().is_ok());
         let amounts = columns.capabilities.iter().map(|&(index, place)| {
             columns::amount(row.cell(index)).map(|amount| (place, amount)).map_err(|advice| about(index, advice))
         });
@@ -170,6 +174,7 @@ impl Reader<'_> {
         }
         let entry = self.outline.reach(row.number, path)?;
         if let Some(address) = address {
+            entry.is_portless = !has_port;
             if let Some(other) = self.addressed.insert(address, row.number) {
                 return Err(format!("the address {address} is a duplicate: row {other} has it; give each its own"));
             }

@@ -3,8 +3,6 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
-use unicode_normalization::UnicodeNormalization;
-
 use super::Problems;
 use super::columns::TIERS;
 use crate::{Amounts, name};
@@ -16,6 +14,7 @@ pub struct Entry {
     pub kind: String,
     pub capabilities: Amounts,
     pub address: Option<SocketAddr>,
+    pub is_portless: bool,
     /// The label of the net that it heads, and the first row to give it.
     pub channel: Option<(String, usize)>,
     /// The first row to mention it.
@@ -35,39 +34,6 @@ pub struct Outline {
     known: HashMap<(Option<usize>, String), usize>,
 }
 
-/// `ST 02101-C` and `s/t2101c.` sound alike. Taking such a slip for a second unit would leave its people out of the first's
-/// orders. A break between two digits counts, so `1-2` is not `12`.
-fn spoken(name: &str) -> String {
-    let is_silent = |c: char| {
-        c.is_ascii_punctuation()
-            || matches!(c, ' ' | '·' | '°' | '\u{2000}'..='\u{206f}' | '\u{2212}' | '\u{fe0e}' | '\u{fe0f}')
-    };
-    let mut spoken = String::new();
-    let (mut is_after_break, mut digits) = (false, 0);
-    // A letter by itself, as in `Division Å`, is a place in its alphabet.
-    let unaccented = |word: &str| match word.nfc().count() {
-        1 => word.nfc().collect::<String>(),
-        _ => word.nfd().filter(|c| !matches!(c, '\u{300}'..='\u{36f}')).collect(),
-    };
-    for c in name::fold(name).split(' ').map(unaccented).collect::<Vec<_>>().join(" ").chars() {
-        if is_silent(c) {
-            is_after_break = true;
-            continue;
-        }
-        if std::mem::take(&mut is_after_break) && digits > 0 && c.is_numeric() {
-            spoken.push(' ');
-            digits = 0;
-        }
-        digits = if c.is_numeric() { digits + 1 } else { 0 };
-        if digits == 2 && spoken.ends_with('0') {
-            spoken.pop();
-            digits = 1;
-        }
-        spoken.push(c);
-    }
-    spoken
-}
-
 impl Outline {
     pub fn new() -> Self {
         Self { entries: vec![Entry { name: "ic".to_owned(), ..Entry::default() }], known: HashMap::new() }
@@ -78,7 +44,7 @@ impl Outline {
         let mut parent = 0;
         for (&name, depth) in path.iter().zip(1..) {
             let (tier, fresh) = (TIERS[depth - 1], self.entries.len());
-            let key = if depth < DEVICE_DEPTH { (Some(parent), spoken(name)) } else { (None, name::fold(name)) };
+            let key = if depth < DEVICE_DEPTH { (Some(parent), name::spoken(name)) } else { (None, name::fold(name)) };
             let index = *self.known.entry(key).or_insert(fresh);
             if index == fresh {
                 self.entries.push(Entry { name: name.to_owned(), row, depth, parent, ..Entry::default() });

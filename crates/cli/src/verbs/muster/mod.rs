@@ -1,0 +1,217 @@
+//! `enrol --roster`, which brings a running incident into line with the day's roster.
+
+mod matching;
+mod pending;
+mod plan;
+mod show;
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use echelon_api::{
+    CommandKind, CommandsQuery, Doubt, ErrorCode, NewCommand, NodeState, Request, Retirement, Revocation, Stale,
+    UnitChange, UnitQuery,
+};
+use echelon_daemon::CallError;
+use echelon_daemon::folder::{BASE_PORT_DEFAULT, NodeFolder, SharedFiles, SpareFolder};
+use serde::Serialize;
+
+use self::matching::Present;
+use self::pending::Pending;
+use self::plan::{Planner, Step};
+use super::enrol::{FolderPlace, enrol_with_folder, require_same_incident};
+use super::{roll_call, units};
+use crate::roster_file;
+use crate::session::{Session, SessionArgs, call};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A whole roster")]
+pub struct MusterArgs {
+    /// Show how this file, in the form that `init` reads, differs from the incident
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["device", "crew", "replace", "kind", "capabilities", "listen", "key"])]
+    pub roster: Option<PathBuf>,
+    /// Make those changes, and the new nodes' folders. It is safe to run again
+    #[arg(long, requires = "roster", conflicts_with = "device")]
+    apply: bool,
+    /// Also retire the units, and revoke the devices, that the file lacks
+    #[arg(long, requires = "roster", conflicts_with = "device")]
+    remove_missing: bool,
+    /// Take the file's doubtful rows as it has said that it reads them
+    #[arg(long, requires = "roster", conflicts_with = "device")]
+    confirm_rows: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    applied: bool,
+    changes: Vec<Step>,
+    /// What was made of the file, wherever that is not plain from the file itself.
+    notes: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    doubts: Vec<Doubt>,
+}
+
+struct Muster<'a> {
+    session: Session,
+    args: &'a MusterArgs,
+    dir: &'a Path,
+    /// Holds the new folders, in place of the incident's `nodes`.
+    out: Option<&'a Path>,
+}
+
+pub fn run(file: &Path, args: &MusterArgs, out: Option<&Path>, session: &SessionArgs) -> Result<()> {
+    let muster = Muster { session: session.open()?, args, dir: &session.target.dir, out };
+    let pending = args.apply.then(|| Pending::claim(muster.dir)).transpose()?;
+    let mut report = muster.compare(file)?;
+    if !muster.session.json {
+        crate::output::lines(report.notes.clone())?;
+        show::steps(&report.changes)?;
+    }
+    if let Some(mut pending) = pending {
+        for step in &report.changes {
+            report.doubts.extend(muster.make(step, &mut pending).with_context(|| {
+                format!(
+                    "it stopped at `{}`. The changes before that are made; run this again for the rest",
+                    show::title(step)
+                )
+            })?);
+        }
+    }
+    let folders = args.apply.then(|| muster.folder("ic").with_file_name("").display().to_string());
+    muster.session.show(&report, |report| show::outcome(&report.changes, folders, args.remove_missing))
+}
+
+impl Muster<'_> {
+    fn folder(&self, name: &str) -> PathBuf {
+        let usual = NodeFolder::in_incident(self.dir, name).path().to_owned();
+        self.out.zip(usual.file_name()).map_or(usual.clone(), |(out, name)| out.join(name))
+    }
+
+    /// Changes nothing, and fails if any step is known to be impossible.
+    fn compare(&self, path: &Path) -> Result<Report> {
+        let (session, shared) = (&self.session, SharedFiles::read(self.dir)?);
+        let catalogue = &shared.incident().settings.catalogue;
+        let file = roster_file::read(path, catalogue, BASE_PORT_DEFAULT, false, self.args.confirm_rows)?;
+        require_same_incident(session, &shared, self.dir, "no one was added")?;
+        let status = session.status()?;
+        ensure!(status.tier == "ic", "only a command post changes the roster; choose one with --node");
+        ensure!(
+            status.state == NodeState::Ready,
+            "this node is catching up, and may not know the whole roster yet; nothing was changed. Try again shortly"
+        );
+        let units = call!(session, Request::Units => Units)?;
+        let roster = call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
+        let present = Present::new(&units.units, &roster.members);
+        let planner = Planner::run(&file, &present, &shared, &status.node, &self.moves_under_way(&present)?);
+
+        let respelled = Vec::from_iter(planner.respelled().map(|(written, known)| format!("{written} is {known}")));
+        let left_out = [&file.unused_columns, &file.catalogue.capabilities[catalogue.capabilities.len()..]].concat();
+        let mut notes = file.doubts.clone();
+        notes.extend(roster_file::notes([
+            ("Columns left out", &left_out),
+            ("Units that the incident names in another way", &respelled),
+            ("NOT HEARD since this node started, so changes there may be unknown", &roster.unheard),
+        ]));
+
+        let Planner { mut steps, mut problems, .. } = planner;
+        self.hold_moves_to_unheard_crews(&mut steps)?;
+        let is_in = |name: &str| present.unit(name).is_some() || present.device(name).is_some();
+        for name in steps.iter().filter_map(Step::newcomer) {
+            let refusal =
+                SpareFolder::prepare(self.dir, name, self.out.map(|_| self.folder(name)).as_deref(), None).err();
+            problems.extend(refusal.map(|refusal| format!("the folder of {name:?} can't be made: {refusal}")));
+        }
+        steps.splice(..0, Pending::unfinished(self.dir).filter(|step| step.newcomer().is_some_and(is_in)));
+        ensure!(
+            problems.is_empty(),
+            "{} can't be applied, and nothing was changed:\n{}",
+            path.display(),
+            problems.join("\n")
+        );
+        Ok(Report { applied: self.args.apply, changes: steps, notes, doubts: [units.doubts, roster.doubts].concat() })
+    }
+
+    /// For each device that has yet to obey a reassignment, the crew that the latest is to.
+    fn moves_under_way(&self, present: &Present) -> Result<HashMap<String, String>> {
+        let query = CommandsQuery { stale: Some(Stale::Ok), ..CommandsQuery::default() };
+        let mut bound_for = HashMap::new();
+        for order in call!(self.session, Request::Commands(query) => Commands)?.commands {
+            let Some(to) = order.to else { continue };
+            // Most of a season's have been obeyed, and need no roll call.
+            if bound_for.contains_key(&order.target)
+                || present.device(&order.target).is_none_or(|member| member.crew != to)
+            {
+                let pending = roll_call::read(&self.session, &order.id, Some(Stale::Ok))?.pending;
+                bound_for.extend(pending.into_iter().map(|device| (device, to.clone())));
+            }
+        }
+        Ok(bound_for)
+    }
+
+    fn hold_moves_to_unheard_crews(&self, steps: &mut [Step]) -> Result<()> {
+        let mut is_heard: HashMap<_, _> =
+            steps.iter().filter_map(|step| Some((step.newcomer()?.to_owned(), false))).collect();
+        for step in steps {
+            let Step::Reassign { device, from, to } = step.clone() else { continue };
+            if !is_heard.contains_key(&to) {
+                let query = UnitQuery { unit: Some(to.clone()), stale: Some(Stale::Ok) };
+                is_heard.insert(to.clone(), call!(self.session, Request::Summary(query) => Summary)?.age_ms.is_some());
+            }
+            if from != to && !is_heard[&to] {
+                *step = Step::AwaitsCrew { device, from, to };
+            }
+        }
+        Ok(())
+    }
+
+    fn make(&self, step: &Step, pending: &mut Pending) -> Result<Vec<Doubt>> {
+        let change =
+            |name, parent, address| Request::ChangeUnit { name, change: UnitChange { parent, address }, key: None };
+        let request = match step.clone() {
+            Step::AddUnit(new) => {
+                let add =
+                    |place: FolderPlace, key| Ok(units::add_with_folder(&self.session, new, place, key)?.0.doubts);
+                return self.add(step, None, pending, add);
+            }
+            Step::Enrol { device, listen } => {
+                let add = |place: FolderPlace, key| Ok(enrol_with_folder(&self.session, device, place, key)?.0.doubts);
+                return self.add(step, listen, pending, add);
+            }
+            Step::MoveUnit { unit, to, .. } => change(unit, Some(to), None),
+            Step::Address { unit, to, .. } => change(unit, None, Some(to.to_string())),
+            Step::Reassign { device: target, to, .. } => {
+                let (kind, text) = (CommandKind::Reassign, String::new());
+                Request::Issue { command: NewCommand { kind, target, text, to: Some(to), expires_s: None }, key: None }
+            }
+            Step::MissingUnit { unit, .. } if self.args.remove_missing => {
+                Request::RetireUnit { name: unit, retirement: Retirement::default(), key: None }
+            }
+            Step::MissingDevice { device, .. } if self.args.remove_missing => {
+                Request::Revoke { revocation: Revocation { device }, key: None }
+            }
+            _ => return Ok(Vec::new()),
+        };
+        self.session.call(request).map(|_| Vec::new())
+    }
+
+    fn add(
+        &self,
+        step: &Step,
+        listen: Option<std::net::SocketAddr>,
+        pending: &mut Pending,
+        add: impl FnOnce(FolderPlace, Option<String>) -> Result<Vec<Doubt>>,
+    ) -> Result<Vec<Doubt>> {
+        let out = self.out.and(step.newcomer()).map(|name| self.folder(name));
+        match add(FolderPlace { dir: self.dir, out: out.as_deref(), listen }, Some(pending.begin(step)?)) {
+            Ok(doubts) => pending.end().map(|()| doubts),
+            // No repeat can mend this, as when the first try went to the other post.
+            Err(error) if matches!(error.downcast_ref(), Some(CallError::Refused(it)) if it.code == ErrorCode::Conflict) =>
+            {
+                pending.end()?;
+                Err(error.context("if it has no folder, replace it"))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
