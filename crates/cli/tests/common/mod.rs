@@ -104,6 +104,10 @@ impl Incident {
         for (unit, bound) in self.bound.iter().filter(|(unit, _)| is_unit(unit)) {
             command.arg(format!("--peer={unit}={}", bound.listen));
         }
+        self.start_with(name, command);
+    }
+
+    pub fn start_with(&mut self, name: &str, mut command: Command) {
         let folder = self.folder(name);
         let child = self.running.entry(name.into()).insert_entry(command.arg("--log=warn").spawn().unwrap()).into_mut();
         let bound = eventually(|| {

@@ -1,0 +1,126 @@
+//! `enrol --roster`
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::thread;
+
+use rustix::process::Signal;
+
+use crate::common::eventually;
+use crate::ground::{Ground, host, names};
+
+const FOUNDERS: &str = "Alpha,T1,Ash,a1,-,\nAlpha,T1,Ash,a2,-,\nAlpha,T2,Birch,b1,-,";
+
+#[track_caller]
+fn changes(ground: &Ground, options: &str) -> String {
+    names(&ground.json(format!("enrol --roster roster.csv {options}").trim())["changes"], "change")
+}
+
+/// Passes calls on to an API, but hangs up in place of a reply that has a key.
+fn losing_keys(api: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let (mut node, mut buffer) = (TcpStream::connect(api).unwrap(), vec![0; 1 << 16]);
+            let (mut from, mut to) = (client.try_clone().unwrap(), node.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                while let Ok(count @ 1..) = node.read(&mut buffer)
+                    && !String::from_utf8_lossy(&buffer[..count]).contains("\"key\":")
+                    && client.write_all(&buffer[..count]).is_ok()
+                {}
+                client.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_run_that_ends_between_an_addition_and_its_folder_is_finished_by_the_next() {
+    let mut ground = Ground::new(21_200);
+    let lossy = losing_keys(ground.folder("ic").api().unwrap());
+    for (rows, lost, list) in
+        [("Alpha,T1,Ash,a3,-,", "a3", "roster"), ("Alpha,T1,Ash,a3,-,\nAlpha,T1,Oak,o1,-,", "Oak", "units")]
+    {
+        ground.write_roster(&format!("{FOUNDERS}\n{rows}"));
+        ground.refused(&format!("enrol --roster roster.csv --apply --api {lossy}"), "run this again");
+        assert!(ground.ok(list).contains(lost) && !ground.folder(lost).path().exists());
+        changes(&ground, "--apply");
+        assert_eq!(changes(&ground, "--apply"), "");
+    }
+    ground.start("a3 Oak o1");
+    ground.assert_evacuates("T1", "a1 a2 a3 o1");
+}
+
+#[test]
+fn a_file_with_any_problem_changes_nothing() {
+    let ground = Ground::new(21_300);
+    let before = ground.json("units");
+    for (rows, cause) in [
+        ("Alpha,T1,Oak,o1,-,".to_owned(), "is a duplicate"),
+        ("Alpha,T1,Oak,Birch,-,".to_owned(), "the name of a unit under T2"),
+        ("Alpha,T1,b1,x,-,".to_owned(), "the name of a device in Birch"),
+        ("Alpha,T1,Birch,x,-,".to_owned(), "has none of the devices"),
+        (format!("Alpha,T1,Oak,,relay,{}:21301", host()), "where \"Alpha\" is"),
+        ("Alpha,T1,Oak,,relay,192.0.2.1\nAlpha,T1,Pine,p1,-,".to_owned(), "\"Pine\" is new, and no one could dial"),
+    ] {
+        ground.write_roster(&format!("Alpha,T1,Oak,o1,-,\n{rows}"));
+        ground.refused("enrol --roster roster.csv --apply --remove-missing", cause);
+    }
+    ground.write_roster(&format!(
+        "{FOUNDERS}\nAlpha,T1,Oak,o1,-,\nAlpha,,,,relay,{0}\nAlpha,T2,,,relay,{0}:21399",
+        host()
+    ));
+    ground.refused("enrol --roster roster.csv --apply --out no/such", "can't be made");
+    assert_eq!(changes(&ground, ""), "add_unit address enrol");
+    assert_eq!(ground.json("units"), before);
+    assert_eq!(names(&ground.json("roster")["members"], "device"), "a1 a2 b1");
+}
+
+#[test]
+fn a_unit_is_known_again_when_it_is_spelled_otherwise_or_gains_or_loses_a_namesake() {
+    let ground = Ground::new(21_400);
+    let units = || names(&ground.json("units")["units"], "name");
+    ground.write_roster(&format!("{}\nAlpha,T2,Ash,x1,-,", FOUNDERS.replace("T1", "t-01")));
+    assert_eq!(changes(&ground, "--apply"), "add_unit enrol");
+    assert_eq!(units(), "Alpha Ash Birch T1 T2 T2-Ash ic");
+    assert_eq!(changes(&ground, ""), "");
+
+    ground.write_roster("Alpha,T2,Birch,b1,-,\nAlpha,T3,Ash,x1,-,");
+    assert_eq!(changes(&ground, "--apply --remove-missing"), "add_unit missing_unit move_unit");
+    assert_eq!(units(), "Alpha Birch T2 T2-Ash T3 ic");
+    assert_eq!(changes(&ground, ""), "");
+}
+
+#[test]
+fn no_one_is_removed_unasked_or_sent_to_a_crew_that_is_not_there() {
+    let mut ground = Ground::new(21_500);
+    let devices = |ground: &Ground| names(&ground.json("roster")["members"], "device");
+    ground.write_roster("Alpha,T1,Ash,a1,-,\nAlpha,T3,Oak,b1,-,");
+    assert_eq!(changes(&ground, "--apply"), "add_unit add_unit awaits_crew awaits_moves awaits_moves missing_device");
+    assert_eq!(devices(&ground), "a1 a2 b1");
+    assert_eq!(changes(&ground, "--apply --remove-missing"), "awaits_crew awaits_moves awaits_moves missing_device");
+    assert_eq!(devices(&ground), "a1 b1");
+
+    ground.start("T3 Oak");
+    eventually(|| changes(&ground, "--apply --remove-missing").is_empty().then_some(()));
+    assert_eq!(names(&ground.json("units")["units"], "name"), "Alpha Ash Oak T1 T3 ic");
+    assert_eq!(names(&ground.json("orders")["commands"], "kind"), "reassign");
+    ground.assert_evacuates("T3", "b1");
+}
+
+#[test]
+fn a_radio_that_is_off_is_ordered_once_and_a_later_roster_takes_that_back() {
+    let mut ground = Ground::new(21_600);
+    ground.stop("a2", Signal::TERM);
+    ground.write_roster(&FOUNDERS.replace("T1,Ash,a2", "T2,Birch,a2"));
+    assert_eq!([changes(&ground, "--apply"), changes(&ground, "--apply")], ["reassign", "moving"]);
+    ground.write_roster(FOUNDERS);
+    assert_eq!([changes(&ground, "--apply"), changes(&ground, "--apply")], ["reassign", ""]);
+    ground.start("a2");
+    ground.roll_call(ground.json("orders")["commands"][1]["id"].as_str().unwrap(), "a2", "");
+    assert_eq!(changes(&ground, ""), "");
+    ground.assert_evacuates("Ash", "a1 a2");
+}
