@@ -87,7 +87,7 @@ impl Boot {
     }
 
     fn load(&self) -> Load {
-        if self.incident.founding.is_device(self.credentials.node) { Load::Device } else { Load::Unit }
+        if self.incident.tree.is_device(self.credentials.node) { Load::Device } else { Load::Unit }
     }
 
     fn open_patiently(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {

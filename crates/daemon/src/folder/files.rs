@@ -121,11 +121,11 @@ pub fn read_binary<T: DeserializeOwned>(path: &Path) -> Result<T, FolderError> {
     read_versioned(path, |_, body| postcard::from_bytes(body))
 }
 
-/// An enrolled device's key is text, so that any client of the API can make its folder.
+/// A key that a post gave is text, so that any client of the API can make its folder.
 pub fn write_key(path: &Path, credentials: &Credentials) -> Result<(), FolderError> {
-    match credentials.enrolment {
-        Some(_) => write_new(path, SECRET, credentials.to_text()),
-        None => write_binary(path, SECRET, PLAIN, credentials),
+    match credentials.enrolment.is_some() || !credentials.tree_changes.is_empty() {
+        true => write_new(path, SECRET, credentials.to_text()),
+        false => write_binary(path, SECRET, PLAIN, credentials),
     }
 }
 
