@@ -156,7 +156,8 @@ impl Muster<'_> {
             let Step::Reassign { device, from, to } = step.clone() else { continue };
             if !is_heard.contains_key(&to) {
                 let query = UnitQuery { unit: Some(to.clone()), stale: Some(Stale::Ok) };
-                is_heard.insert(to.clone(), call!(self.session, Request::Summary(query) => Summary)?.age_ms.is_some());
+                let summary = call!(self.session, Request::Summary(query) => Summary)?;
+                is_heard.insert(to.clone(), summary.present > 0 || summary.age_ms.is_some());
             }
             if from != to && !is_heard[&to] {
                 *step = Step::AwaitsCrew { device, from, to };
