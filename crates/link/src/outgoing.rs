@@ -19,7 +19,7 @@ const RESTING_FRAMES: usize = 4;
 const LOSSY_PATIENCE: Time = 3 * SECOND;
 
 /// On a net, the peer's next turn nearly always tells what was lost. Failing that, a frame is waited for this long.
-const PERIODS_AWAITED: Time = 4;
+const PERIODS_AWAITED: Time = 8;
 
 /// Over a longer hold, as across an outage, the two clocks drift apart by more than a trip takes.
 pub const TIMED_FOR: Time = 30 * SECOND;

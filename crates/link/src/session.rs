@@ -236,7 +236,7 @@ impl<T> Session<T> {
     ) -> Result<Option<Frame>, Unreadable> {
         let number = ShortNumber::Bits7(low).expand(self.received.expected);
         let (tie, built_at) = self.sharing().and_then(|sharing| sharing.date(age_ms)).ok_or(Unreadable::Foreign)?;
-        if !self.keys.is_stub_tag(number, &tie.digest(masked), tag) {
+        if low > 0x7f || !self.keys.is_stub_tag(number, &tie.digest(masked), tag) {
             return Err(Unreadable::Foreign);
         }
         let (skipped, gap) = (number.checked_sub(self.received.expected), now - self.received.highest_at);

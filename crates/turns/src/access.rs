@@ -23,6 +23,8 @@ const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
 /// A burst has so many frames of letters. With their copies it stays within the 2 kB that any modem queues.
 const BURST_FRAMES: usize = 4;
 const BURST_FRAMES_WITH_COPIES: usize = 8;
+/// If letters that were to be sent as one have come out different.
+const BURST_FRAMES_MAX: usize = 9;
 /// An order has to wait for a long turn to end, so only a backlog gets one.
 const OVERFLOWS_FOR_LONG_TURN: u8 = 3;
 const PERIOD_STEP: Time = 250 * MILLISECOND;
@@ -81,6 +83,8 @@ pub struct Access {
     turn_had_at: Time,
     sent_until: Time,
     wish: Size,
+    /// Whether our last turn asked for another.
+    has_asked: bool,
     /// How many turns in a row have been too small.
     overflows: u8,
     /// How often we have knocked since our last turn.
@@ -121,11 +125,12 @@ impl Access {
             turn_had_at: now,
             sent_until: now,
             wish: Size::Full,
+            has_asked: false,
             overflows: 0,
             knocks: 0,
             blind_knock_at: now + timing.scaled(BLIND_KNOCK_PERIOD),
             period: timing.scaled(SECOND),
-            roll: Roll::new(timing, routine),
+            roll: Roll::new(timing, timing.scaled(routine)),
             // It listens first, as its standby may be calling.
             floor: Floor::new(timing, now + timing.scaled(random.random_range(REST / 2..2 * REST))),
             burst_until: LONG_AGO,
@@ -219,7 +224,10 @@ impl Access {
         let frame = Frame::parse(bytes)?;
         let has_left = now - self.called_at > self.timing.scaled(NET_LEFT_AFTER).max(2 * self.period);
         if self.role == Role::Child && frame.call.is_some() && (frame.net == self.home || has_left) {
-            self.net = if may_serve(frame.net) { frame.net } else { self.net };
+            let net = if may_serve(frame.net) { frame.net } else { self.net };
+            if std::mem::replace(&mut self.net, net) != net {
+                (self.turn_had_at, self.knocks) = (LONG_AGO, 0);
+            }
         }
         let (is_ours, until) = (frame.net == self.net, now + Time::from(frame.taken) * self.timing.step());
         let is_in_our_round = is_ours && frame.call.is_none() && now <= self.round_until;
@@ -281,8 +289,9 @@ impl Access {
         let waited = at - self.turn_had_at;
         match self.need {
             Need::Urgent | Need::Order => true,
-            Need::Soon => waited > self.period,
-            Need::None => waited > 3 * SECOND + 2 * self.period,
+            Need::Soon if !self.has_asked => waited > self.period,
+            Need::Soon => waited > 3 * self.period,
+            Need::None => waited > self.timing.scaled(3 * SECOND) + 3 * self.period,
         }
     }
 
@@ -403,6 +412,7 @@ impl Access {
         if let Some(size) = grant.size {
             (self.turn_had_at, self.knocks) = (now, 0);
             frames[0].has_more |= has_rest && size > Size::Short;
+            self.has_asked = frames[0].has_more;
             if !grant.load.is_empty() {
                 let packed = grant.load.into_frames().take(self.timing.frames(size).0);
                 frames = packed.map(|letters| Frame { letters, ..frames[0].clone() }).collect();
@@ -414,16 +424,18 @@ impl Access {
     fn call(&mut self, now: Time, load: Load, turns: Vec<(NodeId, Size)>) -> Vec<Vec<u8>> {
         let (timing, gap) = (self.timing, self.roll.gap());
         let next = self.floor.hand_on(now, self.name(), self.random.random());
-        self.period = self.roll.rotation() * self.floor.callers();
+        self.period = (self.roll.rotation() * self.floor.callers()).max(self.roll.wait);
         let period = u8::try_from(self.period / PERIOD_STEP + 1).unwrap_or(u8::MAX);
         let doors = 1 + u8::from(turns.len() > 3 && !self.roll.is_answering(now)) + self.roll.doors_for_newcomers(now);
         // Until the true lead is known, one that is as long on the air stands in for it.
         let call = Call { lead_ms: 1 << 13, gap_ms: (gap / MILLISECOND) as u8, period, doors, next, turns };
+        let count =
+            if load.has_parts() { 0 } else { load.first_frames() }.clamp(BURST_FRAMES_WITH_COPIES, BURST_FRAMES_MAX);
         if !load.is_empty() {
-            let kept = if load.has_parts() { usize::MAX } else { BURST_FRAMES_WITH_COPIES };
+            let kept = if load.has_parts() { usize::MAX } else { count };
             self.sequel = load.into_frames().take(kept).collect();
         }
-        let later = self.sequel.split_off(self.sequel.len().min(BURST_FRAMES_WITH_COPIES));
+        let later = self.sequel.split_off(self.sequel.len().min(count));
         let packed = std::mem::replace(&mut self.sequel, later);
         let with_call = |letters| {
             let frame = Frame { letters, call: Some(call.clone()), ..self.frame() };

@@ -85,6 +85,10 @@ impl Load {
         }
     }
 
+    pub(crate) fn first_frames(&self) -> usize {
+        self.passes[0].len()
+    }
+
     /// With all copies.
     pub(crate) fn frames(&self) -> usize {
         self.passes.iter().map(Vec::len).sum()

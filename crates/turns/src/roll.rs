@@ -18,6 +18,7 @@ const FORGOTTEN_AFTER_MISSES: u8 = 14;
 /// The turns of one round take no longer than this, so that a door is never far off.
 const TURNS_FOR: Time = 620 * MILLISECOND;
 const NEWCOMERS_WITHIN: Time = 3 * SECOND;
+const WAIT_MAX: Time = 10 * SECOND;
 const GUARD_MIN: Time = 2 * MILLISECOND;
 const GUARD_MAX: Time = 120 * MILLISECOND;
 /// A gap of one key-up lets the caller cut in with an order. Where that is longer than this, losing a copy costs less.
@@ -60,11 +61,13 @@ pub(crate) struct Roll {
     jitter: Time,
     /// When a station was last heard that had been absent, or unknown.
     newcomer_at: Time,
+    /// How long those who wanted a turn have lately had to wait.
+    pub wait: Time,
 }
 
 impl Roll {
     pub fn new(timing: Timing, routine: Time) -> Self {
-        Self { timing, routine, stations: BTreeMap::new(), jitter: 0, newcomer_at: LONG_AGO }
+        Self { timing, routine, stations: BTreeMap::new(), jitter: 0, newcomer_at: LONG_AGO, wait: 0 }
     }
 
     pub fn add(&mut self, id: NodeId) {
@@ -195,9 +198,13 @@ impl Roll {
     /// `first` is when the first turn should be heard to begin. Returns the same for the door.
     pub fn call(&mut self, now: Time, turns: &[(NodeId, Size)], first: Time) -> Time {
         let (mut at, gap) = (first, self.gap());
+        self.wait -= self.wait / 32;
         self.stations.values_mut().for_each(|station| station.turn_at = None);
         for &(id, size) in turns {
             if let Some(station) = self.stations.get_mut(&id) {
+                if station.misses == 0 && station.has_more {
+                    self.wait += ((now - station.heard_at).min(WAIT_MAX) - self.wait) / 8;
+                }
                 (station.called_at, station.turn_at) = (now, Some(at));
                 station.misses += 1;
             }

@@ -1,5 +1,6 @@
 //! The link's public API, over emulated radios in virtual time.
 
+mod broadcasts;
 mod frames;
 mod pacing;
 mod pair;

@@ -9,7 +9,8 @@ use echelon_link::Ask;
 
 use super::records::Records;
 use crate::peer::Exchange;
-use crate::peer::{Class, Key, Part};
+use crate::peer::{Class, Key, Outbox, Part};
+use crate::replica::Replica;
 use crate::telemetry::encode_samples;
 use crate::wire::Report;
 use crate::wire::{Item, LastItem};
@@ -85,6 +86,14 @@ fn capacity_within(records: &Records, frame_bytes: usize) -> usize {
 
 fn command(key: Key) -> Option<(CommandId, Part)> {
     if let Key::Command(id, part) = key { Some((id, part)) } else { None }
+}
+
+pub(super) fn evacuating_issuers(replica: &Replica, outbox: &Outbox) -> BTreeSet<NodeId> {
+    let is_evacuation = |&(id, part): &(CommandId, Part)| {
+        let body = replica.commands().get(&id).and_then(Entry::standing);
+        part == Part::Body && body.is_some_and(|body| body.action == Action::Evacuate)
+    };
+    outbox.queued(Class::Orders).filter_map(command).filter(is_evacuation).map(|(id, _)| id.issuer()).collect()
 }
 
 impl<'a> Composer<'a> {
@@ -289,17 +298,12 @@ impl<'a> Composer<'a> {
     }
 
     fn evacuating_issuers(&self) -> BTreeSet<NodeId> {
-        let is_evacuation = |&(id, part): &(CommandId, Part)| {
-            let body = self.records.replica.commands().get(&id).and_then(Entry::standing);
-            part == Part::Body && body.is_some_and(|body| body.action == Action::Evacuate)
-        };
-        let commands = self.exchange.outbox.queued(Class::Orders).filter_map(command);
-        commands.filter(is_evacuation).map(|(id, _)| id.issuer()).collect()
+        evacuating_issuers(self.records.replica, &self.exchange.outbox)
     }
 
     /// A command is of no use until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
     /// time: those with an evacuation waiting, or else the highest.
-    pub fn add_orders(&mut self) {
+    fn add_orders(&mut self) {
         let outbox = &self.exchange.outbox;
         let mut issuers = self.evacuating_issuers();
         if issuers.is_empty() {

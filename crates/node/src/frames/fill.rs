@@ -96,7 +96,6 @@ impl<'a> Framing<'a> {
         match turn.carries {
             Carries::Nothing => {}
             Carries::Keys(keys) => _ = composer.add_until_cut(keys),
-            Carries::Orders => composer.add_orders(),
             Carries::Urgent => composer.add_urgent(),
             Carries::All(lead) => composer.add_all(lead),
             Carries::Deadlines => composer.add_by_deadline(),

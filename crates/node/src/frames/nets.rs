@@ -7,7 +7,7 @@ mod broadcasts;
 mod letters;
 mod needs;
 
-use echelon_crdt::{MILLISECOND, Receipts, SECOND, Time};
+use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_link::{Address, Transmit};
 use echelon_turns::{Grant, Need, Size};
@@ -15,7 +15,7 @@ use echelon_turns::{Grant, Need, Size};
 use self::letters::Takes;
 use super::Framing;
 use crate::Output;
-use crate::peer::{Class, Exchange, Net, Peer, share_net};
+use crate::peer::{Class, Net, Peer, share_net};
 
 /// A child turns to the standby once its head has given it neither a letter nor a proper turn for this long, and three periods more.
 const LOST_AFTER: Time = 6 * SECOND;
@@ -60,7 +60,7 @@ impl Framing<'_> {
         if !exchange.outbox.has_any(Class::Orders, |_| true) {
             on_net.order_bursts = 0;
         }
-        let has_answered = self.peers[&id].exchange.as_ref().is_some_and(|with| self.has_answered_orders(with));
+        let has_answered = self.peers[&id].exchange.as_ref().is_some_and(|with| with.has_answered_order(self.replica));
         let Some(net) = self.peers.nets.as_mut().and_then(|nets| nets.get_mut(role)) else { return };
         if id == net.access.net() {
             net.served_at = self.now;
@@ -71,28 +71,6 @@ impl Framing<'_> {
         if net.access.has_answered(id) {
             self.give_up(id);
         }
-    }
-
-    /// Whether the peer has its orders, and all on its side who are likely to confirm the last have done so.
-    fn has_answered_orders(&self, exchange: &Exchange) -> bool {
-        let order = exchange.on_net.as_ref().and_then(|on_net| on_net.last_order);
-        let order =
-            order.filter(|_| !exchange.interest.is_device()).and_then(|id| self.replica.commands().get_key_value(&id));
-        let is_awaited = order.is_some_and(|(id, entry)| {
-            let target = entry.header.target;
-            let all = if self.incident.tree.is_unit(target) {
-                self.replica.members(target)
-            } else {
-                [target.0].into_iter().collect()
-            };
-            let applied = self.replica.receipts.get(id).and_then(|receipts| receipts.rung(Receipts::APPLIED));
-            let lacks = |&device: &u32| applied.is_none_or(|applied| !applied.contains(device));
-            all.intersection(exchange.interest.members())
-                .iter()
-                .filter(lacks)
-                .any(|it| self.replica.is_present(NodeId(it)))
-        });
-        !is_awaited && !exchange.outbox.has_any(Class::Orders, |_| true)
     }
 
     /// Sends whatever the nets' schedulers have air for now.
@@ -240,7 +218,8 @@ impl Framing<'_> {
         if !is_lean {
             sending.net.bulk_at = now;
             self.align_summaries(sending);
-            let is_in_bulk = !has_orders && self.has_bulk(sending);
+            let is_in_bulk =
+                sending.grant.load.frames_left() > FRAMES_FOR_LETTERS && !has_orders && self.has_bulk(sending);
             let classes = [Class::Maydays, Class::Urgent, Class::Roster, Class::Archive];
             let is_cut_short = |class| {
                 (is_in_bulk && class == Class::Roster) || self.add_broadcasts(sending, class, FRAMES_FOR_LETTERS)

@@ -115,7 +115,6 @@ pub enum Carries {
     Records(Option<Class>),
     /// These keys, as far as they fit. This and the rest are for nets, where nothing goes again until it is known to be lost.
     Keys(Vec<(Class, Key)>),
-    Orders,
     /// Orders, maydays, receipts and critical events.
     Urgent,
     /// Every class, as a turn is too dear to leave half empty.

@@ -37,15 +37,7 @@ impl Node {
         nets.all.retain(|net| net.role != role);
         nets.all.reserve_exact(1);
         let (answers, served_at) = (Default::default(), now + JOINING_FOR);
-        nets.all.push(Net {
-            role,
-            access,
-            answers,
-            served_at,
-            bulk_at: LONG_AGO,
-            cards_at: LONG_AGO,
-            stands_in: false,
-        });
+        nets.all.push(Net { role, access, answers, served_at, bulk_at: LONG_AGO, stands_in: false });
     }
 
     /// For whatever the radio in this role has heard.

@@ -16,8 +16,6 @@ pub struct Net {
     pub served_at: Time,
     /// When a burst last took more than what is urgent.
     pub bulk_at: Time,
-    /// When the last long broadcast of cards began.
-    pub cards_at: Time,
     /// Whether this standby has begun to call its head's children.
     pub stands_in: bool,
 }

@@ -13,17 +13,17 @@ use echelon_turns::{Letter, PARTS_MAX};
 use super::Sending;
 use super::letters::{AWAITED_MAX, Takes};
 use crate::frames::Framing;
+use crate::frames::compose::evacuating_issuers;
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
-use crate::peer::{Class, Key};
+use crate::peer::{Class, Key, Outbox};
 
 /// At 30% loss, one station in 400 misses all the copies of an order's first burst.
 const FIRST_COPIES: usize = 5;
 const LATER_COPIES: usize = 2;
 /// How many cards make a long broadcast worth while, and about how many it holds.
-const BULK_CARDS_MIN: usize = 60;
+const BULK_CARDS_MIN: usize = 30;
 const BULK_CARDS_MAX: usize = 320;
-const BULK_PERIODS: Time = 3;
 /// How many frames of different orders go in one burst.
 const ORDER_FRAMES_MAX: usize = 3;
 /// How long after an order its stations are asked for receipts in every round, in the net's periods.
@@ -44,7 +44,7 @@ fn is_card(key: &Key) -> bool {
 }
 
 impl Framing<'_> {
-    /// Returns whether there were any.
+    /// Returns whether any was new.
     pub(super) fn add_orders(&mut self, sending: &mut Sending) -> bool {
         let (mut owed, mut copies) = (Vec::new(), LATER_COPIES);
         let until = self.now + ROLL_CALL_MIN.max(ROLL_CALL_PERIODS * sending.net.access.period());
@@ -55,7 +55,7 @@ impl Framing<'_> {
                 continue;
             }
             owed.push(id);
-            let Some(order) = exchange.last_waiting_order() else { continue };
+            let Some(order) = exchange.pressing_order(self.replica, self.now) else { continue };
             let on_net = exchange.on_net.get_or_insert_default();
             if on_net.is_new(order) {
                 copies = FIRST_COPIES;
@@ -77,7 +77,7 @@ impl Framing<'_> {
             {
             }
         }
-        !owed.is_empty()
+        copies == FIRST_COPIES
     }
 
     /// Each station's summaries fall due at times of its own. When one's do, the others get theirs early.
@@ -135,13 +135,17 @@ impl Framing<'_> {
             }
         }
         let outboxes = || able.iter().filter_map(|&id| Some((id, &self.peers[&id].exchange.as_ref()?.outbox)));
-        let mut firsts: Vec<Key> =
-            outboxes().filter_map(|(_, outbox)| outbox.waiting(class).find(|&key| is_shareable(key))).collect();
-        firsts.sort_unstable();
-        firsts.dedup();
-        let with_audience =
-            |key| (key, outboxes().filter(|(_, it)| it.is_waiting(class, key)).map(|(id, _)| id).collect::<Vec<_>>());
-        firsts.into_iter().rev().map(with_audience).max_by_key(|(_, all)| all.len()).filter(|(_, all)| all.len() > 1)
+        // An evacuation goes first, with its issuer's earlier orders.
+        let first = |outbox: &Outbox| {
+            let evacuating = evacuating_issuers(self.replica, outbox);
+            let leads = |key: &Key| matches!(key, Key::Command(id, _) if evacuating.contains(&id.issuer()));
+            let leading = outbox.waiting(class).take_while(|_| class == Class::Orders).find(leads);
+            Some((leading.is_some(), leading.or_else(|| outbox.waiting(class).find(|&key| is_shareable(key)))?))
+        };
+        let firsts: BTreeSet<(bool, Key)> = outboxes().filter_map(|(_, outbox)| first(outbox)).collect();
+        let audience = |key| Vec::from_iter(outboxes().filter(|(_, it)| it.is_waiting(class, key)).map(|(id, _)| id));
+        let (_, key) = firsts.into_iter().rev().max_by_key(|&(leads, key)| (leads, audience(key).len()))?;
+        Some((key, audience(key))).filter(|(_, all)| all.len() > 1)
     }
 
     /// `None` if no record is worth one. Otherwise says whether it found room.
@@ -157,7 +161,7 @@ impl Framing<'_> {
         }
         let is_cut = least + overhead > load.room(None);
         let fill_bytes = load.room(None).saturating_sub(overhead).max(least);
-        let keys = (class != Class::Orders || is_cut).then(|| self.keys_for_all(&audience, class, first));
+        let keys = self.keys_for_all(&audience, class, first);
         self.say_once(
             sending,
             &audience,
@@ -194,11 +198,14 @@ impl Framing<'_> {
     /// Frame by frame, ten stations would need each card sent three times over, and a stub each time. So cards go in one long
     /// broadcast, of which any half of the frames will do. It has those that most stations lack.
     pub(super) fn add_bulk(&mut self, sending: &mut Sending) {
-        // No station has a turn while one is on the air.
-        if self.now - sending.net.cards_at < BULK_PERIODS * sending.net.access.period() {
+        // No station has a turn while one is on the air, so each first has a few tries at saying what it has.
+        let is_awaited = |&id: &NodeId| {
+            let cards = self.peers[&id].exchange.iter().flat_map(|with| with.outbox.in_flight(Class::Roster));
+            matches!(sending.net.access.misses(id), Some(..=2)) && cards.filter(is_card).count() > BULK_CARDS_MIN
+        };
+        if sending.peers.iter().any(is_awaited) {
             return;
         }
-        sending.net.cards_at = self.now;
         let (mut audience, mut lacked) = (self.owed_bulk(sending), BTreeMap::<Key, usize>::new());
         for exchange in audience.iter().filter_map(|id| self.peers[id].exchange.as_ref()) {
             exchange.outbox.waiting(Class::Roster).filter(is_card).for_each(|key| *lacked.entry(key).or_default() += 1);
@@ -229,24 +236,24 @@ impl Framing<'_> {
         let keys = keys.map(|key| (Class::Roster, key)).collect();
         let overhead = broadcast_overhead_bytes(&audience.iter().map(|id| id.0).collect::<IdSet>());
         let fill_bytes = (PARTS_MAX * sending.grant.load.part_bytes()).saturating_sub(overhead).max(1);
-        self.say_once(sending, &audience, Some(keys), fill_bytes, 2);
+        self.say_once(sending, &audience, keys, fill_bytes, 2);
         for (id, key) in padding {
             self.peers.exchange_mut(id).into_iter().for_each(|exchange| exchange.outbox.forget(key));
         }
     }
 
-    /// With no keys it takes orders. Returns whether anything went.
+    /// Returns whether anything went.
     fn say_once(
         &mut self,
         sending: &mut Sending,
         audience: &[NodeId],
-        keys: Option<Vec<(Class, Key)>>,
+        keys: Vec<(Class, Key)>,
         fill_bytes: usize,
         copies: usize,
     ) -> bool {
         let mut alike: BTreeMap<Vec<u8>, Vec<_>> = BTreeMap::new();
         for &id in audience {
-            let carries = keys.clone().map_or(Carries::Orders, Carries::Keys);
+            let carries = Carries::Keys(keys.clone());
             let turn = Turn { carries, is_bulk: true, fill_bytes: Some(fill_bytes), ..Turn::default() };
             if let Some(Filled { payload, ask, token }) = self.compose(id, turn, sending.net.item_bytes()) {
                 alike.entry(payload).or_default().push((id, ask, token));

@@ -1,20 +1,49 @@
 //! How much a node wants a net's air.
 
-use echelon_crdt::{CommandId, LONG_AGO, SECOND, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, LONG_AGO, Receipts, SECOND, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_turns::Need;
 
 use crate::frames::Framing;
 use crate::peer::{Class, Exchange, Key, Net, Part};
+use crate::replica::Replica;
 
+/// An older order is part of a backlog, and takes its turn.
+const PRESSING_FOR: Time = 10 * SECOND;
 /// A station asks its caller for an acknowledgment once it has had none for this long. That also proves it present.
 const CONFIRMED_FOR: Time = 2 * SECOND;
 
 impl Exchange {
-    /// No one waits for a header alone.
-    pub(super) fn last_waiting_order(&self) -> Option<CommandId> {
-        let awaited = |key| if let Key::Command(id, Part::Body | Part::Cancel) = key { Some(id) } else { None };
-        self.outbox.waiting(Class::Orders).filter_map(awaited).last()
+    /// Those on this side that an order is for. A side also holds its strike team's other orders.
+    fn targets_of(&self, replica: &Replica, entry: &Entry) -> IdSet {
+        let target = entry.header.target;
+        let all = if replica.tree().is_unit(target) { replica.members(target) } else { IdSet::of(target.0) };
+        all.intersection(self.interest.members())
+    }
+
+    /// The last that has yet to go and that someone is waiting for.
+    pub(super) fn pressing_order(&self, replica: &Replica, now: Time) -> Option<CommandId> {
+        let pressing = |key| {
+            let Key::Command(id, part @ (Part::Body | Part::Cancel)) = key else { return None };
+            let entry = replica.commands().get(&id)?;
+            let is_fresh =
+                entry.issued.time() > now - PRESSING_FOR || (part == Part::Cancel && !self.resync.is_answering());
+            (is_fresh && !self.targets_of(replica, entry).is_empty()).then_some(id)
+        };
+        self.outbox.waiting(Class::Orders).filter_map(pressing).last()
+    }
+
+    /// Whether the peer has the last such order, and all on its side who are likely to confirm it have done so.
+    pub(super) fn has_answered_order(&self, replica: &Replica) -> bool {
+        let Some(id) = self.on_net.as_ref().and_then(|on_net| on_net.last_order) else { return true };
+        let awaits_receipts = |entry: &Entry| {
+            let applied = replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::APPLIED));
+            let is_awaited =
+                |device| applied.is_none_or(|all| !all.contains(device)) && replica.is_present(NodeId(device));
+            !self.interest.is_device() && !entry.is_dead() && self.targets_of(replica, entry).iter().any(is_awaited)
+        };
+        !self.outbox.has_any(Class::Orders, |key| matches!(key, Key::Command(other, _) if other == id))
+            && !replica.commands().get(&id).is_some_and(awaits_receipts)
     }
 
     /// Whether a class has anything that is not yet on its way.
@@ -63,7 +92,7 @@ impl Framing<'_> {
                 || if unacknowledged { outbox.has_any(class, counts) } else { outbox.waiting(class).any(counts) }
         };
         let is_new = |order| exchange.on_net.as_ref().is_none_or(|on_net| on_net.is_new(order));
-        if !is_reserve && exchange.last_waiting_order().is_some_and(is_new) {
+        if !is_reserve && exchange.pressing_order(self.replica, self.now).is_some_and(is_new) {
             Need::Order
         } else if has(Class::Maydays, |_| true) || has(Class::Urgent, |key| !matches!(key, Key::Receipts(..))) {
             Need::Urgent

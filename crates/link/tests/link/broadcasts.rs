@@ -1,0 +1,104 @@
+//! A crew and two of its devices on a net.
+
+use echelon_incident::NodeId;
+use echelon_link::{Address, Ask, Endpoint, Fate, Frame, Incoming, RadioId};
+
+use crate::pair::{CREW, DEVICE, NODES, SECOND, endpoint};
+
+const HEAD: NodeId = NODES[CREW];
+const DEVICES: [NodeId; 2] = [NODES[DEVICE], NodeId(6)];
+
+fn at(station: NodeId) -> Address {
+    Address::on_net(RadioId::FIRST, station)
+}
+
+struct Net {
+    head: Endpoint<u64>,
+    devices: [Endpoint<u64>; 2],
+}
+
+impl Net {
+    fn new() -> Self {
+        let mut net = Self { head: endpoint(HEAD, 1), devices: DEVICES.map(|id| endpoint(id, id.0 as u8)) };
+        for (index, id) in DEVICES.into_iter().enumerate() {
+            let (hello, _) = net.devices[index].dial(0, HEAD).unwrap();
+            let Incoming::Answer(welcome) = net.head.receive_letter(0, at(id), &hello.bytes) else { panic!() };
+            net.devices[index].receive_letter(0, at(HEAD), &welcome.bytes);
+            net.answer(0, index);
+            net.give_key(0, index);
+        }
+        net
+    }
+
+    fn answer(&mut self, now: i64, index: usize) {
+        let letter = self.devices[index].seal_letter(now, HEAD, (&[], Ask::Never, 0), 0).unwrap();
+        assert!(matches!(self.head.receive_letter(now, at(DEVICES[index]), &letter), Incoming::Frame { .. }));
+    }
+
+    fn give_key(&mut self, now: i64, index: usize) {
+        assert!(!self.head.can_broadcast_to(now, DEVICES[index]));
+        let letter = self.head.seal_letter(now, DEVICES[index], (&[], Ask::Never, 0), 100).unwrap();
+        self.devices[index].receive_letter(now, at(HEAD), &letter);
+        self.answer(now, index);
+        assert!(self.head.can_broadcast_to(now, DEVICES[index]));
+    }
+
+    fn broadcast(&mut self, now: i64, to: &[NodeId]) -> Vec<u8> {
+        self.head.seal_broadcast(now, b"leave now", to.iter().map(|&id| (id, Ask::Now, 7)).collect())
+    }
+
+    fn read(&mut self, now: i64, index: usize, bytes: &[u8]) -> Option<Frame> {
+        let Incoming::Frame { frame, .. } = self.devices[index].receive_broadcast(now, HEAD, bytes) else {
+            return None;
+        };
+        Some(frame)
+    }
+}
+
+#[test]
+fn a_broadcast_is_read_once_by_each_addressee_and_acknowledged_in_its_session() {
+    let mut net = Net::new();
+    let bytes = net.broadcast(SECOND, &DEVICES);
+    assert!(!bytes.ends_with(b"leave now"));
+    for (index, id) in DEVICES.into_iter().enumerate() {
+        assert_eq!(net.read(SECOND, index, &bytes).unwrap().payload, b"leave now");
+        assert!(net.read(SECOND, index, &bytes).is_none());
+        net.answer(SECOND, index);
+        let fate = net.head.session_mut(id).unwrap().poll_fate(SECOND);
+        assert!(matches!(fate, Some(Fate { delivered: true, token: 7, .. })));
+    }
+}
+
+/// The net key lets its holder turn the payload into any other, which is to flip its bits.
+#[test]
+fn a_device_that_has_the_net_key_can_change_neither_a_broadcast_nor_its_age() {
+    let mut net = Net::new();
+    let bytes = net.broadcast(SECOND, &DEVICES[..1]);
+    for bit in 0..8 * bytes.len() {
+        let mut forged = bytes.clone();
+        forged[bit / 8] ^= 1 << (bit % 8);
+        assert!(net.read(SECOND, 0, &forged).is_none() && net.read(SECOND, 1, &forged).is_none(), "bit {bit}");
+    }
+    assert!(net.read(SECOND, 0, &bytes).is_some());
+}
+
+#[test]
+fn a_broadcast_never_seems_younger_than_it_is() {
+    let (mut net, sent_at) = (Net::new(), 200 * SECOND);
+    let bytes = net.broadcast(sent_at, &DEVICES);
+    let (prompt, held) = (net.read(sent_at, 0, &bytes).unwrap(), net.read(sent_at + 60 * SECOND, 1, &bytes).unwrap());
+    assert!(prompt.sharp && !held.sharp);
+    assert!([prompt, held].iter().all(|frame| (sent_at - SECOND / 5..=sent_at).contains(&frame.built_at)));
+}
+
+#[test]
+fn the_key_of_a_radio_that_is_shut_out_reads_no_later_broadcast() {
+    let mut net = Net::new();
+    let before = net.broadcast(SECOND, &DEVICES[..1]);
+    net.head.forget(DEVICES[1]);
+    net.give_key(2 * SECOND, 0);
+    // Each is sent when its key is one second old, so only a new key can make them differ.
+    let after = net.broadcast(3 * SECOND, &DEVICES[..1]);
+    assert_ne!(before.last_chunk::<9>(), after.last_chunk::<9>());
+    assert!(net.read(3 * SECOND, 0, &after).is_some());
+}
