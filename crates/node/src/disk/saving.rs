@@ -82,6 +82,8 @@ impl Saver {
 impl Saving<'_> {
     pub fn start_batch(&mut self, mut draft: OwnWrites) {
         let (is_due, is_first) = (self.saver.is_due(self.now), self.saver.is_first());
+        // A request that changes nothing is answered after a batch, like any other.
+        draft.needs_meta |= draft.writes.is_empty() && !draft.acknowledgments.is_empty();
         if draft.writes.is_empty() && !draft.needs_meta && !is_due {
             return;
         }

@@ -32,7 +32,9 @@ impl View<'_> {
         let is_nearest = |&other: &NodeId| {
             other != unit && other != self.me && tree.parent(other).is_some_and(|parent| !self.is_cut_off(parent))
         };
-        let may_be_manned = |&other: &NodeId| self.replica.is_in_picture(other) || tree.leaving().contains(other.0);
+        // Only a crew can take in a radio.
+        let is_open = |crew: u32| self.replica.is_in_picture(NodeId(crew)) || tree.leaving().contains(crew);
+        let may_be_manned = |&other: &NodeId| tree.units_of_tier(other, Tier::Crew).iter().any(is_open);
         tree.units_in(unit)
             .minus(self.replica.reach())
             .iter()
@@ -40,6 +42,19 @@ impl View<'_> {
             .filter(is_nearest)
             .filter(may_be_manned)
             .collect()
+    }
+
+    /// Those of them that may hide a radio. An added unit that has no one on the roster, and has not been seen to run, can hold only
+    /// those who have walked there. The whole incident has their names anyway, unless the other post has enrolled more.
+    fn hiding_radios_within(&self, unit: NodeId) -> Vec<NodeId> {
+        let (replica, tree, mut lost) = (self.replica, &self.incident.tree, self.lost_within(unit));
+        if tree.is_post(unit) && !tree.posts().iter().any(|post| self.is_out_of_reach(NodeId(post))) {
+            let is_unborn = |unit| tree.is_added(unit) && replica.watermarks.of(unit).is_none();
+            lost.retain(|&other| {
+                !(tree.units_in(other).iter().map(NodeId).all(is_unborn) && replica.placed_in(other).is_empty())
+            });
+        }
+        lost
     }
 
     /// Of `units`, the nearest that are in reach and have more on its way.
@@ -97,7 +112,7 @@ impl View<'_> {
         if self.incident.tree.is_device(scope) {
             return None;
         }
-        let lost = if self.is_cut_off(scope) { vec![scope] } else { self.lost_within(scope) };
+        let lost = if self.is_cut_off(scope) { vec![scope] } else { self.hiding_radios_within(scope) };
         let mut absent = self.replica.absent_in(scope);
         // A neighbour's word on its devices lapses now and then, so it is not asked for where there is a path.
         let own_crew = self.incident.tree.is_crew(self.me).then_some(&self.me);
@@ -145,7 +160,8 @@ impl View<'_> {
         if !tree.is_unit(target) || entry.is_reassignment() || target == self.me && tree.is_crew(target) {
             return Some(0);
         }
-        let watermark = self.replica.watermarks.of_all(tree.units_of_tier(target, Tier::Crew));
+        let watermark =
+            self.replica.watermarks.of_all(tree.units_of_tier(target, Tier::Crew).intersection(self.replica.reach()));
         self.age_ms(watermark.max(id.earliest(self.replica.commands(), self.now)))
     }
 
@@ -169,7 +185,7 @@ impl View<'_> {
         if tree.is_unit(target) && !entry.is_reassignment() {
             sources.insert_all(&tree.units_in(target));
             lost.extend((target != issuer && self.is_cut_off(target)).then_some(target));
-            lost.extend(self.lost_within(target));
+            lost.extend(self.hiding_radios_within(target));
             awaited = self.yet_to_answer(id, entry, target);
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();

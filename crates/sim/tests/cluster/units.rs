@@ -109,6 +109,41 @@ fn units_whose_relays_have_yet_to_start_keep_no_one_stale_and_block_no_enrolment
 }
 
 #[test]
+fn tomorrows_units_do_not_hold_up_an_all_clear() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    for (unit, parent) in [("Engines", "d1"), ("Hotshots", STRIKE)] {
+        cluster.call("ic", addition(unit, parent)).unwrap();
+    }
+    let [everyone, division] = ["ic", "d1"].map(|target| cluster.at("ic").evacuate(target));
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.at("ic").roll_call(&everyone).partial, None);
+    // Its relay may be running out of reach, with a newcomer from another division.
+    assert_eq!(cluster.at("ic").roll_call(&division).partial.unwrap().out_of_reach, ["Hotshots"]);
+}
+
+#[test]
+fn a_change_that_is_made_again_is_answered_and_signs_nothing() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    for request in [transfer(STRIKE, "d2"), retirement(CREW, true)] {
+        let first = cluster.call("ic", request.clone());
+        assert!(first.is_ok() && cluster.call("ic", request).is_ok());
+    }
+    assert_eq!(cluster.at("ic").counter("held_tree_changes"), 2);
+}
+
+#[test]
+#[should_panic(expected = "bug 1003")]
+fn open_a_device_that_loses_its_disk_on_its_way_to_an_added_crew_finds_it() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[("d1", "1x1")], 1);
+    bring_in(&mut cluster, &["d1-s2", "d1-s2-c1", "d1-s2-c1-u1"]);
+    cluster.run_for(20 * SECOND);
+    cluster.walk(FAR, "d1-s2-c1");
+    cluster.restart(FAR, StartDisk::Empty);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.expect("bug 1003", |cluster| !cluster.at(FAR).entries_for(&id).is_empty());
+}
+
+#[test]
 fn a_change_that_can_not_be_made_is_refused_with_its_cause() {
     let mut cluster = Cluster::ready("2x1x2x1", 1);
     cluster.call("ic", retirement("d2-s1", true)).unwrap();
