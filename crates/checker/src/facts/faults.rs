@@ -60,10 +60,12 @@ impl NodeFaults {
         with_room.iter().find(|(from, to)| to - from >= LAG).map_or(NEVER, |(from, _)| from + LAG)
     }
 
-    /// The start that loses what a full disk had shown at `seen`, if it can't have been saved by then: or else [`NEVER`].
+    /// The start that loses what a full disk had shown at `seen`, if it can't have been saved by then, or by the time of the
+    /// copy that is put back: or else [`NEVER`].
     pub fn lost_unsaved_at(&self, seen: Micros) -> Micros {
         let next = self.starts.iter().copied().find(|&start| start > seen);
-        next.filter(|&start| self.entry_saved_by(seen) > start).unwrap_or(NEVER)
+        let saved = self.entry_saved_by(seen);
+        next.filter(|&start| saved > start).unwrap_or_else(|| self.lost_at(saved))
     }
 
     pub fn keeps(&self, saved: Micros) -> bool {

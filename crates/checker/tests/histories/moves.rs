@@ -105,6 +105,21 @@ fn a_lost_disk_undoes_no_move_that_had_been_heard_of() {
 }
 
 #[test]
+fn a_copy_of_a_disk_lacks_an_earlier_move_only_if_that_disk_had_no_room_for_it() {
+    let may_go_back = |full_until| {
+        let mut history = reassigned(&[(s(140), s(141), THERE)]);
+        history.note(s(139), Entry::DiskFull { node: MOVER.into(), full: true });
+        history.note(s(full_until), Entry::DiskFull { node: MOVER.into(), full: false });
+        history.read_again(MOVER, s(142), |reply| matches!(reply, Reply::Status(_)));
+        alter!(history, MOVER, s(141)..s(143), Status(status) => status.parent = Some(THERE.into()));
+        history.restart(MOVER, s(160), s(161), Disk::Old { as_of_us: s(150) });
+        history.read_again(MOVER, s(162), |reply| matches!(reply, Reply::Status(_)));
+        !history.report().promises[&OnceInOrder].examples.iter().any(|example| example.contains("nothing had put it"))
+    };
+    assert_eq!([151, 143].map(may_go_back), [true, false]);
+}
+
+#[test]
 fn nothing_else_moves_a_device() {
     let mut history = History::new();
     history.read_again(MOVER, s(71), |reply| matches!(reply, Reply::Status(_)));
