@@ -105,6 +105,10 @@ impl<'a> Statement<'a> {
         signature.holds(incident, &self.bytes())
     }
 
+    pub fn is_by_thief(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
+        incident.keys.is_by_thief(&incident.tree, unit, &self.bytes(), signature)
+    }
+
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
         incident.keys.is_by(&incident.tree, unit, &self.bytes(), signature)
     }

@@ -59,7 +59,7 @@ impl Replicating<'_> {
         Ok(self.replica.maydays.unsaved().contains_key(&id))
     }
 
-    fn void_clearing(&mut self, id: EventId) {
+    pub(super) fn void_clearing(&mut self, id: EventId) {
         self.counters.signatures_refused += 1;
         self.replica.maydays.void_clearing(id);
         self.save_mayday_row(Row::Clearing(id));

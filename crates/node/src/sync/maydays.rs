@@ -149,7 +149,7 @@ impl Replicating<'_> {
     }
 
     /// Returns whether it is new here, and so has been passed on.
-    fn raise_mayday(&mut self, id: EventId, call: Call, source: Source) -> bool {
+    pub(super) fn raise_mayday(&mut self, id: EventId, call: Call, source: Source) -> bool {
         if self.replica.maydays.open().contains_key(&id) {
             self.date_mayday(id, call.event.at, source);
             return false;

@@ -45,6 +45,7 @@ mod spread;
 mod starts;
 mod strays;
 mod sweep;
+mod thefts;
 mod tree;
 
 pub use custody::Custody;

@@ -209,6 +209,7 @@ impl Replicating<'_> {
             }
         } else {
             self.counters.signatures_refused += 1;
+            self.report_forgery(crate::wire::Forgery::Command(id, entry.header, signed), None);
         }
     }
 
@@ -244,6 +245,7 @@ impl Replicating<'_> {
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
             Message::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
+            Message::Forgery(forgery) => self.report_forgery(*forgery, Some(origin.peer)),
             Message::WhoIs(device) => self.tell_name(device, origin.peer),
             Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
             Message::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),

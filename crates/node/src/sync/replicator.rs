@@ -36,6 +36,9 @@ use echelon_crdt::Incarnation;
 use echelon_crdt::TrackId;
 
 pub struct Replicator {
+    pub forgeries: super::thefts::Forgeries,
+    /// Whether the clearings that it holds have been checked against every theft that it knows of.
+    pub(super) has_weighed_thefts: bool,
     // Commands.
     pub(super) recent_commands: RecentCommands,
     pub(super) unfounded: UnfoundedReceipts,
@@ -74,6 +77,8 @@ impl Replicator {
             unfounded: UnfoundedReceipts::recount(replica),
             missing: Missing::default(),
             arrival: None,
+            forgeries: Default::default(),
+            has_weighed_thefts: false,
             hearsay: Hearsay::of_disk(replica, now),
             outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
@@ -170,6 +175,7 @@ impl Replicating<'_> {
         self.review_criticals();
         self.review_maydays();
         self.review_clashes();
+        self.review_forgeries();
         self.page_out_starts();
         self.divert_queued_starts();
         self.retry_parked();
@@ -193,6 +199,9 @@ impl Replicating<'_> {
     }
 
     pub fn note(&mut self, change: &Change) {
+        if let Change::Tree(reshaping) = change {
+            self.note_theft(&reshaping.change);
+        }
         match *change {
             Change::Placed(device) => {
                 self.follow_move(device);

@@ -19,6 +19,7 @@ mod roll_call;
 mod roll_reply;
 mod sight;
 mod status;
+mod thefts;
 
 use std::ops::Deref;
 

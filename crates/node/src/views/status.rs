@@ -89,6 +89,7 @@ impl View<'_> {
             doubts: self
                 .doubts_of_inbox()
                 .chain(self.doubt_of_other_post())
+                .chain(self.doubts_of_thefts())
                 .chain(self.doubts_of_tree())
                 .chain(self.clash_doubts(&self.replica.placed_in(self.me)))
                 .chain(self.saver.doubt_of_unplaced_values())

@@ -223,6 +223,7 @@ pub enum Message {
     /// Asks whether the revocation of this radio, with this tag, is on the receiver's disk. No answer means not yet.
     IsSaved(NodeId, u32),
     Saved(NodeId, u32),
+    Forgery(Box<super::Forgery>),
 }
 
 /// Who says that a command stands.

@@ -1,6 +1,7 @@
 //! What crosses a link, and who may send it. It is public only for tests that play a captured node.
 
 mod beyond;
+mod forgery;
 mod items;
 mod next_item;
 mod presence;
@@ -8,6 +9,7 @@ mod vetting;
 mod word;
 
 pub use beyond::Beyond;
+pub use forgery::Forgery;
 pub use items::*;
 pub use next_item::{LastItem, NextCard, NextItem};
 pub use presence::{Ago, Report};

@@ -40,6 +40,13 @@ impl Item {
             Self::Message { message: Message::SinceWhen(device, _) | Message::Since(device, ..), .. } => {
                 tree.is_device(*device)
             }
+            Self::Message { message: Message::Forgery(forgery), .. } => match forgery.as_ref().clone() {
+                super::Forgery::Command(id, header, signed) => {
+                    let (dated, age, slack) = (super::Dating::Unknown, Default::default(), Default::default());
+                    Self::Command { id, header, dated, age, slack, signed }.is_well_formed(incident)
+                }
+                super::Forgery::Clearing(id, clearing) => is_sound_clearing(incident, id, &clearing),
+            },
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
                 let is_sound = |body: &Body| body.text.len() <= TEXT_BYTES_MAX && body.action.fits(tree);

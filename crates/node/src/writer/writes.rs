@@ -288,6 +288,15 @@ impl Drafting<'_> {
     }
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {
+        let forgery = self.parse_command_id(name).and_then(|id| self.replicator.forgeries.of(id));
+        // A stolen relay's order is kept nowhere here, but its cancellation finds those who have it.
+        if let Some(crate::wire::Forgery::Command(id, header, signed)) = forgery
+            && let (Some(body), None) = (signed.body(), self.in_full(*id))
+        {
+            let entry = self.cancelled(*id, &Entry::new(header.clone(), echelon_crdt::IssuedAt::Before(self.now)));
+            draft.add_entry(*id, entry.clone());
+            return Ok(Reply::Cancelled(self.describe(*id, &entry, body)));
+        }
         let (id, entry, body) = self.find_command(name)?;
         if !self.incident.tree.may_command(self.me, id.issuer()) {
             let above = if self.incident.tree.is_post(id.issuer()) { "" } else { " or a unit above it" };

@@ -100,3 +100,70 @@ fn of_two_relays_that_two_posts_give_one_unit_one_works_and_both_posts_say_so() 
     key_from(&mut cluster, "ic", new_relay(CREW, false, None));
     assert!(!has_alarm(&mut cluster, "ic"));
 }
+
+fn alarms(cluster: &mut Cluster, post: &str, code: &str) -> Vec<String> {
+    cluster
+        .at(post)
+        .status()
+        .doubts
+        .into_iter()
+        .filter(|doubt| doubt.code == code)
+        .flat_map(|doubt| doubt.names)
+        .collect()
+}
+
+fn open_maydays(cluster: &mut Cluster, node: &str) -> u64 {
+    match cluster.call(node, Request::Maydays(MaydaysQuery::default())) {
+        Ok(Reply::Maydays(list)) => list.total,
+        other => panic!("expected maydays, got {other:?}"),
+    }
+}
+
+#[test]
+fn what_a_thief_did_behind_a_ridge_is_refused_and_is_an_alarm_until_a_post_settles_it() {
+    for unit in [STRIKE, CREW] {
+        let mut cluster = Cluster::changing("1x2x2x2", true, &[], 1);
+        let genuine = cluster.at(unit).evacuate(unit);
+        cluster.run_for(20 * SECOND);
+        cluster.cut(STRIKE);
+        let key = key_from(&mut cluster, "ic", new_relay(unit, true, None));
+        let call = NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, Some("trapped")) };
+        let mayday = cluster.at(DEVICE).emit(call);
+        cluster.run_for(10 * SECOND);
+        let clear =
+            || Request::ClearMayday { id: mayday.clone(), clearing: Clearing { text: "safe".to_owned() }, key: None };
+        let forged = cluster.at(unit).evacuate(unit);
+        [cancel(&genuine), clear()].into_iter().for_each(|request| _ = cluster.call(unit, request).unwrap());
+        cluster.run_for(30 * SECOND);
+        assert_eq!(open_maydays(&mut cluster, DEVICE), 0);
+
+        cluster.start_new(unit, &key);
+        cluster.heal();
+        let deeds = [("stolen_order", &forged), ("stolen_cancellation", &genuine), ("stolen_clearing", &mayday)];
+        for post in ["ic", "ic2"] {
+            deeds
+                .iter()
+                .for_each(|(code, id)| cluster.expect(code, |cluster| alarms(cluster, post, code).contains(id)));
+            assert_eq!(cluster.at(post).standing(), std::slice::from_ref(&genuine));
+        }
+        for node in ["ic", "ic2", unit, DEVICE, "d1-s1-c2-u1"] {
+            cluster.expect("the mayday is listed again", |cluster| open_maydays(cluster, node) == 1);
+        }
+
+        [cancel(&forged), cancel(&genuine), clear()]
+            .into_iter()
+            .for_each(|request| _ = cluster.call("ic2", request).unwrap());
+        cluster.expect("it is called off", |cluster| {
+            cluster.at(DEVICE).entries_for(&forged).contains(&EntryType::Cancelled)
+        });
+        let order = cluster.at(unit).evacuate(unit);
+        cluster.expect_delivery(DEVICE, &order);
+        cluster.run_for(2 * MINUTE);
+        assert!(
+            deeds.iter().all(|(code, id)| !alarms(&mut cluster, "ic", code).contains(id)),
+            "{:?}",
+            cluster.at("ic").status().doubts
+        );
+        assert_eq!(open_maydays(&mut cluster, DEVICE), 0);
+    }
+}

@@ -1,0 +1,126 @@
+//! What a stolen relay did where the news had yet to come.
+//!
+//! Its clearings are undone wherever they are. Its orders and cancellations can't be, as people have acted on them, and the unit may
+//! have meant them before the theft. They stay with those who took them, who offer them in each comparison. The first unit to refuse
+//! one passes it to the posts, where it is an alarm until a post has cancelled that order. No disk keeps it, as it keeps coming.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{CommandId, EventId, SECOND, Time};
+use echelon_incident::{Act, NodeId, TreeChange};
+
+use super::Replicating;
+use crate::change::Change;
+use crate::peer::{Class, Cue, Outbox, Source};
+use crate::replica::{Call, is_mayday};
+use crate::wire::{Forgery, Message};
+
+/// An alarm outlasts the longest wait between two comparisons.
+const SHOWN_FOR: Time = 900 * SECOND;
+/// The most that a post keeps. Each that is settled makes room for another.
+const HELD_MAX: usize = 64;
+/// The most that wait on a link.
+const QUEUED_MAX: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Command(CommandId),
+    Mayday(EventId),
+}
+
+/// On a post, each with when it last came.
+#[derive(Default)]
+pub struct Forgeries(BTreeMap<Subject, (Time, Forgery)>);
+
+impl Forgeries {
+    pub fn all(&self) -> impl Iterator<Item = &Forgery> {
+        self.0.values().map(|(_, forgery)| forgery)
+    }
+
+    pub fn of(&self, id: CommandId) -> Option<&Forgery> {
+        self.0.get(&Subject::Command(id)).map(|(_, forgery)| forgery)
+    }
+}
+
+impl Replicating<'_> {
+    /// For anything whose signature does not count.
+    pub(super) fn report_forgery(&mut self, forgery: Forgery, source: Source) {
+        let subject = match forgery {
+            Forgery::Command(id, ..) => Subject::Command(id),
+            Forgery::Clearing(id, _) => Subject::Mayday(id),
+        };
+        if self.is_settled(subject) || forgery.thief(&self.replica.incident).is_none() {
+            return;
+        }
+        let tree = &self.incident.tree;
+        let ways = self
+            .peers
+            .iter()
+            .filter(|&(&id, peer)| Some(id) != source && (peer.is_upstream || peer.carries(tree.deputy_id())));
+        for way in Vec::from_iter(ways.map(|(&id, _)| id)) {
+            let has_room = |outbox: &Outbox| outbox.count_messages(|it| matches!(it, Message::Forgery(_))) < QUEUED_MAX;
+            self.peers.post(self.now, way, Class::Roster, Message::Forgery(forgery.clone().into()), has_room);
+        }
+        let held = &mut self.state.forgeries.0;
+        if tree.is_post(self.me) && (held.len() < HELD_MAX || held.contains_key(&subject)) {
+            held.insert(subject, (self.now, forgery));
+            self.changes.push_back(Change::Link);
+        }
+    }
+
+    fn is_settled(&self, subject: Subject) -> bool {
+        matches!(subject, Subject::Command(id) if self.replica.commands().get(&id).is_some_and(|entry| entry.is_dead()))
+    }
+
+    /// At every tick.
+    pub(super) fn review_forgeries(&mut self) {
+        let mut held = std::mem::take(&mut self.state.forgeries.0);
+        let is_open = |subject| matches!(subject, Subject::Mayday(id) if self.replica.maydays.open().contains_key(&id));
+        let is_over = |&subject: &Subject, (at, _): &mut (Time, _)| {
+            let is_cleared =
+                matches!(subject, Subject::Mayday(id) if self.replica.maydays.is_cleared(id) == Some(true));
+            self.is_settled(subject) || is_cleared || (self.now - *at > SHOWN_FOR && !is_open(subject))
+        };
+        let has_any_ended = held.extract_if(.., is_over).count() > 0;
+        self.changes.extend(has_any_ended.then_some(Change::Link));
+        self.state.forgeries.0 = held;
+        self.undo_stolen_clearings();
+    }
+
+    pub(super) fn note_theft(&mut self, change: &TreeChange) {
+        if matches!(change.act, Act::Distrust { .. }) {
+            self.state.has_weighed_thefts = false;
+            self.undo_stolen_clearings();
+        }
+    }
+
+    /// Once in each start and after each theft, or as soon afterwards as the disk can be read.
+    fn undo_stolen_clearings(&mut self) {
+        if std::mem::replace(&mut self.state.has_weighed_thefts, true) {
+            return;
+        }
+        let thefts = self.replica.tree().changes().iter().filter(|it| matches!(it.change.act, Act::Distrust { .. }));
+        for unit in Vec::<NodeId>::from_iter(thefts.map(|it| it.change.unit)) {
+            let clearings = self.saver.clearings_by(&self.replica.maydays, unit);
+            self.state.has_weighed_thefts &= clearings.is_ok();
+            for (id, clearing) in clearings.unwrap_or_default() {
+                let forgery = Forgery::Clearing(id, clearing);
+                if forgery.thief(&self.replica.incident).is_some() {
+                    self.reopen(id, forgery);
+                }
+            }
+        }
+    }
+
+    /// A node that lacks the event gets the mayday back from one that has it.
+    fn reopen(&mut self, id: EventId, forgery: Forgery) {
+        let Ok(event) = self.saver.critical(id) else { return self.state.has_weighed_thefts = false };
+        self.void_clearing(id);
+        if let Some(event) = event.filter(is_mayday) {
+            self.raise_mayday(id, Call { event, witness: None }, None);
+            self.save_mayday_row(crate::disk::Row::Mayday(id));
+        }
+        self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, Cue::SideChanged));
+        self.report_forgery(forgery, None);
+    }
+}
