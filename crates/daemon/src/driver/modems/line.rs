@@ -59,6 +59,7 @@ impl AsRawFd for Line {
 fn dial(place: &str) -> io::Result<File> {
     let connect = |last: io::Result<_>, address| last.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE));
     let stream = place.to_socket_addrs()?.fold(Err(ErrorKind::NotFound.into()), connect)?;
+    stream.set_nonblocking(true)?;
     stream.set_nodelay(true)?;
     // A pulled cable gives no sign, and all that was written meanwhile would go on the air once it was back.
     let socket = SockRef::from(&stream);

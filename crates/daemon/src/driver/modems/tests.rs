@@ -31,6 +31,8 @@ impl Modems {
         while heard.is_none() {
             poll_fn(|context| self.poll_receive(context, |_, bytes| heard = Some(bytes.to_vec()))).await;
         }
+        // A line that waited for more would stop the whole node here.
+        while poll_fn(|context| Poll::Ready(self.poll_receive(context, |_, _| {}))).await.is_ready() {}
         heard.unwrap()
     }
 
