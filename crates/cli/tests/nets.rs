@@ -1,8 +1,20 @@
 //! Shared channels, from the command line.
 
 mod common;
+#[allow(dead_code)]
+mod supervised;
 
 use common::{DEVICE, Incident};
+use supervised::Background;
+
+#[test]
+fn every_device_confirms_an_order_by_name_across_both_nets() {
+    let home = Incident::empty();
+    let mut up = Background::start(&home, "up --shape 1x2x2x3 --nets crew,strike");
+    up.until("every node is up", |up| up.output().contains("Ctrl-C"));
+    let shown = home.ok("order evacuate ic Leave --wait");
+    assert!(shown.contains("12 of 12") && shown.contains("d1-s2-c2-u3"), "{shown}");
+}
 
 #[test]
 fn a_net_that_cannot_work_is_refused_with_the_arithmetic() {
