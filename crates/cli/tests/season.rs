@@ -9,7 +9,7 @@ mod ground;
 use std::fs;
 use std::sync::atomic::Ordering;
 
-use ground::{Ground, names};
+use ground::{Ground, host, names};
 use rustix::process::{Signal, kill_process};
 
 #[test]
@@ -60,7 +60,21 @@ fn after_each_change_to_the_tree_an_evacuation_is_confirmed_by_exactly_the_right
     ground.assert_evacuates("Alpha", "a1 e1");
     ground.assert_evacuates("Bravo", "a2 b1");
 
+    // The stolen relay keeps running, at the address that its radio has been dialling.
+    ground.ok(&format!("unit replace Ash --stolen --address {}:21099 --out incident/nodes/Spare", host()));
+    ground.start("Spare");
+    let of_spare = ground.until("order evacuate Ash Leave --key k --node Spare", |order| order["id"].is_string());
+    ground.roll_call(of_spare["id"].as_str().unwrap(), "a1", "");
+    let of_thief = ground.json("order evacuate Ash Trap --node Ash");
     ground.assert_evacuates("ic", "a1 a2 b1 e1");
+    assert!(!ground.shows("a1", of_thief["id"].as_str().unwrap()));
+
+    // A burnt one's successor is at the same address.
+    ground.stop("Birch", Signal::KILL);
+    ground.ok("unit replace Birch");
+    ground.start("Birch");
+    ground.assert_evacuates("Bravo", "a2 b1");
+
     assert_eq!(names(&ground.json("maydays")["maydays"], "device"), "c1");
     assert!(ground.reports.load(Ordering::Relaxed) > 0);
 }

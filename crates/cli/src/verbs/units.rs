@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use echelon_api::{NewUnit, NodeState, Request, Retirement, Unit, UnitAdded, UnitChange, UnitRetired};
 use echelon_daemon::folder::{NodeFolder, SharedFiles, SpareFolder};
 use echelon_incident::name;
@@ -45,6 +45,16 @@ pub enum UnitVerb {
         #[arg(help_heading = None)]
         address: String,
     },
+    /// Give a unit a new relay, make its folder, and shut the old one out
+    Replace {
+        /// Of what the old relay has signed, let only what this post knows of count
+        #[arg(long)]
+        stolen: bool,
+        #[command(flatten)]
+        relay: RelayArgs,
+        #[command(flatten)]
+        unit: UnitArgs,
+    },
     /// Demobilise a unit, with all that is below it. Their events and open maydays stay
     Retire {
         /// Its radios are switched off already, so no evacuation is to wait for them
@@ -67,7 +77,7 @@ pub struct UnitArgs {
 
 #[derive(clap::Args)]
 pub struct RelayArgs {
-    /// Where other nodes dial its relay [default: a free port, if the incident is on loopback]
+    /// Where other nodes dial its relay [default: where it was, or a free port if the incident is on loopback]
     #[arg(long, value_name = "IP:PORT")]
     address: Option<String>,
     /// Where its relay listens [default: its address's port]
@@ -83,6 +93,9 @@ pub fn unit(verb: UnitVerb) -> Result<()> {
         UnitVerb::Add { under, deputy, relay, unit } => {
             add(NewUnit { parent: under, deputy, ..NewUnit::default() }, relay, unit)
         }
+        UnitVerb::Replace { stolen, relay, unit } => {
+            add(NewUnit { replace: true, stolen, ..NewUnit::default() }, relay, unit)
+        }
         UnitVerb::Move { under, unit } => change(UnitChange { parent: Some(under), ..UnitChange::default() }, unit),
         UnitVerb::Address { unit, address } => {
             change(UnitChange { address: Some(address), ..UnitChange::default() }, unit)
@@ -96,10 +109,15 @@ fn add(new: NewUnit, relay: RelayArgs, args: UnitArgs) -> Result<()> {
     let new = NewUnit { unit: name::tidy(&args.name), address: relay.address, ..new };
     ensure!(!new.unit.is_empty(), "the name is empty; give the unit's name");
     let place = FolderPlace { dir: &args.session.target.dir, out: relay.out.as_deref(), listen: relay.listen };
+    let replaces = new.replace;
     let (added, folder) = add_with_folder(&session, new, place, args.key.key)?;
     session.show(&added, |added| {
-        let place = if added.tier == "ic" { "as the deputy".to_owned() } else { format!("under {}", added.parent) };
-        line(format_args!("Added {} {place}.", added.unit))?;
+        let UnitAdded { unit, tier, parent, .. } = added;
+        line(match tier.as_str() {
+            _ if replaces => format!("{unit} has a new relay. The old one is shut out wherever the news reaches."),
+            "ic" => format!("Added {unit} as the deputy."),
+            _ => format!("Added {unit} under {parent}."),
+        })?;
         let start = command(&["node", &folder.path().to_string_lossy()])?;
         line(format_args!("Copy its folder to its relay, and start it: {start}"))
     })
@@ -111,27 +129,31 @@ pub(super) fn add_with_folder(
     place: FolderPlace,
     key: Option<String>,
 ) -> Result<(UnitAdded, NodeFolder)> {
-    let refusal = format!("{:?} was not added", new.unit);
+    let done = if new.replace { "given a new relay" } else { "added" };
+    let refusal = format!("{:?} was not {done}", new.unit);
     let keyed = key.as_ref().map(|key| serde_json::to_string(&(key, &new))).transpose()?;
     let units = call!(session, Request::Units => Units)?.units;
     let namesakes = name::matching(&new.unit, units.iter().map(|unit| (unit, &unit.name)));
-    let spare = SpareFolder::prepare(place.dir, &new.unit, place.out, keyed).map_err(|error| match namesakes[..] {
-        [] => anyhow!(error).context(format!("{refusal}, as its folder can't be made")),
-        _ => anyhow!("{:?} is the name of a unit already; choose another", new.unit),
-    })?;
+    let spare = SpareFolder::prepare(place.dir, &new.unit, place.out, keyed);
+    ensure!(
+        spare.is_ok() || new.replace || namesakes.is_empty(),
+        "{:?} is the name of a unit already; choose another",
+        new.unit
+    );
+    let spare = spare.with_context(|| format!("{refusal}, as its folder can't be made"))?;
     let added = if let Some(added) = spare.first_reply::<UnitAdded>() {
         let unit = &added.unit;
         ensure!(
             session.status()?.state == NodeState::Ready,
-            "{unit:?} was added by this request, but this node is catching up, and can't tell yet whether it has been retired \
+            "{unit:?} was {done} by this request, but this node is catching up, and can't tell yet whether it has been retired \
              since; nothing was changed. Try again shortly"
         );
         let is_live = namesakes.iter().any(|unit| unit.code.is_none() || unit.code == spare.code(&added.key));
-        ensure!(is_live, "{unit:?} was added by this request, but is no longer in the tree; nothing was changed");
+        ensure!(is_live, "{unit:?} was {done} by this request, but is no longer in the tree; nothing was changed");
         added
     } else {
         require_same_incident(session, spare.shared(), place.dir, &refusal)?;
-        if new.address.is_none() {
+        if new.address.is_none() && !new.replace {
             // A repeat must ask for the address that the first try chose. Any other use of the name is the node's to refuse.
             new.address = match namesakes.first() {
                 Some(first_try) => first_try.address.clone(),
@@ -140,9 +162,9 @@ pub(super) fn add_with_folder(
         }
         call!(session, Request::AddUnit { unit: new, key } => UnitAdded)?
     };
-    let folder = spare.fill_relay(&added, place.listen).context(
-        "the unit was added, but its relay has no folder; repeat this with the same --key, or retire it and add it again",
-    )?;
+    let folder = spare.fill_relay(&added, place.listen).with_context(|| {
+        format!("the unit was {done}, but has no folder; repeat this with the same --key, or use `unit replace`")
+    })?;
     Ok((added, folder.clone()))
 }
 

@@ -65,7 +65,7 @@ impl Ground {
         let url = format!("http://{}/v1/events", folder.api().unwrap());
         let bearer = format!("Bearer {}", folder.token().unwrap());
         let agent = ureq::config::Config::builder().proxy(None).build().new_agent();
-        let report = r#"{"class": "telemetry", "kind": "position", "lat": 39.1, "lon": -120.1}"#;
+        let report = r#"{"class": "telemetry", "position": {"lat": 39.1, "lon": -120.1}}"#;
         std::thread::spawn(move || {
             while let Some(reports) = reports.upgrade() {
                 let saved = agent.post(&url).header("authorization", &bearer).send(report);

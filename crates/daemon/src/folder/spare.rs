@@ -82,13 +82,15 @@ impl SpareFolder {
     pub fn fill_relay(&self, added: &UnitAdded, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {
         let by_its_address = || {
             let credentials = Credentials::from_text(&added.key)?;
-            Some(
-                match self.shared.incident.as_known_to(&credentials)?.tree.address(credentials.node)?.parse().ok()? {
-                    dialled if SocketAddr::ip(&dialled).is_loopback() => dialled,
-                    SocketAddr::V4(dialled) => (Ipv4Addr::UNSPECIFIED, dialled.port()).into(),
-                    SocketAddr::V6(dialled) => (Ipv6Addr::UNSPECIFIED, dialled.port()).into(),
-                },
-            )
+            let (incident, unit) = (self.shared.incident.as_known_to(&credentials)?, credentials.node);
+            if self.predecessor.is_some() && incident.tree.address(unit).is_none() {
+                return None;
+            }
+            Some(match self.shared.book.to_dial(&incident.tree, unit)? {
+                dialled if SocketAddr::ip(&dialled).is_loopback() => dialled,
+                SocketAddr::V4(dialled) => (Ipv4Addr::UNSPECIFIED, dialled.port()).into(),
+                SocketAddr::V6(dialled) => (Ipv6Addr::UNSPECIFIED, dialled.port()).into(),
+            })
         };
         self.fill_with(&added.key, added, listen.or_else(by_its_address))
     }
