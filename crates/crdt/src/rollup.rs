@@ -246,13 +246,14 @@ impl Rollup {
         unit.loose = false;
         unit.heard = [NO_MEMBER; 2];
         unit.totals.readings.fill(Stat::default());
+        let events = std::mem::take(&mut unit.totals.events);
+        for position in 0..unit.members.len() {
+            unit.add_readings(&self.members[&unit.members[position]].0);
+        }
         if tree.is_crew(id) {
-            unit.totals.events = 0;
-            for position in 0..unit.members.len() {
-                unit.add_readings(&self.members[&unit.members[position]].0);
-            }
             return;
         }
+        unit.totals.events = events;
         let (mut readings, mut heard) = (std::mem::take(&mut unit.totals.readings), unit.heard);
         for child in tree.children(id) {
             let (part, part_heard) = self.totals(tree, child).expect("a held unit's children are held");

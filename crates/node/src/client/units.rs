@@ -77,6 +77,8 @@ impl Lookup<'_> {
         }
         let is_ours = |&unit: &NodeId| tree.contains(self.me, unit) || tree.contains(unit, own);
         let lost = tree.losers().filter(|lost| is_ours(&lost.unit)).filter_map(|lost| self.doubt_of_loser(lost));
+        let ours = self.replica.placed_in(self.me);
+        let staying = self.replica.staying_on().intersection(&ours);
         let lists = [
             (
                 "needs_crew",
@@ -91,8 +93,20 @@ impl Lookup<'_> {
                 "They go on serving. Move each under another unit.",
             ),
             (
+                "retired_in_serving_crew",
+                staying.clone(),
+                "These were retired, but have joined crews that are serving",
+                "They are off the roster, but evacuations reach them and wait for them. Enrol each again, or revoke it.",
+            ),
+            (
+                "retired",
+                tree.retired().intersection(&IdSet::of(self.me.0)).minus(&staying),
+                "This node has been retired from the incident",
+                "No new evacuation waits for a retired radio, or is shown on one. If you are still on the line, tell command by voice.",
+            ),
+            (
                 "may_not_know_retired",
-                self.replica.leaving().intersection(&self.replica.placed_in(self.me)).minus(&IdSet::of(self.me.0)),
+                self.replica.leaving().intersection(&ours).minus(&staying).minus(&IdSet::of(self.me.0)),
                 "These have not confirmed their retirement",
                 "They may still be on the ground, so evacuations wait for them. If their radios are off, retire their unit again as gone.",
             ),

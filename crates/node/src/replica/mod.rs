@@ -398,7 +398,9 @@ impl Replica {
     /// A device's part in the totals, if it has one. Only when it was last heard depends on the rows `before`.
     fn row(&self, device: NodeId, before: &Rollup) -> Option<Member> {
         let crew = self.is_on_roster(device).then(|| self.crew_of(device))?;
-        if !(self.tree().contains(self.me, crew) && self.tree().is_placed(crew)) {
+        // Until the additions of its crew's whole chain have come, a post counts it in the top alone.
+        let crew = if self.tree().is_post(self.me) && !self.tree().is_placed(crew) { self.tree().top() } else { crew };
+        if !self.tree().contains(self.me, crew) {
             return None;
         }
         let old = before.member(device).map(|old| (old.present, old.heard));

@@ -92,9 +92,23 @@ impl Replica {
         IdSet::union([unit].into_iter().chain(self.tree().moving_out_of(unit)).map(|unit| self.members(unit)))
     }
 
-    /// The radios that have been retired with their units, and may not know it.
+    /// The radios that have been retired with their units, and may still be on the ground.
     pub fn leaving(&self) -> IdSet {
-        self.tree().leaving().intersection(&self.tree().devices()).minus(self.amendments.shut_out())
+        let untold = self.tree().leaving().intersection(&self.tree().devices()).minus(self.amendments.shut_out());
+        IdSet::union([untold, self.staying_on()])
+    }
+
+    /// The retired radios that are in serving crews, which they joined unknown to the post or afterwards.
+    pub fn staying_on(&self) -> IdSet {
+        let tree = self.tree();
+        if tree.retired().is_empty() {
+            return IdSet::default();
+        }
+        let (retired, view) =
+            (tree.retired().intersection(&tree.devices()).minus(self.amendments.shut_out()), self.own_interest());
+        let with_their_crews = tree.at_home_in_retired_crews().minus(&self.away.keys().map(|radio| radio.0).collect());
+        let is_serving = |crew| !tree.is_retired(crew) && view.wants_roster_of(tree, crew);
+        retired.minus(&with_their_crews).iter().filter(|&radio| is_serving(self.crew_of(NodeId(radio)))).collect()
     }
 
     /// Those of them that a command binds, if it is an evacuation.

@@ -49,6 +49,7 @@ impl Replicating<'_> {
         self.saver.mark(self.now, Row::Card(device));
         self.list_visits(device, &visits);
         if moves {
+            self.ask_for_unit(card.crew.value, source);
             self.note_late_arrival(device, from, &visits);
         }
         // The old crews' divisions must hear that the device has left, and its home division where it is.

@@ -112,7 +112,7 @@ impl Drafting<'_> {
         // They get no receipt either, so no roll call says that anyone obeys them.
         let void = replica.twins_of_cancelled(issuer);
         // A radio that has saved its retirement takes only the orders that had been waiting for it.
-        let has_gone = replica.tree().is_retired(self.me) && !replica.tree().leaving().contains(self.me.0);
+        let has_gone = replica.tree().is_retired(self.me) && !replica.leaving().contains(self.me.0);
         let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
         // It must not walk off to an added crew that it can't dial. No later order waits for the news of that.
         let can_go = |entry: &Entry| {

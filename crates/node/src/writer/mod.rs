@@ -119,6 +119,7 @@ impl Writing<'_> {
         match *change {
             Change::Command | Change::Vouched => self.review_late_entries(),
             Change::OwnMove { .. }
+            | Change::Tree(_)
             | Change::Gap
             | Change::DateWaitEnded
             | Change::Receipts {

@@ -161,7 +161,7 @@ impl Drafting<'_> {
         })
     }
 
-    /// What is so already is not signed again, unless that settles a conflict.
+    /// It signs even what seems to be so already, as that may conflict with a change which this post has not seen.
     pub(super) fn draft_unit_change(&self, draft: &mut Draft, name: &str, wanted: &UnitChange) -> Outcome<Unit> {
         self.require_post()?;
         let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
@@ -174,11 +174,8 @@ impl Drafting<'_> {
             let message = format!("neither post can give the other's address; call {}", self.name(unit));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
-        let moved = parent.map(|parent| (tree.parent(unit) != Some(parent), tree.act_to_move(unit, parent)));
-        let dialled = address.map(|address| (tree.address(unit) != Some(&address), Act::Address(address)));
-        let settles = |act: &Act| tree.losers().any(|lost| lost.unit == unit && lost.act.rivals(act));
-        let acts = moved.into_iter().chain(dialled).filter(|(is_new, act)| *is_new || settles(act));
-        let changes = Vec::from_iter(acts.map(|(_, act)| self.draft_tree_change(draft, unit, act)));
+        let acts = parent.map(|parent| tree.act_to_move(unit, parent)).into_iter().chain(address.map(Act::Address));
+        let changes = Vec::from_iter(acts.map(|act| self.draft_tree_change(draft, unit, act)));
         Ok(self.unit_row(&tree.with_changes(changes), unit))
     }
 

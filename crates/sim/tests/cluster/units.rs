@@ -122,7 +122,7 @@ fn tomorrows_units_do_not_hold_up_an_all_clear() {
 }
 
 #[test]
-fn a_change_that_is_made_again_is_answered_and_signs_nothing() {
+fn a_change_that_is_made_again_is_answered_and_adds_no_record() {
     let mut cluster = Cluster::ready("2x1x1x1", 1);
     for request in [transfer(STRIKE, "d2"), retirement(CREW, true)] {
         let first = cluster.call("ic", request.clone());

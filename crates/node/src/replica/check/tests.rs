@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use echelon_crdt::{Action, Body, CommandId, Entry, Header, IssuedAt, SECOND, StreamId};
-use echelon_incident::{Authority, Incident, NodeId, Settings, Topology, Tree, TreeChange};
+use echelon_incident::{Authority, Incident, NodeId, Settings, Tier, Topology, Tree, TreeChange};
 use ed25519_dalek::Signature;
 
 use super::Invariant;
@@ -65,6 +65,19 @@ fn a_fault_in_each_invariant_is_found() {
         plant(&mut replica);
         assert_eq!(replica.check().unwrap_err().invariant, invariant);
     }
+}
+
+#[test]
+fn a_post_counts_a_device_whose_card_has_overtaken_the_addition_of_its_crew() {
+    let (mut replica, device) = (replica("ic", incident().tree), id("d2-s2-c2-u2"));
+    let mut card = replica.card(device);
+    card.crew.value = replica.tree().free_unit_id(id("ic"), Tier::Crew, 0).unwrap();
+    replica.replace_card(device, Some(card));
+    replica.check().unwrap();
+    assert_eq!(
+        (replica.members(id("ic")).len(), replica.summarise(id("ic"), SECOND).unwrap().totals.devices),
+        (16, 16)
+    );
 }
 
 #[test]

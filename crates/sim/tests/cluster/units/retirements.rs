@@ -98,6 +98,23 @@ fn a_device_that_had_moved_in_unknown_to_the_post_stays_and_needs_a_crew() {
 }
 
 #[test]
+fn a_device_that_had_moved_out_unknown_to_the_post_is_still_evacuated_and_is_an_alarm() {
+    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    let ridge = cluster.cut(STRIKE);
+    cluster.at(DEVICE).call(place("d1-s1-c2")).unwrap();
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    cluster.mend(ridge);
+    cluster.run_for(MINUTE);
+    assert_eq!(["ic", DEVICE].map(|node| alarm(&mut cluster, node, "retired_in_serving_crew")), [[DEVICE]; 2]);
+    assert_eq!(alarm(&mut cluster, MATE, "retired"), [MATE]);
+    let id = cluster.at("ic").evacuate("ic");
+    assert!(cluster.at("ic").roll_call(&id).pending.contains(&DEVICE.into()));
+    cluster.expect_delivery(DEVICE, &id);
+    revoke(&mut cluster, DEVICE);
+    assert_eq!(cluster.at("ic").status().doubts, []);
+}
+
+#[test]
 fn the_names_of_those_who_have_gone_home_can_be_given_again() {
     let mut cluster = Cluster::ready("1x1x2x1", 1);
     for request in [retirement(CREW, true), addition(CREW, STRIKE), enrolment(newcomer(DEVICE, CREW))] {
