@@ -104,6 +104,26 @@ impl Replicating<'_> {
         }
     }
 
+    /// These devices are about to be moved with their unit, so no card will tell of their stays. An issuer that has lost its list
+    /// may have them from old cards, or none.
+    pub(super) fn list_unit_leavers(&mut self, devices: &IdSet) {
+        let is_heard = |&device: &u32| self.progress.heard.has(self.replica.crew_of(NodeId(device)));
+        let heard: IdSet = devices.iter().filter(is_heard).collect();
+        for id in if devices.is_empty() { Vec::new() } else { self.own_commands() } {
+            let (replica, is_kept) = (&*self.replica, self.is_kept(id));
+            let issued = replica.span_of(id, self.now).latest - IssuedAt::ERROR_MAX;
+            let is_sure = |&device: &u32| {
+                is_kept || heard.contains(device) || replica.last_move(NodeId(device)).earliest() >= Some(issued)
+            };
+            let sure: IdSet = devices.iter().filter(is_sure).collect();
+            let unsure = to_list(replica, id, &replica.commands()[&id], &devices.minus(&sure)).intersection(devices);
+            let unsure =
+                unsure.iter().filter(|&device| !replica.has_receipt(id, Receipts::LISTED, NodeId(device))).collect();
+            self.list_among(id, &sure);
+            self.merge_receipts(id, Receipts::MAYBE, &unsure, None);
+        }
+    }
+
     /// A card tells of stays that this node had not heard of. The device was a target there, even if they are over.
     pub(super) fn list_visits(&mut self, device: NodeId, visits: &[Visit]) {
         if visits.is_empty() || self.is_device {

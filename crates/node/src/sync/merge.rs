@@ -19,6 +19,9 @@ impl Replicating<'_> {
     }
 
     pub(crate) fn merge_card(&mut self, device: NodeId, card: &Card, moved: LastMove, source: Source) {
+        if self.holds_back_card(device, card, moved, source) {
+            return;
+        }
         let held = self.replica.card(device);
         let (from, is_later) = (held.crew.value, card.crew_rank() > held.crew_rank());
         let moves = is_later && card.crew.value != from;
@@ -49,7 +52,6 @@ impl Replicating<'_> {
         self.saver.mark(self.now, Row::Card(device));
         self.list_visits(device, &visits);
         if moves {
-            self.ask_for_unit(card.crew.value, source);
             self.note_late_arrival(device, from, &visits);
         }
         // The old crews' divisions must hear that the device has left, and its home division where it is.

@@ -12,6 +12,7 @@ mod clearings;
 mod compact;
 mod custody;
 mod dates;
+mod early_cards;
 mod floods;
 mod gaps;
 mod handover;

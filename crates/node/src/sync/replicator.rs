@@ -13,6 +13,7 @@ use super::arrival::Arrival;
 use super::clashes::Clashes;
 use super::compact;
 use super::custody::Custody;
+use super::early_cards::EarlyCards;
 use super::floods::Floods;
 use super::hearsay::Hearsay;
 use super::listed::PossibleTargets;
@@ -66,6 +67,7 @@ pub struct Replicator {
     /// Until the next tick, the clearings that were last listed from the disk, with their device and digest.
     pub(super) listed_clearings: Option<((NodeId, u64), Vec<Key>)>,
 
+    pub(super) early_cards: EarlyCards,
     pub(super) custody: Custody,
     pub(super) compact_at: Time,
 }
@@ -93,6 +95,7 @@ impl Replicator {
             clashes: Clashes::default(),
             mayday_watch: MaydayWatch::default(),
             listed_clearings: None,
+            early_cards: EarlyCards::default(),
             custody: Custody::default(),
             compact_at: now + random.random_range(compact::PERIOD / 2..compact::PERIOD),
         }
@@ -170,6 +173,7 @@ impl Replicating<'_> {
         }
         self.publish_summaries();
         self.review_names();
+        self.review_early_cards();
         self.review_possible_targets();
         self.review_unconfirmed();
         self.review_criticals();
@@ -199,6 +203,9 @@ impl Replicating<'_> {
     }
 
     pub fn note(&mut self, change: &Change) {
+        if matches!(change, Change::Tree(_)) {
+            self.review_early_cards();
+        }
         if let Change::Tree(reshaping) = change {
             self.note_theft(&reshaping.change);
         }

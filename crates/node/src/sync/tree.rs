@@ -104,7 +104,8 @@ impl Replicating<'_> {
             let is_needed = || !exchange.interest.surroundings(replica.tree()).share_of(&new).is_empty();
             let goes = way == Way::Up || (way == Way::Down && is_needed());
             if goes {
-                // It must not overtake its change.
+                // It must not overtake its change, nor the receipts of the orders that had been waiting for those radios.
+                exchange.outbox.release_receipts();
                 let is_behind = exchange.outbox.is_queued(Class::Repair, Key::TreeChange(id));
                 exchange.outbox.mark(if is_behind { Class::Repair } else { Class::Roster }, Key::TreeSaved(id));
             }
@@ -127,7 +128,7 @@ impl Replicating<'_> {
         let is_near = |&unit: &NodeId| [&before, &after].iter().any(|tree| side.holds_commands_of(tree, unit));
         let moved = Vec::from_iter(after.moved_since(&before).filter(is_near));
         let movers = IdSet::union(moved.iter().map(|&unit| self.replica.placed_in(unit)));
-        movers.iter().for_each(|device| self.list_leaver(NodeId(device), self.now));
+        self.list_unit_leavers(&movers);
         let outside = self.outside_expired_commands(&movers);
         if is_new {
             self.replica.retree(after)

@@ -65,6 +65,10 @@ impl View<'_> {
         let mut roll = Roll { released: receipts.map(|all| self.released(all)).unwrap_or_default(), ..Roll::default() };
         roll.released.join(&self.shut_out_with_another(id));
         roll.released.join(&replica.leaving_under(id, entry));
+        // A retirement can overtake an enrolment, and no radio is named before that has come.
+        let unnamed = roll.released.intersection(tree.retired());
+        roll.released =
+            roll.released.minus(&unnamed.iter().filter(|&radio| replica.lacks_enrolment(NodeId(radio))).collect());
         let released = roll.released.clone();
         let on_roll = |devices: &IdSet| IdSet::union([replica.on_roster(devices), released.intersection(devices)]);
         for (rung, devices) in receipts.into_iter().flat_map(Receipts::ladder) {
