@@ -29,6 +29,10 @@ const SLOW: f64 = 2.0;
 /// take just under half each.
 const YIELD: f64 = 0.65;
 
+/// An acknowledgment tells of nine frames, and one that is 64 behind counts as a replay. So a link that has a rate of its own, and has
+/// put frames out of order, leaves a gap between them of half its jitter, up to the time that a short one takes on a radio.
+const SPACING_MAX: Time = 25 * MILLISECOND;
+
 /// A frame that the radio has been given. Air times are at the configured rate.
 #[derive(Clone, Copy, Default)]
 pub struct Departure {
@@ -63,6 +67,8 @@ pub struct Channel {
     /// When a frame goes even so, to find out whether it has gone sooner. It may only have been a pause of the peer's.
     sounding_at: Time,
     pub drains: u64,
+    pub has_own_rate: bool,
+    pub reorders: bool,
 }
 
 impl Channel {
@@ -84,6 +90,8 @@ impl Channel {
             drained_at: Time::MIN,
             sounding_at: Time::MIN,
             drains: 0,
+            has_own_rate: false,
+            reorders: false,
         }
     }
 
@@ -152,7 +160,8 @@ impl Channel {
             self.sounding_at = now + (5 * span).clamp(SECOND, 3 * SECOND);
             self.turn_at = now + 3 * span + self.span(SHORT_BYTES, slowdown);
         }
-        self.radio_free_at = start + span;
+        let is_spaced = self.reorders && self.has_own_rate;
+        self.radio_free_at = start + span.max(if is_spaced { SPACING_MAX.min(link.trips.variation() / 2) } else { 0 });
         Departure { at: now, air_time, air_so_far: self.our_air }
     }
 

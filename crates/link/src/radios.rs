@@ -95,7 +95,9 @@ impl Radios {
     }
 
     pub fn channel_to(&self, peer: Address, kbps: Option<f64>) -> Channel {
-        Channel::new(self.towards(peer, kbps).0, peer)
+        let mut channel = Channel::new(self.towards(peer, kbps).0, peer);
+        channel.has_own_rate = kbps.is_some();
+        channel
     }
 
     pub fn estimate_of(&self, peer: Address, kbps: Option<f64>) -> Estimate {

@@ -155,7 +155,7 @@ impl<T> Session<T> {
         channel.heard(now, &self.estimate, sealed.len() + 1, skipped.unwrap_or(0));
         match skipped {
             Some(skipped) => self.count_skipped(gap, skipped),
-            None => self.outgoing.reorders = true,
+            None => (self.outgoing.reorders, channel.reorders) = (true, true),
         }
         let answered = self.outgoing.acknowledged(now, ack, &mut self.estimate, channel);
         let (built_at, sharp) = answered.unwrap_or((self.began, false));

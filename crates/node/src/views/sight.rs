@@ -178,7 +178,9 @@ impl View<'_> {
             return Some(Partial { whole_on: Some(self.name(issuer)), ..Partial::default() });
         }
         let (mut sources, mut lost, mut awaited) = (IdSet::default(), Vec::new(), Vec::new());
-        if tree.is_unit(target) || tree.contains(self.me, issuer) {
+        // No one can leave the incident, so a post's order to everyone needs no word from that post.
+        let needs_issuer = !(tree.is_top(target) && tree.is_post(self.me)) || entry.is_reassignment();
+        if needs_issuer && (tree.is_unit(target) || tree.contains(self.me, issuer)) {
             sources.insert(issuer.0);
             lost.extend(self.is_out_of_reach(issuer).then_some(issuer));
         }

@@ -288,3 +288,15 @@ fn the_deputy_can_date_what_comes_through_ic() {
     cluster.run_for(2 * MINUTE);
     assert!(cluster.at("ic2").summary(CREW).age_ms >= Some(120_000));
 }
+
+#[test]
+fn a_dead_posts_order_to_everyone_has_a_whole_roll_call_at_the_other() {
+    for [dead, alive] in [POSTS, ["ic2", "ic"]] {
+        let mut cluster = with_deputy();
+        let id = cluster.at(dead).evacuate("ic");
+        cluster.run_for(5 * SECOND);
+        cluster.kill(dead);
+        cluster.run_for(MINUTE);
+        expect_whole_roll_call(&mut cluster, alive, &id);
+    }
+}
