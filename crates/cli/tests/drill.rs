@@ -25,6 +25,19 @@ const STEPS: &str = r#"
         { at_s = 20, do = "pause", nodes = "d1-s2", for_s = 5 },
     ]"#;
 
+const SHIFT_CHANGE: &str = r#"
+    shape = "2x2x2x1"
+    duration_s = 20
+    deputy = true
+    step = [
+        { at_s = 0, do = "retire", nodes = "d2-s2-c2" },
+        { at_s = 1, every_s = 6, times = 4, do = "command", issuer = "ic2", nodes = "ic", label = "everyone" },
+        { at_s = 2, do = "add_unit", nodes = "ic", shape = "1x1x2" },
+        { at_s = 5, do = "move_unit", issuer = "ic2", nodes = "d1-s1", to = "d2" },
+        { at_s = 9, do = "replace_relay", nodes = "d2-s1" },
+        { at_s = 15, do = "command", issuer = "d2-s1@old", nodes = "d2-s1" },
+    ]"#;
+
 /// Six nodes, one of them paused, for longer than any test waits.
 const LONG_PAUSE: &str = r#"
     shape = "1x1x1x2"
@@ -108,10 +121,12 @@ fn what_this_machine_cannot_run_is_refused_before_anything_starts() {
 }
 
 #[test]
-fn what_nodes_cannot_do_yet_is_refused_by_the_drill_and_the_simulator_before_anything_starts() {
-    let home = with_scenario(&LONG_PAUSE.replace("pause", "replace_relay"));
-    for command in [DRILL, "sim scenario.toml"] {
-        home.refused(&format!("{command} --history history.jsonl"), "step 1 (replace_relay) can't be run yet");
+fn every_promise_holds_while_both_posts_change_the_tree() {
+    let home = with_scenario(SHIFT_CHANGE);
+    home.ok(&format!("{DRILL} --history history.jsonl"));
+    assert_left(&home, 0);
+    let history = fs::read_to_string(home.path("history.jsonl")).unwrap();
+    for deed in ["\"arrived\"", "\"moved\"", "\"gone\"", "d2-s1@old"] {
+        assert!(history.contains(deed), "{deed}");
     }
-    assert!(!home.path("scratch").exists() && !home.path("history.jsonl").exists());
 }

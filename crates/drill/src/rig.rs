@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{AddressBook, IncidentDir, NodeFolder};
 use echelon_incident::{NodeId, Role, Settings, Tier, Tree};
 use echelon_radio::RadioId;
-use echelon_scenario::{Action, Chart, Conductor, Ids, Micros, Nets, Phase, Share, StartDisk};
+use echelon_scenario::{Action, Chart, Conductor, Ids, Micros, Nets, Phase, Share, StartDisk, TreeAction};
 
 use crate::event::Event;
 use crate::fleet::{FILES_PER_NODE, Fleet, NodePlan, Order};
@@ -161,8 +161,7 @@ fn plan(
 ) -> NodePlan {
     let (api, is_device) = (addresses.own(node), tier == Tier::Device);
     let log = dir.path().join(LOGS).join(folder.path().file_name().unwrap_or_default()).with_added_extension("log");
-    let mut args = Vec::from(["listen", "api"].map(|option| format!("--{option}={api}").into()));
-    args.extend(["--addresses".into(), dir.path().join(EMULATED_ADDRESSES).into()]);
+    let args = vec!["--addresses".into(), dir.path().join(EMULATED_ADDRESSES).into()];
     NodePlan { node, name, is_device, folder, args, api, log, clock: None }
 }
 
@@ -261,7 +260,7 @@ impl Rig {
         Ok(Turn::Tick)
     }
 
-    fn act(&self, action: Action) -> Result<()> {
+    fn act(&mut self, action: Action) -> Result<()> {
         match action.addressed(&self.chart, |unit| self.emulator.addresses().proxy(unit)) {
             Action::Phase(_) => {}
             Action::Link { ends, state } => {
@@ -277,7 +276,15 @@ impl Rig {
             Action::Resume { node } => self.fleet.order(node, Order::Paused(false)),
             Action::DiskFull { node, full } => self.fleet.order(node, Order::DiskFull(full)),
             Action::Tune { radio, tuning } => self.emulator.tune(radio, tuning)?,
-            Action::DiskUnreadable { .. } | Action::Tree(_) => {
+            Action::Tree(TreeAction::Steal { node }) => {
+                let spare = NodeId(self.fleet.size());
+                self.emulator.share_links(spare, node);
+                self.fleet.steal(node, spare, self.emulator.addresses().own(spare));
+            }
+            Action::Tree(TreeAction::CallStolen { id, node, request }) => {
+                self.fleet.order(self.fleet.thief(node), Order::Call(id, Box::new(request)));
+            }
+            Action::DiskUnreadable { .. } => {
                 unreachable!("a drill refuses such a scenario")
             }
             Action::NewKey { node, key } => self.fleet.order(node, Order::NewKey(key)),

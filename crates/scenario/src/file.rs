@@ -10,7 +10,7 @@ use echelon_radio::LinkConditions;
 use serde::Deserialize;
 
 use crate::plan::Plan;
-use crate::{Chart, Deed, Error, Fault, Micros, Nets, SECOND, START_UP_USUAL, Step, TreeVerb, micros};
+use crate::{Chart, Error, Fault, Micros, Nets, SECOND, START_UP_USUAL, Step, micros};
 
 /// Ten years, which keeps every sum of times far from overflow.
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=315_360_000.0;
@@ -129,17 +129,6 @@ impl Scenario {
 
     pub(crate) fn plan(&self) -> Plan {
         Plan::new(self).expect("the scenario was validated")
-    }
-
-    /// For a driver of real nodes, which can't replace a relay.
-    pub fn require_fixed_tree(&self) -> Result<(), Error> {
-        self.steps.iter().zip(1..).try_for_each(|(step, number)| match &step.deed {
-            Deed::Tree(step) if matches!(step.verb, TreeVerb::ReplaceRelay { .. }) => Err(Error::Scenario(format!(
-                "step {number} ({}) can't be run yet: nodes can't do that",
-                step.verb.name()
-            ))),
-            _ => Ok(()),
-        })
     }
 
     pub fn start_up(&self) -> Micros {

@@ -46,7 +46,6 @@ pub fn trace(scenario: &Scenario, options: &Options) -> Result<u64, Error> {
 }
 
 fn run_traced(scenario: &Scenario, options: &Options, trace: Option<&mut DefaultHasher>) -> Result<Report, Error> {
-    scenario.require_fixed_tree()?;
     let tree = scenario.tree();
     let useful = (tree.node_count() / NODES_PER_THREAD).max(1) as usize;
     let threads = options.threads.map_or(useful.min(cores()), NonZeroUsize::get);

@@ -31,13 +31,11 @@ pub fn judge(
     if !is_current && !read.is_final {
         let since = read.sent.saturating_sub(GRACE);
         let is_in_touch = |node| truth.steady(node, truth.post_in_charge(read.at)).covers(since, read.at);
-        // One that has moved has new units to hear from.
+        // A move brings new units to hear from, for those that it moves and for those that they come among.
         let has_moved = || {
-            if truth.tree.is_device(read.node) {
-                return truth.placements.of(read.node).has_shifted(since, read.at);
-            }
             let mut moves = truth.tree.units().flat_map(|unit| truth.chains().transfers(unit));
             moves.any(|moved| moved.call.sent <= read.at && moved.saved >= since)
+                || (truth.tree.is_device(read.node) && truth.placements.of(read.node).has_shifted(since, read.at))
         };
         // The other post keeps no picture stale, nor does a unit that is new or has gone.
         let is_needed = |&unit: &NodeId| {

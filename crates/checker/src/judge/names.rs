@@ -11,6 +11,10 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
     let faults = &truth.facts.faults;
     for ((node, code), [first, last]) in &truth.facts.codes.0 {
         if let Some(unit) = truth.tree.added_by_code(code) {
+            // A node that was away gets the present tree, and not its history.
+            if truth.chains().retirement(unit).is_some_and(|call| call.sent <= last.at) {
+                continue;
+            }
             let is_due = truth.chains().addition(unit).is_some_and(|call| truth.heard_of(call, *node) < last.sent);
             findings.check_as(
                 Breach::unsettled_if(last.is_final),

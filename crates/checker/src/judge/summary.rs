@@ -157,6 +157,7 @@ fn survey(truth: &Truth, summary: &Summary, findings: &mut Findings) {
             !truth.path(device, read.node).contains(read.at)
                 && !truth.has_news(device, read.node, since, read.at)
                 && truth.placements.surely_in(device, unit).covers(0, read.at)
+                && truth.placements.first_carried_out(device, unit) > read.at
         });
         findings.check(Promise::TrueAge, silent.is_none(), || {
             let (name, heard) =

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail};
 use echelon_daemon::folder::{Endpoints, IncidentDir, fresh_authority};
 use echelon_incident::NodeId;
 use echelon_scenario::{
-    Chart, Conductor, Deed, Draw, Fault, Ids, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, print,
-    publish_report,
+    Chart, Conductor, Deed, Draw, Fault, Ids, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, Step, TreeVerb,
+    print, publish_report,
 };
 use tally::Tally;
 use tempfile::TempDir;
@@ -63,7 +63,11 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     if scenario.steps.iter().any(|step| matches!(step.deed, Deed::Fault { fault: Fault::DiskUnreadable { .. }, .. })) {
         bail!("a drill can't make a real disk fail its reads; run a scenario with disk_unreadable in `echelon sim`");
     }
-    scenario.require_fixed_tree()?;
+    let is_theft =
+        |step: &Step| matches!(&step.deed, Deed::Tree(step) if step.verb == TreeVerb::ReplaceRelay { stolen: true });
+    if scenario.net.is_some() && scenario.steps.iter().any(is_theft) {
+        bail!("a drill's modems serve one node each; run a scenario with a stolen relay on nets in `echelon sim`");
+    }
     let (tree, settings) = (scenario.chart(), scenario.settings());
     if tree.nodes().any(|node| may_jump(&scenario, &tree, node)) {
         FakeClock::prove(&args.libfaketime)?;

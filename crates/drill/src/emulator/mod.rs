@@ -29,7 +29,7 @@ use echelon_scenario::{LinkEnds, LinkState, NetReading};
 use links::{Links, OpenGround};
 use modems::Modems;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 pub(crate) use port::Port;
 use shard::Shard;
 pub use stats::{EmulatorStats, ModemStats};
@@ -58,6 +58,8 @@ struct Air {
     /// The first shard reads it.
     mesh: Option<Arc<Mesh>>,
     links: Links,
+    /// Each spare slot whose process uses the links of another, with that one.
+    sharers: RwLock<Vec<(NodeId, NodeId)>>,
     /// These two have one for each shard.
     epolls: Vec<Epoll>,
     stats: Vec<Mutex<EmulatorStats>>,
@@ -126,6 +128,7 @@ impl Emulator {
             mesh,
             epolls: (0..shards).map(|_| Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)).collect::<Result<_, _>>()?,
             links: Links::new(seed),
+            sharers: RwLock::default(),
             stats: (0..shards).map(|_| Mutex::default()).collect(),
             stopping: AtomicBool::new(false),
         };
@@ -156,6 +159,11 @@ impl Emulator {
         let address = address.unwrap_or(self.addresses().proxy(node));
         let installed = Port::bind(address).and_then(|port| self.air.install(node, port));
         installed.map(drop).with_context(|| format!("can't listen at {address}"))
+    }
+
+    /// The process at the own address of `spare` sends as `node`, and gets a copy of all that comes for that.
+    pub(crate) fn share_links(&self, spare: NodeId, node: NodeId) {
+        self.air.sharers.write().push((spare, node));
     }
 
     /// From now on any two nodes get a link when one sends to the other, unless they are behind different `ridges`.

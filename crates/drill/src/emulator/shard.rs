@@ -111,6 +111,7 @@ impl Shard {
                 None => {}
             }
         } else if let Some(from) = air.addresses.owner(packet.source) {
+            let from = air.sharers.read().iter().find(|sharer| sharer.0 == from).map_or(from, |sharer| sharer.1);
             let radio = Radio { from, to, carried: false, at: packet.at, bytes: packet.bytes.to_vec() };
             self.flights.route(air, radio, stats);
         } else {
@@ -124,6 +125,10 @@ impl Shard {
         while let Some(due) = self.flights.due.first_entry().filter(|first| first.key().0 <= air.clock.now()) {
             let Radio { from, to, at, bytes, .. } = due.remove();
             let sent = air.port(from)?.socket.send_to(&bytes, air.addresses.own(to));
+            let sharers = air.sharers.read();
+            let mut copies = sharers.iter().filter(|sharer| sharer.1 == to).map(|sharer| air.addresses.own(sharer.0));
+            let sent =
+                sent.and_then(|_| copies.try_for_each(|to| air.port(from)?.socket.send_to(&bytes, to).map(drop)));
             let mut stats = air.stats[self.index].lock();
             match sent {
                 Ok(_) => stats.lateness_us.saturating_record(air.clock.now().saturating_sub(at)),

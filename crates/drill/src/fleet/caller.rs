@@ -6,7 +6,7 @@ use std::time::Duration;
 use echelon_api::Request;
 use echelon_daemon::{CallError, Client};
 use echelon_scenario::{Outcome, POLL_WAIT_S};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::sleep;
 
 /// A process that runs this long without answering a call has hung.
@@ -21,6 +21,7 @@ pub(super) struct Caller {
     /// Further events wait their turn here, so that a burst or a pause can't use up the file descriptors.
     emits: Semaphore,
     has_answered: AtomicBool,
+    hang_up: Notify,
 }
 
 /// A process that had answered could not be connected to. The call's outcome is `NotSent`.
@@ -28,7 +29,18 @@ pub(super) struct Unreachable(pub String);
 
 impl Caller {
     pub fn new(client: Client, paused: watch::Receiver<bool>, emits_at_once: usize) -> Self {
-        Self { client, paused, emits: Semaphore::new(emits_at_once), has_answered: AtomicBool::new(false) }
+        Self {
+            client,
+            paused,
+            emits: Semaphore::new(emits_at_once),
+            has_answered: AtomicBool::new(false),
+            hang_up: Notify::new(),
+        }
+    }
+
+    /// Ends the calls that are out, with no answer.
+    pub fn hang_up(&self) {
+        self.hang_up.notify_waiters();
     }
 
     pub async fn call(&self, request: Request) -> Result<Outcome, Unreachable> {
@@ -39,6 +51,7 @@ impl Caller {
         let was_listening = self.has_answered.load(Ordering::Relaxed);
         let result = tokio::select! {
             result = self.client.call(request) => result,
+            () = self.hang_up.notified() => return Ok(Outcome::Unknown),
             () = self.hung() => return Ok(Outcome::Unknown),
         };
         let answer = match result {

@@ -33,6 +33,19 @@ pub(super) fn give_key(folder: &NodeFolder, name: &str, key: String) -> anyhow::
     Ok(())
 }
 
+/// A copy of the folder beside it, without its data.
+pub(super) fn sibling(folder: &NodeFolder, number: u32) -> anyhow::Result<NodeFolder> {
+    let path = folder.path().with_added_extension(number.to_string());
+    fs::create_dir(&path)?;
+    for entry in fs::read_dir(folder.path())? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            fs::copy(entry.path(), path.join(entry.file_name()))?;
+        }
+    }
+    Ok(NodeFolder::open(&path)?)
+}
+
 fn snapshot_path(folder: &NodeFolder, SnapshotId(id): SnapshotId) -> PathBuf {
     folder.path().join(format!("snapshot-{id}"))
 }

@@ -2,12 +2,15 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
 use echelon_api::Request;
+use echelon_checker::history::STOLEN_SUFFIX;
 use echelon_daemon::Client;
+use echelon_incident::NodeId;
 use echelon_scenario::{CallId, Outcome, SnapshotId, StartDisk};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
@@ -84,9 +87,39 @@ impl Keeper {
                     .await?
                     .context("can't give it its new key")?;
             }
+            Order::Steal(slot, orders, api) => self.lose_to_thief(slot, orders, api).context("can't steal it")?,
             Order::Clock(offset_s) => self.plan.clock.as_ref().context("its clock can't be set")?.set(offset_s)?,
         }
         Ok(())
+    }
+
+    /// The thief keeps the folder, so the unit goes on in a new one.
+    fn lose_to_thief(&mut self, slot: NodeId, orders: mpsc::UnboundedReceiver<Order>, api: SocketAddr) -> Result<()> {
+        let mut running = self.running.take().context("it isn't running")?;
+        self.common.meter.detach(self.plan.node);
+        running.caller.hang_up();
+        running.paused.send_replace(false);
+        running.caller = self.caller(&running.paused)?;
+        running.process.resume()?;
+        running.process.set_disk_full(false)?;
+        let folder = disk::sibling(&self.plan.folder, slot.0)?;
+        let plan = NodePlan {
+            node: slot,
+            name: format!("{}{STOLEN_SUFFIX}", self.plan.name),
+            is_device: false,
+            folder: std::mem::replace(&mut self.plan.folder, folder),
+            args: Vec::new(),
+            api: std::mem::replace(&mut self.plan.api, api),
+            log: self.plan.log.with_extension("stolen.log"),
+            clock: None,
+        };
+        tokio::spawn(Self { running: Some(running), ..Self::new(plan, self.common.clone()) }.run(orders));
+        Ok(())
+    }
+
+    fn caller(&self, paused: &watch::Sender<bool>) -> Result<Arc<Caller>> {
+        let client = Client::new(self.plan.api, &self.plan.folder.token()?);
+        Ok(Arc::new(Caller::new(client, paused.subscribe(), self.common.emits_at_once)))
     }
 
     fn call(&self, id: CallId, request: Request) {
@@ -114,13 +147,14 @@ impl Keeper {
         let executable = &self.common.executable;
         let mut command = Command::new(executable);
         command.arg("node").arg(self.plan.folder.path()).args(&self.plan.args);
+        command.args(["listen", "api"].map(|option| format!("--{option}={}", self.plan.api)));
         self.plan.clock.iter().for_each(|clock| clock.impose(&mut command));
         let started = Process::start(&self.common.spawner, command, self.disk_full).await;
         let (process, output) = started.with_context(|| format!("can't start {}", executable.display()))?;
         self.common.meter.attach(self.plan.node, process.id());
         // A new client, as the last process's connections are dead.
-        let (client, paused) = (Client::new(self.plan.api, &self.plan.folder.token()?), watch::Sender::new(false));
-        let caller = Arc::new(Caller::new(client, paused.subscribe(), self.common.emits_at_once));
+        let paused = watch::Sender::new(false);
+        let caller = self.caller(&paused)?;
         self.running = Some(Running { process, output: UnixStream::from_std(output)?, paused, caller });
         Ok(())
     }

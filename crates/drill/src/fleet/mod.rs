@@ -24,7 +24,7 @@ use echelon_incident::NodeId;
 use echelon_scenario::{CallId, Outcome, SnapshotId, StartDisk};
 use keeper::Keeper;
 use spawner::{SpawnHandle, Spawner};
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::Stopwatch;
 use crate::event::Event;
@@ -49,6 +49,7 @@ pub struct NodePlan {
     pub folder: NodeFolder,
     /// What follows `node FOLDER` on its command line.
     pub args: Vec<OsString>,
+    /// It listens there for packets too.
     pub api: SocketAddr,
     /// The file that its output is added to.
     pub log: PathBuf,
@@ -65,6 +66,8 @@ pub enum Order {
     Paused(bool),
     DiskFull(bool),
     NewKey(String),
+    /// The process goes to a keeper of its own in this slot, which takes these orders. The next one listens at that address.
+    Steal(NodeId, UnboundedReceiver<Order>, SocketAddr),
     Clock(i64),
 }
 
@@ -95,6 +98,8 @@ pub struct Fleet {
     _spawner: Spawner,
     clients: Clients,
     keepers: HashMap<NodeId, UnboundedSender<Order>>,
+    /// For each unit, the slot of the relay that was last stolen from it.
+    thieves: HashMap<NodeId, NodeId>,
     common: Arc<Common>,
 }
 
@@ -114,7 +119,7 @@ impl Fleet {
         let files_each = rlimit::Resource::NOFILE.get_soft()? / plans.len().max(1) as u64;
         let emits_at_once = (files_each.saturating_sub(FILES_PER_NODE) + 1).min(EMITS_AT_ONCE_MAX) as usize;
         let common = Arc::new(Common { executable, spawner: spawner.handle(), meter, clock, events, emits_at_once });
-        let mut fleet = Self { _spawner: spawner, clients, keepers: HashMap::new(), common };
+        let mut fleet = Self { _spawner: spawner, clients, keepers: HashMap::new(), thieves: HashMap::new(), common };
         plans.into_iter().for_each(|plan| fleet.add(plan));
         Ok(fleet)
     }
@@ -123,6 +128,18 @@ impl Fleet {
         let (sender, orders) = unbounded_channel();
         self.keepers.insert(plan.node, sender);
         self.clients.of(&plan).spawn(Keeper::new(plan, self.common.clone()).run(orders));
+    }
+
+    /// The unit's process runs on in the slot `spare`, in the place of any earlier thief's. Its next one listens at `api`.
+    pub fn steal(&mut self, unit: NodeId, spare: NodeId, api: SocketAddr) {
+        let (sender, orders) = unbounded_channel();
+        self.keepers.insert(spare, sender);
+        self.thieves.insert(unit, spare).into_iter().for_each(|earlier| self.order(earlier, Order::Kill));
+        self.order(unit, Order::Steal(spare, orders, api));
+    }
+
+    pub fn thief(&self, unit: NodeId) -> NodeId {
+        self.thieves[&unit]
     }
 
     pub fn size(&self) -> u32 {

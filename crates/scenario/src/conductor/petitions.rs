@@ -65,8 +65,8 @@ impl Conductor {
                 let change = UnitChange { parent: Some(self.name(parent)), ..UnitChange::default() };
                 Request::ChangeUnit { name, change, key }
             }
-            TreeChange::ReplaceRelay { .. } => {
-                Request::AddUnit { unit: NewUnit { unit: name, ..NewUnit::default() }, key }
+            TreeChange::ReplaceRelay { stolen, .. } => {
+                Request::AddUnit { unit: NewUnit { unit: name, replace: true, stolen, ..NewUnit::default() }, key }
             }
             TreeChange::Retire { .. } => Request::RetireUnit { name, retirement: Retirement::default(), key },
         }
