@@ -9,6 +9,7 @@ pub mod maydays;
 pub mod pictures;
 pub mod shown;
 mod stays;
+mod thefts;
 pub mod tree;
 pub mod units;
 mod writes;
@@ -256,6 +257,7 @@ impl Facts {
 
     /// Judges what had to wait for replies that were still to come.
     pub fn settle(&mut self, findings: &mut Findings) {
+        self.distrust_stolen_relays();
         self.shown.settle(&self.setup, &mut self.events, findings);
     }
 }

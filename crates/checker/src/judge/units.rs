@@ -2,8 +2,10 @@
 
 use echelon_incident::NodeId;
 
+use crate::chart::TreeChange;
+use crate::facts::tree::Reshaping;
 use crate::facts::units::UnitList;
-use crate::facts::{Call, Fate};
+use crate::facts::{Call, Fate, Write};
 use crate::findings::{Breach, Findings};
 use crate::report::Promise;
 use crate::truth::Truth;
@@ -18,7 +20,9 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
             truth.tree.units().for_each(|unit| judge_sample(truth, list, unit, findings));
         }
         for &unit in &list.alarms {
-            let has_cause = may_have_lost_a_move(truth, unit, list);
+            let is_new_relay = |write: &&Write<Reshaping>| matches!(write.value.change, TreeChange::ReplaceRelay { unit: of, .. } if of == unit);
+            let has_cause =
+                may_have_lost_a_move(truth, unit, list) || truth.facts.tree.changes().filter(is_new_relay).count() > 1;
             findings.check(Promise::Converged, has_cause, || what("had no cause for an alarm about", unit));
         }
         for &unit in contested.iter().filter(|_| list.read.is_final && truth.tree.is_post(list.read.node)) {

@@ -2,7 +2,7 @@
 
 use echelon_api::{
     CommandState, CommandsQuery, CursorQuery, EventClass, EventsQuery, MaydaysQuery, NodeState, Reply, Request,
-    RollCall, RollCallQuery, UnitQuery,
+    RollCall, RollCallQuery, StateFilter, UnitQuery,
 };
 use echelon_checker::chart::TOP;
 use echelon_incident::{NodeId, Tier};
@@ -256,6 +256,13 @@ impl Conductor {
         if self.can_look_at(node) && unit.is_none_or(|unit| self.tree().exists(unit)) {
             let query = UnitQuery { unit: unit.map(|unit| self.name(unit)), stale: None };
             reads.iter().for_each(|request| self.read(node, request(query.clone()), Purpose::Sample));
+        }
+    }
+
+    pub(super) fn look_at_all_commands(&mut self, node: NodeId) {
+        if self.can_look_at(node) {
+            let query = CommandsQuery { state: Some(StateFilter::All), ..CommandsQuery::default() };
+            self.read(node, Request::Commands(query), Purpose::Sample);
         }
     }
 

@@ -34,6 +34,8 @@ impl Conductor {
         match change {
             TreeChange::AddUnit { unit } => nodes = self.tree().newcomers(unit).collect(),
             TreeChange::MoveUnit { unit, parent } => self.expect_move(unit, parent),
+            // What the post knows now decides what stands.
+            TreeChange::ReplaceRelay { stolen: true, .. } => self.look_at_all_commands(post),
             TreeChange::ReplaceRelay { .. } | TreeChange::Retire { .. } => {}
         }
         let losses = self.contact(post).disks.losses;
