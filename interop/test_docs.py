@@ -14,7 +14,7 @@ PAGES = [
     "README.md",
     *(
         f"docs/{name}.md"
-        for name in ["api", "cli", "console", "field", "formats", "operations", "security", "tak"]
+        for name in ["api", "cli", "console", "field", "formats", "operations", "radios", "security", "tak"]
     ),
 ]
 BLOCK = re.compile(r"^```(\w+) ?(\S*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
