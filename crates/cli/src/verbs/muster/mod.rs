@@ -25,6 +25,9 @@ use super::{roll_call, units};
 use crate::roster_file;
 use crate::session::{Session, SessionArgs, call};
 
+/// How long a move may take to reach the roster, once there is a path.
+const NEWS_MS: u64 = 60_000;
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "A whole roster")]
 pub struct MusterArgs {
@@ -135,9 +138,18 @@ impl Muster<'_> {
     /// For each device that has yet to obey a reassignment, the crew that the latest is to.
     fn moves_under_way(&self, present: &Present) -> Result<HashMap<String, String>> {
         let query = CommandsQuery { stale: Some(Stale::Ok), ..CommandsQuery::default() };
+        let tallies = call!(self.session, Request::Tallies(query.clone()) => Tallies)?.tallies;
+        let is_recent = |id: &str| {
+            tallies.iter().any(|tally| tally.command.id == id && tally.age_ms.is_some_and(|age| age < NEWS_MS))
+        };
         let mut bound_for = HashMap::new();
         for order in call!(self.session, Request::Commands(query) => Commands)?.commands {
             let Some(to) = order.to else { continue };
+            // Its receipt travels faster than its move, so the roll call may be ahead of the roster.
+            if let Some(member) = present.device(&order.target).filter(|_| is_recent(&order.id)) {
+                bound_for.insert(member.device.clone(), to);
+                continue;
+            }
             // Most of a season's have been obeyed, and need no roll call.
             if bound_for.contains_key(&order.target)
                 || present.device(&order.target).is_none_or(|member| member.crew != to)

@@ -1,0 +1,25 @@
+Status: fixed
+
+# 1061: A roster that was applied twice could order one move twice
+
+## Found by
+Repeated runs of `season.rs` on a loaded machine. It failed in two of the first seven.
+
+## How it showed
+The second `enrol --roster --apply`, straight after the first, still had a change to make.
+
+## Cause
+This was reasoned from the code, as the test did not print the change. The verb took a move to be under way only while the device was `pending`. It reads the roster before the roll call,
+and a receipt also travels faster than a move. So a device could be `applied` and still listed in its old crew, which is also how one looks that has moved back by itself.
+
+## Fix
+An order to one device counts as under way for its first 60 s, whatever its roll call says.
+
+## What remains
+The same window opens when a radio obeys an older order, or one that is not among the 200 newest. A run in that moment sends it a second order to the crew that it has just joined, which moves no one.
+
+## What failed
+To read the roster again after a pause was weighed, and not built. No short pause is long enough on a poor link.
+
+## Test
+`after_each_change_to_the_tree_an_evacuation_is_confirmed_by_exactly_the_right_names`, which is unchanged. It meets the race only by chance.
