@@ -24,6 +24,8 @@ pub struct Record {
 
 /// Room for a device's card, and for the ages that it lacks.
 const OTHER_RECORDS: usize = 4;
+/// With more, counting them for each probe would cost more than the list.
+const FEW_COMMANDS: usize = 1_000;
 const ISSUER_SHIFT: u32 = 42;
 /// The ids that are kept for later units are many, so each has less room.
 const LATER_ISSUER_SHIFT: u32 = 40;
@@ -144,8 +146,8 @@ pub fn shared(
     let mut listing = Listing { replica, interest, link, places, records: Vec::new() };
     match section {
         Section::Orders => {
-            // A device or a crew shares nearly all that it holds, and a list that doubles as it grows would set its peak of memory.
-            if replica.own_interest().tops().iter().all(|&top| replica.tree().is_crew(top)) {
+            // A small node shares nearly all that it holds, and a list that doubles as it grows would set its peak of memory.
+            if replica.commands().len() <= FEW_COMMANDS {
                 let rungs: usize = replica.receipts.values().map(|receipts| receipts.rungs().count()).sum();
                 listing
                     .records
