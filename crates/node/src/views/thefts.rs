@@ -1,13 +1,37 @@
-//! A post's alarms for what a stolen relay has done.
+//! A post's alarms for what a stolen relay has done, and the doubts of those who took it.
 
 use echelon_api::Doubt;
+use echelon_crdt::{CommandId, Entry};
 
 use super::View;
+use crate::signing::Statement;
 use crate::wire::Forgery;
 
 impl View<'_> {
     pub(super) fn doubts_of_thefts(&self) -> impl Iterator<Item = Doubt> {
         self.replicator.forgeries.all().filter_map(|forgery| self.doubt_of(forgery))
+    }
+
+    /// On a post, an order's alarm. On a node that took the thief's word before it had the news, a warning.
+    pub(super) fn doubt_of_theft(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
+        if let Some(forgery) = self.replicator.forgeries.of(id).filter(|_| !entry.is_dead()) {
+            return self.doubt_of(forgery);
+        }
+        let (statement, unit, signature, code, deed) = match (&entry.cancel, entry.body.as_deref()) {
+            _ if entry.expired => return None,
+            (Some(cancel), _) => {
+                let deed = "cancelled this order, which may still hold";
+                (Statement::Cancel(id, &entry.header), cancel.by, &cancel.signature, "stolen_cancellation", deed)
+            }
+            (None, body) => {
+                let deed = "gave this order, and command has not confirmed it";
+                (Statement::of_command(id, &entry.header, body?), id.issuer(), &body?.signature, "stolen_order", deed)
+            }
+        };
+        let is_stolen = self.incident.tree.was_robbed(unit) && statement.is_by_thief(self.incident, unit, signature);
+        is_stolen.then(|| {
+            Doubt::new(code, format!("A relay that was stolen from {} {deed}. Ask your crew boss.", self.name(unit)))
+        })
     }
 
     fn doubt_of(&self, forgery: &Forgery) -> Option<Doubt> {

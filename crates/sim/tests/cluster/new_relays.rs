@@ -146,6 +146,11 @@ fn what_a_thief_did_behind_a_ridge_is_refused_and_is_an_alarm_until_a_post_settl
                 .for_each(|(code, id)| cluster.expect(code, |cluster| alarms(cluster, post, code).contains(id)));
             assert_eq!(cluster.at(post).standing(), std::slice::from_ref(&genuine));
         }
+        for (node, (code, id)) in [("ic", deeds[1]), (DEVICE, deeds[0]), (DEVICE, deeds[1])] {
+            let is_in_doubt =
+                |cluster: &mut Cluster| cluster.at(node).roll_call(id).command.doubts.iter().any(|it| it.code == code);
+            cluster.expect(&format!("{node} has {code}"), is_in_doubt);
+        }
         for node in ["ic", "ic2", unit, DEVICE, "d1-s1-c2-u1"] {
             cluster.expect("the mayday is listed again", |cluster| open_maydays(cluster, node) == 1);
         }

@@ -32,6 +32,7 @@ impl View<'_> {
         let is_cancelled_alone = self.own.has_cancellation(id) && !self.own.inbox.has(id);
         let unseen = is_cancelled_alone.then(maybe_unseen);
         [
+            self.doubt_of_theft(id, entry),
             self.maybe_expired(id, entry),
             self.expiry_unconfirmed(id),
             self.unconfirmed(id, entry),
@@ -49,7 +50,7 @@ impl View<'_> {
             _ if line.kind == LineKind::CancelledAlone => vec![maybe_unseen()],
             Some(entry) if line.kind.is_order() => self.doubts_of_order(line.id, entry),
             None if line.kind.is_order() => Vec::from_iter(self.maybe_late(line.id)),
-            _ => Vec::new(),
+            entry => Vec::from_iter(entry.and_then(|entry| self.doubt_of_theft(line.id, entry))),
         }
     }
 
