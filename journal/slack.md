@@ -51,6 +51,19 @@ while it still had a backlog, and had carried 35 maydays 73 times.
 In seed 38 a crew's first comparison with its restarted team took 61 s. The team sent it 61 commands 186 times, as orders are repeated until acknowledged, and in one stretch of 16 s a single verdict got through.
 Fewer copies for a long backlog of routine orders is the next thing to try.
 
+## Held-back critical events take turns with the roster
+
+A later redraw made 8529's pinned draw late again, by five critical events. We counted the bytes on the division's uplink for the 80 s after its return. Maydays and their repeats took 22 kB,
+the roster's class over 10 kB, and the held-back events about 4 kB, though their deadline takes half the link for granted. They led one frame in four beside the roster, and now lead every other one.
+
+| beside the roster | 8529's pinned draw: slowest event | 8529, 12 other draws: mean of the slowest, and late | 81305, likewise |
+| --- | ---: | ---: | ---: |
+| one frame in four | 78.6 s | 33.9 s, 4 | 36.3 s, 2 |
+| **one in two** | 31.3 s | 29.7 s, 3 | 33.6 s, 2 |
+
+So the gain is 3 or 4 s, and most of the pinned draw's is the new draw. The late ones of 8529 are all stale for too long, as above, and are now more frequent than the 3 in 40 that they were. That was not traced.
+Also giving these events one frame in four beside maydays took the pinned draw to 21.4 s. It was left out, as maydays are promised to go first. Fewer repeats of a mayday on a fading link is the larger prize.
+
 ## 81305 has got worse, by another change
 
 The count is of draws in which some roster had not converged in time. Most builds differ in other ways too.

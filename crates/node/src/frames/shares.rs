@@ -16,6 +16,8 @@ use crate::peer::Class;
 /// A class gets a frame after it has been passed over by this many urgent frames, or this many of the roster.
 const STARVED_BY_URGENT: u8 = 12;
 const STARVED_BY_ROSTER: u8 = 3;
+/// The deadline of held-back critical events takes half the link for granted, so they take turns with the roster.
+const REPAIR_STARVED_BY_ROSTER: u8 = 1;
 const WEIGHED: [Class; 3] = [Class::Repair, Class::Readings, Class::Archive];
 
 #[derive(Default)]
@@ -42,8 +44,12 @@ impl Shares {
         let place = |class: Class| if WEIGHED.contains(&class) { WEIGHED[0] } else { class } as usize;
         let due = || self.order().into_iter().filter(|&class| is_due(class));
         let first = due().next()?;
-        let limit = if first <= Class::Urgent { STARVED_BY_URGENT } else { STARVED_BY_ROSTER };
-        let is_starved = |&class: &Class| class != Class::Backfill && self.passed_over[place(class)] >= limit;
+        let limit = |class| match class {
+            _ if first <= Class::Urgent => STARVED_BY_URGENT,
+            Class::Repair => REPAIR_STARVED_BY_ROSTER,
+            _ => STARVED_BY_ROSTER,
+        };
+        let is_starved = |&class: &Class| class != Class::Backfill && self.passed_over[place(class)] >= limit(class);
         let lead = due().find(is_starved).unwrap_or(first);
         let mut passed_over = [0; _];
         for waiting in due().map(place).filter(|&waiting| waiting != place(lead)) {
@@ -91,6 +97,11 @@ mod tests {
     #[test]
     fn the_picture_of_those_who_are_back_goes_first() {
         assert_eq!(frames([Class::Repair, Class::Readings], true), [225, 675]);
+    }
+
+    #[test]
+    fn held_back_critical_events_get_half_of_a_link_that_the_roster_would_fill() {
+        assert_eq!(frames([Class::Roster, Class::Repair], false), [450, 450]);
     }
 
     #[test]
