@@ -36,8 +36,6 @@ In both the node had said what it could not know, and the checker's list of caus
   No unit believes a device about an age, so the crew passed it on undated to a radio that was pending, which showed it with `maybe_unseen`. The checker saw an unbroken path, by the standby.
   Holding the cancellation until a dated copy comes was weighed and not built. It would keep a wiped radio's holder walking out, to spare another a sentence, and the wait would need an end, after which the doubt is back.
   The rule now takes one more cause: a device with the order in its inbox has come to the team, and that team is outside the target.
-  That was too narrow. In seeds 6003491 and 6003974 the team was in the target, but the crew's uplink was down, and the doubt came after a team-mate had moved there or had lost its own crew.
-  Those two were read from their histories, and their packets were not traced. So any team-mate with the order now counts while that uplink is down.
 - **Seed 7003108: a mayday in a crew that seemed empty.** A radio left its crew, the crew was cut off, and the radio went back and called. After a restart the team's list lacked the call, and was `partial` with that crew's name, but not `stale`.
   The checker excused that only for a team that was truly empty. Had the radio's battery died instead, the team would have had the same packets, and then it may not be stale ([940](bugs/940-emptied-crew-passes-for-empty.md)). So no node could pass both.
   A list that names the unit is now excused if everyone in it lost the path to the node within a second of joining.

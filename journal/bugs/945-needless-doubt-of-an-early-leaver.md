@@ -18,3 +18,6 @@ None is built. First log what `date_command` gives at each hop.
 
 ## Test
 None but the scenario, which depends on its draw.
+
+Seeds [6003491](945-6003491.toml) and [6003974](945-6003974.toml) gave the same doubt on `b9407f9c`, in a crew whose uplink was down. They were not traced either.
+The checker was made to excuse them. A second reader, a model, did not accept that without a cause, and it is reverted.

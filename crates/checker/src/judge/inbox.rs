@@ -82,24 +82,21 @@ fn may_lack_age(truth: &Truth, order: &Order, device: NodeId, at: Micros) -> boo
         || truth.facts.faults.degraded_among(is_on_the_way).touches(order.sent, at)
         || !truth.path(device, order.issuer).covers(order.sent, at)
         || units.any(|&unit| truth.facts.faults.of(unit).started_within(order.sent, at))
-        || placement.crews_at(at).iter().any(|&crew| was_carried_to(truth, order, (device, crew), at))
+        || placement.crews_at(at).iter().any(|&crew| was_carried_to(truth, order, crew, at))
 }
 
-/// Whether a crew may first have had the command from a device: one that has come to a team outside the target, which was not
-/// sent it, or any of the team while the crew's uplink was down.
-fn was_carried_to(truth: &Truth, order: &Order, (device, crew): (NodeId, NodeId), at: Micros) -> bool {
+/// Whether a device that had the command has come to a crew's team, which is outside the target and so was not sent it.
+fn was_carried_to(truth: &Truth, order: &Order, crew: NodeId, at: Micros) -> bool {
     let tree = truth.tree_at(at);
     let Some(team) = tree.parent(crew) else { return false };
-    let was_cut_off = !truth.facts.faults.two_way(crew, team).covers(order.sent, at);
-    let is_newcomer =
-        |other| !tree.contains(order.target, team) && !truth.placements.surely_in(other, team).covers(order.sent, at);
     let has_brought_it = |&other: &NodeId| {
         let mut entries = truth.facts.inboxes[other.0 as usize].appearances.iter();
         entries.find(|entry| entry.id == order.id && entry.earliest <= at).is_some_and(|entry| {
-            truth.placements.maybe_in(other, team).touches(entry.earliest, at) && (was_cut_off || is_newcomer(other))
+            truth.placements.maybe_in(other, team).touches(entry.earliest, at)
+                && !truth.placements.surely_in(other, team).covers(order.sent, at)
         })
     };
-    truth.placements.visitors(&team).iter().filter(|&&other| other != device).any(has_brought_it)
+    !tree.contains(order.target, team) && truth.placements.visitors(&team).iter().any(has_brought_it)
 }
 
 /// Of one issuer's commands that a device has had, those issued last.

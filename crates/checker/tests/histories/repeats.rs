@@ -179,13 +179,3 @@ fn an_order_may_be_unseen_if_a_radio_that_had_it_has_joined_a_team_that_was_not_
         );
     }
 }
-
-#[test]
-fn an_order_may_be_unseen_if_the_uplink_of_the_radios_own_crew_was_down() {
-    for (crew, is_wrong) in [("d2-s1-c1", false), ("d2-s1-c2", true)] {
-        let mut history = doubting("o3", "maybe_unseen");
-        history.cut_both_ways(&[crew], &["d2-s1"], s(54)..s(56));
-        let examples = &history.report().promises[&OnceInOrder].examples;
-        assert_eq!(examples.iter().any(|it| it.contains("no restart to cause it")), is_wrong, "{crew}");
-    }
-}
