@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 238: A salvage at the first start after an upgrade skipped the upgrade's steps
 
@@ -22,3 +22,7 @@ None.
 
 ## Test
 `a_salvage_keeps_the_format_of_an_earlier_release`, in `crates/sim/tests/salvage.rs`.
+
+## A second reading
+We took this rest for a limit, and a second reader, a model, did not accept that. If an older store loses the row with its format before its first start on this version, a reassignment that stood under release 0.2 can miss a radio that was off.
+The salvage guesses the newest format. It could infer it from the rows that survive, and else name the radio under `maybe_targets`. That is not built.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 309: An old fix passes for new
 
@@ -27,3 +27,7 @@ A clock that is set back by less than the handset's silence costs 30 s of report
 ## Test
 `test_an_old_fix_is_old_in_an_emergency_and_with_no_zone` in `interop/test_tak_places.py`, and
 `a_backlog_is_old_however_it_trickles_and_a_date_in_the_future_blocks_nothing` in `crates/tak`.
+
+## A second reading
+We took this rest for a limit, and a second reader, a model, did not accept that. The TAK gateway takes old fixes for new if a handset that it has never heard sends them at a clock's pace.
+The gateway can't tell that from a slow clock, so such a fix should have an unknown age. That is not built.

@@ -1,4 +1,4 @@
-Status: fixed, as a doubt
+Status: partly fixed
 
 # An expired order gained targets
 
@@ -36,3 +36,7 @@ By count, one receipt for each latecomer and expired order, and 1 or 2 B on a ca
 `last_word_roll_calls::an_expired_order_gains_no_target` and `an_expired_order_gains_no_target_when_its_issuer_restarts`. `a_replacement_is_not_pending_for_an_order_that_had_expired_before_ic_heard_of_it` has the late order. Three more there hold that no real target is dropped.
 
 `an_expired_order_only_may_have_been_for_one_whose_restart_has_lost_the_time_of_its_move` covers the doubt, and fails with the planted bug `take-a-latecomer-for-a-target`. Two tests that had required `pending` of a target whose move can't be dated now require `maybe_targets`.
+
+## A second reading
+We took this rest for a limit, and a second reader, a model, did not accept that. A radio that an earlier release enrolled after an order's expiry can be `pending` until the sweep.
+The node can't tell which came first, so that radio belongs under `maybe_targets`. That is not built.

@@ -1,4 +1,4 @@
-Status: fixed, as a doubt
+Status: partly fixed
 
 # An order that some radios still obeyed vanished at the sweep
 
@@ -50,3 +50,7 @@ failed without the fix. `an_issuer_names_a_lost_radio_in_the_roll_call_of_every_
 One test required a lost radio that had applied 641 orders to keep only 64 in memory. It now requires that of a radio with no receipts and a restarted issuer, if the radio had been off for 15 minutes at the issue and its crew is in reach.
 
 `compaction.rs`'s first test required the sweep of an order that a dead radio had applied. Its radio now confirms before it dies, and returns on a disk from before the cancellation.
+
+## A second reading
+We took this rest for a limit, and a second reader, a model, did not accept that. If an issuer loses its disk, it forgets which radios never confirmed a cancellation that it has swept, and no longer says `may_still_obey`.
+The names are on one disk only because they are not sent. They could go with the sweep. That is not built.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 711: A fix that waited through a suspend is saved as new
 
@@ -25,3 +25,7 @@ Nothing.
 
 ## Test
 `test_a_fix_that_waited_through_a_sleep_is_old`, in `interop/test_tak_points.py`, fails on `ab17874`. It stops the gateway and takes that time off `CLOCK_MONOTONIC`. No machine was really suspended.
+
+## A second reading
+We took this rest for a limit, and a second reader, a model, did not accept that. One TAK fix looks new if the machine falls asleep just as the gateway hands it to the node.
+That the API takes no age is no proof. The gateway could pass the fix's time on the boot clock. That is not built.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 793: A revoked name came back with a radio that `ic` had forgotten
 
@@ -21,3 +21,7 @@ A row of about 20 B on `ic` for each revocation, and a scan of those rows for ea
 
 ## Test
 `revoke::a_revocation_shuts_out_a_radio_of_that_name_from_a_lost_disk_whenever_it_turns_up` failed without the fix.
+
+## A second reading
+We took this rest for a limit, and a second reader, a model, did not accept that. If a post loses the disk on which it revoked a name, a forgotten radio of that name can come back to the roster. Revoke it again.
+The revocation survives elsewhere, and lacks only the name. Replicate that, or its hash. That is not built.

@@ -62,7 +62,7 @@ test("a roll call is no all-clear while it is stale, partial or in doubt, or a r
   changes[ROLL_CALL] = {};
   await button(ic, "Missing").first().click();
   await see(ic, "✓ No one is missing this order");
-  await see(ic, /Covers all who had joined as of .* ago/);
+  await see(ic, /Covers all whom their crews had heard as of .* ago/);
   await ic.route("**/v1/commands/*", (route) => route.abort());
   await see(ic, "This roll call is not updating");
   await assertUnsaid(ic, /No one is missing/);

@@ -142,7 +142,7 @@ function asOf(age) {
   return h(
     "p.note",
     { key: "as of" },
-    `Covers all who had joined as of ${age === null ? "the order's issue" : ago(age)}.`,
+    `Covers all whom their crews had heard as of ${age === null ? "the order's issue" : ago(age)}.`,
   );
 }
 
