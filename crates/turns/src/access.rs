@@ -8,7 +8,7 @@ use crate::floor::Floor;
 use crate::frame::{Call, Frame, Letter};
 use crate::load::{Load, Packed};
 use crate::parts::Parts;
-use crate::roll::Roll;
+use crate::roll::{Reply, Roll};
 use crate::timing::Timing;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Size, Time};
 
@@ -180,14 +180,14 @@ impl Access {
         self.roll.add(station);
     }
 
-    /// Gives a station turns until it is heard, and short ones in every round until this time.
-    pub fn expect(&mut self, station: NodeId, until: Time) {
-        self.roll.expect(station, until);
+    /// For each letter that a station must acknowledge. It is given turns until it is heard.
+    pub fn expect(&mut self, station: NodeId, reply: Reply) {
+        self.roll.expect(station, reply);
     }
 
-    /// Ends those short turns early.
-    pub fn release(&mut self, station: NodeId) {
-        self.roll.release(station);
+    /// Gives a station a short turn in every round until this time.
+    pub fn watch(&mut self, station: NodeId, until: Time) {
+        self.roll.watch(station, until);
     }
 
     /// Whether any station is being given those.

@@ -19,6 +19,7 @@ pub use access::{Access, Grant, Heard, Need};
 pub use frame::Letter;
 pub use load::Load;
 pub use parts::PARTS_MAX;
+pub use roll::Reply;
 pub use timing::Size;
 
 /// Microseconds on the owner's clock.

@@ -24,15 +24,28 @@ const GUARD_MAX: Time = 120 * MILLISECOND;
 /// A gap of one key-up lets the caller cut in with an order. Where that is longer than this, losing a copy costs less.
 const CUTTING_IN_MAX: Time = 15 * MILLISECOND;
 
+/// What a station's answer to a letter is worth.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reply {
+    /// It can wait for the station's next routine turn.
+    InTime,
+    Acknowledgment,
+    /// The station is likely to have more to say.
+    Full,
+}
+
 struct Station {
     heard_at: Time,
+    /// When it was last heard in more than a short turn, and the size of its last turn.
+    served_at: Time,
+    size: Size,
     called_at: Time,
     /// The turns that it has been given since it was last heard.
     misses: u8,
     wish: Size,
     has_more: bool,
-    /// Whether it owes an answer, and until when more answers are likely to follow.
-    is_awaited: bool,
+    /// The answer that it owes, and until when receipts are likely to follow.
+    owes: Option<Reply>,
     watched_until: Time,
     /// When its turn in this round should be heard to begin.
     turn_at: Option<Time>,
@@ -48,7 +61,7 @@ impl Station {
     }
 
     fn is_pressing(&self, now: Time) -> bool {
-        self.is_answering(now) || (self.is_present() && (self.has_more || self.is_awaited))
+        self.is_answering(now) || (self.is_present() && (self.has_more || self.owes > Some(Reply::InTime)))
     }
 }
 
@@ -78,7 +91,9 @@ impl Roll {
                 misses: 0,
                 wish: Size::Full,
                 has_more: false,
-                is_awaited: false,
+                owes: None,
+                served_at: LONG_AGO,
+                size: Size::Short,
                 watched_until: LONG_AGO,
                 turn_at: None,
             });
@@ -96,7 +111,10 @@ impl Roll {
         self.add(frame.from);
         let Some(station) = self.stations.get_mut(&frame.from) else { return };
         (station.heard_at, station.misses) = (now, 0);
-        station.is_awaited &= station.turn_at.is_none_or(|at| now < at);
+        if station.turn_at.is_some_and(|at| at <= now) {
+            station.owes = None;
+            station.served_at = if station.size > Size::Short { now } else { station.served_at };
+        }
         (station.wish, station.has_more) = (frame.wish, frame.has_more);
         let error = station
             .turn_at
@@ -108,18 +126,16 @@ impl Roll {
         }
     }
 
-    pub fn expect(&mut self, id: NodeId, until: Time) {
-        if let Some(station) = self.stations.get_mut(&id) {
-            (station.is_awaited, station.watched_until) = (true, station.watched_until.max(until));
-        }
+    pub fn expect(&mut self, id: NodeId, reply: Reply) {
+        self.stations.entry(id).and_modify(|station| station.owes = station.owes.max(Some(reply)));
     }
 
-    pub fn release(&mut self, id: NodeId) {
-        self.stations.entry(id).and_modify(|station| station.watched_until = LONG_AGO);
+    pub fn watch(&mut self, id: NodeId, until: Time) {
+        self.stations.entry(id).and_modify(|station| station.watched_until = until);
     }
 
     pub fn has_answered(&self, id: NodeId) -> bool {
-        self.stations.get(&id).is_some_and(|station| !station.is_awaited)
+        self.stations.get(&id).is_some_and(|station| station.owes.is_none())
     }
 
     /// `None` for one that is absent.
@@ -176,10 +192,13 @@ impl Roll {
         let turn = |(&id, station): (&NodeId, &Station)| {
             let size = match () {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some(Size::Short)?,
-                () if station.is_answering(now) && !station.has_more => Size::Short,
+                () if station.is_answering(now) && !station.has_more && now - station.served_at < 2 * routine => {
+                    Size::Short
+                }
                 () if station.is_answering(now) => station.wish.min(Size::Full),
-                () if station.has_more || now - station.heard_at >= routine => station.wish,
-                () => station.is_awaited.then_some(station.wish.min(Size::Full))?,
+                () if station.has_more || now - station.served_at >= routine => station.wish,
+                () if station.owes == Some(Reply::Full) => station.wish.min(Size::Full),
+                () => (station.owes == Some(Reply::Acknowledgment)).then_some(Size::Short)?,
             };
             // One that has lost a turn keeps its place for another try.
             Some((if station.misses == 1 { station.heard_at } else { station.called_at }, id, size))
@@ -205,7 +224,7 @@ impl Roll {
                 if station.misses == 0 && station.has_more {
                     self.wait += ((now - station.heard_at).min(WAIT_MAX) - self.wait) / 8;
                 }
-                (station.called_at, station.turn_at) = (now, Some(at));
+                (station.called_at, station.turn_at, station.size) = (now, Some(at), size);
                 station.misses += 1;
             }
             at += self.timing.turn(size) + gap;

@@ -66,7 +66,7 @@ impl Framing<'_> {
             net.served_at = self.now;
         }
         if has_answered {
-            net.access.release(id);
+            net.access.watch(id, self.now);
         }
         if net.access.has_answered(id) {
             self.give_up(id);

@@ -11,7 +11,7 @@ use echelon_link::broadcast_overhead_bytes;
 use echelon_turns::{Letter, PARTS_MAX};
 
 use super::Sending;
-use super::letters::{AWAITED_MAX, Takes};
+use super::letters::{AWAITED_MAX, Takes, reply_to};
 use crate::frames::Framing;
 use crate::frames::compose::evacuating_issuers;
 use crate::frames::fill::Filled;
@@ -43,6 +43,10 @@ fn is_card(key: &Key) -> bool {
     matches!(key, Key::Card(_))
 }
 
+pub(super) fn owes_many_cards(outbox: &Outbox) -> bool {
+    outbox.waiting(Class::Roster).filter(is_card).nth(BULK_CARDS_MIN).is_some()
+}
+
 impl Framing<'_> {
     /// Returns whether any was new.
     pub(super) fn add_orders(&mut self, sending: &mut Sending) -> bool {
@@ -59,7 +63,7 @@ impl Framing<'_> {
             let on_net = exchange.on_net.get_or_insert_default();
             if on_net.is_new(order) {
                 copies = FIRST_COPIES;
-                sending.net.access.expect(id, until);
+                sending.net.access.watch(id, until);
             }
             (on_net.order_bursts, on_net.last_order) = (on_net.order_bursts.saturating_add(1), Some(order));
         }
@@ -183,10 +187,8 @@ impl Framing<'_> {
 
     /// The stations that are each owed many records of the roster.
     fn owed_bulk(&self, sending: &Sending) -> Vec<NodeId> {
-        let is_owed_many = |id: &NodeId| {
-            let outbox = self.peers[id].exchange.as_ref().map(|with| &with.outbox);
-            outbox.is_some_and(|outbox| outbox.waiting(Class::Roster).filter(is_card).nth(BULK_CARDS_MIN).is_some())
-        };
+        let is_owed_many =
+            |id: &NodeId| self.peers[id].exchange.as_ref().is_some_and(|with| owes_many_cards(&with.outbox));
         let able = sending.peers.iter().copied().filter(|&id| self.can_share(sending, id));
         Vec::from_iter(able.filter(is_owed_many).collect::<BTreeSet<_>>())
     }
@@ -198,10 +200,10 @@ impl Framing<'_> {
     /// Frame by frame, ten stations would need each card sent three times over, and a stub each time. So cards go in one long
     /// broadcast, of which any half of the frames will do. It has those that most stations lack.
     pub(super) fn add_bulk(&mut self, sending: &mut Sending) {
-        // No station has a turn while one is on the air, so each first has a few tries at saying what it has.
+        // No station has a turn while one is on the air, so each first has two tries at saying what it has.
         let is_awaited = |&id: &NodeId| {
             let cards = self.peers[&id].exchange.iter().flat_map(|with| with.outbox.in_flight(Class::Roster));
-            matches!(sending.net.access.misses(id), Some(..=2)) && cards.filter(is_card).count() > BULK_CARDS_MIN
+            matches!(sending.net.access.misses(id), Some(..=1)) && cards.filter(is_card).count() > BULK_CARDS_MIN
         };
         if sending.peers.iter().any(is_awaited) {
             return;
@@ -256,8 +258,8 @@ impl Framing<'_> {
             let carries = Carries::Keys(keys.clone());
             let turn = Turn { carries, is_bulk: true, fill_bytes: Some(fill_bytes), ..Turn::default() };
             if let Some(Filled { payload, ask, token }) = self.compose(id, turn, sending.net.item_bytes()) {
+                sending.net.access.expect(id, reply_to(&token));
                 alike.entry(payload).or_default().push((id, ask, token));
-                sending.net.access.expect(id, self.now);
             }
         }
         let has_sent = !alike.is_empty();

@@ -3,14 +3,15 @@
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, LETTER_OVERHEAD_BYTES_MAX};
-use echelon_turns::{Letter, Need};
+use echelon_turns::{Letter, Need, Reply};
 
 use super::Sending;
-use super::broadcasts::is_shareable;
+use super::broadcasts::{is_shareable, owes_many_cards};
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
 use crate::frames::{Framing, Sent};
-use crate::peer::{Class, Net};
+use crate::peer::{Class, Key, Net};
+use crate::wire::Message;
 
 /// An acknowledgment tells of nine frames, so no more than this many go without one.
 pub(super) const AWAITED_MAX: usize = 7;
@@ -33,6 +34,16 @@ pub(super) enum Takes {
     All,
 }
 
+/// What the answer to a frame is worth, given what it carries.
+pub(super) fn reply_to(carried: &[Sent]) -> Reply {
+    let reply = |sent: &Sent| match sent {
+        Sent::Key(_, Key::Advert | Key::Message(_)) => Reply::Full,
+        Sent::Key(_, Key::Summary(_) | Key::MaydayFix(_)) | Sent::Presence(..) => Reply::InTime,
+        _ => Reply::Acknowledgment,
+    };
+    carried.iter().map(reply).max().unwrap_or(Reply::InTime)
+}
+
 impl Net {
     /// The longest item that any letter is sure to take.
     pub(super) fn item_bytes(&self) -> usize {
@@ -44,7 +55,7 @@ impl Framing<'_> {
     pub(super) fn add_handshakes(&mut self, Sending { net, grant, peers }: &mut Sending) {
         let copies = if grant.size.is_none() { 2 } else { 1 };
         while let Some(answer) = net.answers.pop_front_if(|it| it.bytes.len() <= grant.load.room_in_parts(it.to)) {
-            answer.to.into_iter().for_each(|to| net.access.expect(to, self.now));
+            answer.to.into_iter().for_each(|to| net.access.expect(to, Reply::Full));
             grant.load.add(answer, copies);
         }
         for &id in peers.iter() {
@@ -52,11 +63,11 @@ impl Framing<'_> {
             let fits = |bytes: &Vec<u8>| bytes.len() <= grant.load.room_in_parts(Some(id));
             let Some(bytes) = hello.map(|(hello, _)| hello.bytes).filter(fits) else { continue };
             grant.load.add(Letter { to: Some(id), bytes }, 1);
-            net.access.expect(id, self.now);
+            net.access.expect(id, Reply::Full);
             if let Some((due, sent)) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut()) {
                 *sent = sent.saturating_add(1);
                 let wait = (2 * net.access.period() * Time::from(*sent)).min(HELLO_PERIODS_MAX);
-                *due = self.now + if id == grant.caller { 1 } else { wait };
+                *due = self.now + wait;
             }
         }
     }
@@ -114,10 +125,14 @@ impl Framing<'_> {
                 Takes::Nothing => Carries::Nothing,
                 Takes::Urgent => Carries::Urgent,
                 Takes::Own => {
-                    let of_class = |class| exchange.outbox.waiting(class).map(move |key| (class, key));
-                    Carries::Keys(
-                        Class::ALL.into_iter().flat_map(of_class).filter(|&(_, key)| !is_shareable(key)).collect(),
-                    )
+                    let outbox = &exchange.outbox;
+                    // The station would only go on to find, range by range, the cards that it is about to be sent.
+                    let holds_verdicts = owes_many_cards(outbox);
+                    let is_verdict = |serial| matches!(outbox.message(now, serial), Some(Message::Verdict(_)));
+                    let is_held = |key| holds_verdicts && matches!(key, Key::Message(serial) if is_verdict(serial));
+                    let keys =
+                        Class::ALL.into_iter().flat_map(|class| outbox.waiting(class).map(move |key| (class, key)));
+                    Carries::Keys(keys.filter(|&(_, key)| !is_shareable(key) && !is_held(key)).collect())
                 }
                 Takes::All => {
                     let due = Class::ALL.map(|class| exchange.has_fresh(class, role.is_upstream));
@@ -140,13 +155,16 @@ impl Framing<'_> {
             let rest = sending.net.access.period() * report.len() as Time / PRESENCE_BYTES_PER_PERIOD;
             self.peers.exchange_mut(id)?.on_net.get_or_insert_default().presence_at = now + rest.min(PRESENCE_REST_MAX);
         }
+        if ask > Ask::Never {
+            sending
+                .net
+                .access
+                .expect(id, reply_to(&token).max(if owes_key { Reply::Acknowledgment } else { Reply::InTime }));
+        }
         let key_room = if owes_key { room.saturating_sub(payload.len()) } else { 0 };
         let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
         let is_doubled = sending.grant.size.is_none() && bytes.len() <= DOUBLED_BYTES_MAX;
         sending.grant.load.add(Letter { to: Some(id), bytes }, copies.unwrap_or(1 + usize::from(is_doubled)));
-        if ask > Ask::Never {
-            sending.net.access.expect(id, now);
-        }
         self.peers.exchange_mut(id)?.on_net.get_or_insert_default().letter_at = now;
         Some(())
     }

@@ -112,7 +112,7 @@ impl Framing<'_> {
             || [net.access.net(), net.access.caller()].contains(&id)
             || (self.now >= net.served_at && self.incident.settings.neighbours);
         has_turn
-            && self.peers[&id].hello.is_some_and(|(due, _)| due <= self.now)
+            && self.peers[&id].hello.is_some_and(|(due, _)| due <= self.now || id == net.access.caller())
             && !self.replica.amendments.shut_out().contains(self.me.0)
     }
 
