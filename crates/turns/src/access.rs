@@ -13,7 +13,7 @@ use crate::timing::Timing;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Size, Time};
 
 /// How long an idle caller rests between rounds.
-const REST: Time = 400 * MILLISECOND;
+const REST: Time = 330 * MILLISECOND;
 /// The standby calls once it has heard nothing of the head's rounds for this long.
 const HEAD_SILENT_AFTER: Time = 1_800 * MILLISECOND;
 /// A child takes another net for its own once it has not heard its own for this long, for each caller that it hears.
@@ -80,6 +80,7 @@ pub struct Access {
 
     /// Our next turn, or with no size a door, and who gave it.
     turn: Option<(Time, Option<Size>, NodeId)>,
+    next_door: Option<Time>,
     turn_had_at: Time,
     sent_until: Time,
     wish: Size,
@@ -122,6 +123,7 @@ impl Access {
             is_lost: false,
             parts: Parts::default(),
             turn: None,
+            next_door: None,
             turn_had_at: now,
             sent_until: now,
             wish: Size::Full,
@@ -273,9 +275,11 @@ impl Access {
         let place = call.turns.iter().position(|&(station, _)| station == self.me);
         let before = call.turns[..place.unwrap_or(call.turns.len())].iter();
         let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + Time::from(call.gap_ms) * MILLISECOND).sum();
-        let door = if place.is_none() { self.random.random_range(0..call.doors.max(1)) } else { 0 };
+        let is_eager = place.is_none() && self.need >= Need::Urgent && self.knocks == 0 && call.doors > 1;
+        let door = if place.is_none() && !is_eager { self.random.random_range(0..call.doors.max(1)) } else { 0 };
         let wait = wait + Time::from(door) * (self.timing.door() + Time::from(call.gap_ms) * MILLISECOND);
         let at = now + Time::from(call.lead_ms) * MILLISECOND + wait;
+        self.next_door = is_eager.then(|| at + self.timing.door() + Time::from(call.gap_ms) * MILLISECOND);
         // The first turn may have begun just before the call's last copy is heard.
         self.turn = (at >= self.sent_until).then(|| (at, place.map(|place| call.turns[place].1), caller));
     }
@@ -358,7 +362,7 @@ impl Access {
 
     /// Many may want one door, so knocks that bring no turn make the next less likely, for a while.
     fn knocks_now(&mut self, at: Time) -> bool {
-        let odds = 1 + self.knocks / 2 % if self.need >= Need::Urgent { 3 } else { 5 };
+        let odds = 1 + self.knocks / 3 % if self.need >= Need::Urgent { 3 } else { 5 };
         self.wants_door(at) && self.random.random_ratio(1, odds)
     }
 
@@ -377,7 +381,7 @@ impl Access {
             net: self.net,
             from: self.me,
             role: self.role,
-            wish: self.wish,
+            wish: if self.need >= Need::Urgent && self.overflows == 0 { Size::Short } else { self.wish },
             has_more: self.need > Need::None,
             is_lost: self.is_lost,
             taken: 0,
@@ -409,12 +413,16 @@ impl Access {
         };
         let mut frames = vec![Frame { has_more: grant.size.is_none() || self.need > Need::None, ..self.frame() }];
         self.knocks += 1;
+        // A first knock for something urgent is made again at the next door.
+        let next_door = self.next_door.take().filter(|_| grant.size.is_none() && self.knocks == 1);
+        self.turn = next_door.filter(|&at| at > now).map(|at| (at, None, grant.caller));
         if let Some(size) = grant.size {
             (self.turn_had_at, self.knocks) = (now, 0);
             frames[0].has_more |= has_rest && size > Size::Short;
             self.has_asked = frames[0].has_more;
             if !grant.load.is_empty() {
-                let packed = grant.load.into_frames().take(self.timing.frames(size).0);
+                let count = if grant.load.fits_twice() { 2 } else { grant.load.first_frames() };
+                let packed = grant.load.into_frames().take(count);
                 frames = packed.map(|letters| Frame { letters, ..frames[0].clone() }).collect();
             }
         }
@@ -426,7 +434,7 @@ impl Access {
         let next = self.floor.hand_on(now, self.name(), self.random.random());
         self.period = (self.roll.rotation() * self.floor.callers()).max(self.roll.wait);
         let period = u8::try_from(self.period / PERIOD_STEP + 1).unwrap_or(u8::MAX);
-        let doors = 1 + u8::from(turns.len() > 3 && !self.roll.is_answering(now)) + self.roll.doors_for_newcomers(now);
+        let doors = 1 + u8::from(turns.len() > 3 || !self.roll.is_answering(now)) + self.roll.doors_for_newcomers(now);
         // Until the true lead is known, one that is as long on the air stands in for it.
         let call = Call { lead_ms: 1 << 13, gap_ms: (gap / MILLISECOND) as u8, period, doors, next, turns };
         let count =

@@ -7,6 +7,8 @@ use crate::parts::cut;
 
 /// The most that an address, a length and a part's numbering take.
 const WRAPPING_BYTES_MAX: usize = 11;
+/// The radio's header and our own.
+const FRAME_OVERHEAD_BYTES: usize = 37;
 
 pub(crate) type Packed = Vec<(Letter, Option<Part>)>;
 
@@ -87,6 +89,11 @@ impl Load {
 
     pub(crate) fn first_frames(&self) -> usize {
         self.passes[0].len()
+    }
+
+    /// Whether a station's turn is long enough for a second copy of all that it has.
+    pub fn fits_twice(&self) -> bool {
+        2 * self.bytes() + FRAME_OVERHEAD_BYTES <= self.frame_room || (self.first_frames() == 1 && self.frames_max > 1)
     }
 
     /// With all copies.

@@ -18,6 +18,7 @@ const FORGOTTEN_AFTER_MISSES: u8 = 14;
 /// The turns of one round take no longer than this, so that a door is never far off.
 const TURNS_FOR: Time = 620 * MILLISECOND;
 const NEWCOMERS_WITHIN: Time = 3 * SECOND;
+const FEW_ANSWERS: usize = 5;
 const WAIT_MAX: Time = 10 * SECOND;
 const GUARD_MIN: Time = 2 * MILLISECOND;
 const GUARD_MAX: Time = 120 * MILLISECOND;
@@ -44,6 +45,7 @@ struct Station {
     misses: u8,
     wish: Size,
     has_more: bool,
+    is_urgent: bool,
     /// The answer that it owes, and until when receipts are likely to follow.
     owes: Option<Reply>,
     watched_until: Time,
@@ -91,6 +93,7 @@ impl Roll {
                 misses: 0,
                 wish: Size::Full,
                 has_more: false,
+                is_urgent: false,
                 owes: None,
                 served_at: LONG_AGO,
                 size: Size::Short,
@@ -115,7 +118,9 @@ impl Roll {
             station.owes = None;
             station.served_at = if station.size > Size::Short { now } else { station.served_at };
         }
-        (station.wish, station.has_more) = (frame.wish, frame.has_more);
+        // No one wants a short turn, so to ask for one is to ask for a full one ahead of the others.
+        (station.is_urgent, station.has_more) = (frame.wish == Size::Short, frame.has_more);
+        station.wish = if station.is_urgent { Size::Full } else { frame.wish };
         let error = station
             .turn_at
             .take_if(|at| *at <= now)
@@ -189,11 +194,14 @@ impl Roll {
         self.stations.retain(|_, station| station.misses < FORGOTTEN_AFTER_MISSES);
         let is_roll_call = self.is_answering(now);
         let routine = if is_roll_call { 2 * self.routine + SECOND } else { self.routine };
+        let answering = self.stations.values().filter(|station| station.is_answering(now)).count();
+        // With so few, a turn that holds two copies costs less than another round.
+        let for_receipts = if answering <= FEW_ANSWERS { Size::Medium } else { Size::Short };
         let turn = |(&id, station): (&NodeId, &Station)| {
             let size = match () {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some(Size::Short)?,
                 () if station.is_answering(now) && !station.has_more && now - station.served_at < 2 * routine => {
-                    Size::Short
+                    for_receipts
                 }
                 () if station.is_answering(now) => station.wish.min(Size::Full),
                 () if station.has_more || now - station.served_at >= routine => station.wish,
@@ -201,7 +209,8 @@ impl Roll {
                 () => (station.owes == Some(Reply::Acknowledgment)).then_some(Size::Short)?,
             };
             // One that has lost a turn keeps its place for another try.
-            Some((if station.misses == 1 { station.heard_at } else { station.called_at }, id, size))
+            let since = if station.misses == 1 { station.heard_at } else { station.called_at };
+            Some((since - if station.is_urgent { self.routine } else { 0 }, id, size))
         };
         let mut due: Vec<_> = self.stations.iter().filter_map(turn).collect();
         due.sort_unstable();

@@ -21,7 +21,7 @@ use crate::peer::{Class, Net, Peer, share_net};
 const LOST_AFTER: Time = 6 * SECOND;
 /// A standby spends no more of its turns on a child that has not answered for this long.
 const GONE_AFTER: Time = 15 * SECOND;
-/// How long a roll call may keep all else off a caller's bursts.
+/// How long a roll call may keep all else off a caller's bursts. What is urgent may have a station's turns for twice that.
 const BULK_HELD_FOR: Time = 2_500 * MILLISECOND;
 /// Broadcasts of the roster leave so many frames of a burst for letters.
 const FRAMES_FOR_LETTERS: usize = 2;
@@ -178,6 +178,17 @@ impl Framing<'_> {
         if caller == sending.net.access.net() && size > Size::Short {
             sending.net.served_at = sending.net.served_at.max(self.now);
         }
+        let outbox = self.peers.get(&caller).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
+        let is_urgent = outbox.is_some_and(|it| it.has_waiting(Class::Maydays) || it.has_waiting(Class::Urgent));
+        let goes_twice =
+            is_to_caller && is_urgent && size > Size::Short && self.now - sending.net.bulk_at < 2 * BULK_HELD_FOR;
+        let has_gone = goes_twice && self.try_letter(sending, caller, Takes::Urgent, false, Some(2)).is_some();
+        if has_gone && sending.grant.load.fits_twice() && self.need_of_net(sending.net, false) < Need::Urgent {
+            return false;
+        }
+        if size > Size::Short {
+            sending.net.bulk_at = self.now;
+        }
         self.add_handshakes(sending);
         // What is for the other unit is rare, and the caller's could fill every turn.
         if size > Size::Short {
@@ -187,7 +198,7 @@ impl Framing<'_> {
             starved.into_iter().for_each(|id| _ = self.add_due_letter(sending, id, Takes::All));
         }
         if is_to_caller {
-            self.add_letter(sending, caller, if size > Size::Short { Takes::All } else { Takes::Urgent }, true);
+            self.add_letter(sending, caller, if size > Size::Short { Takes::All } else { Takes::Urgent }, !has_gone);
         }
         for id in peers.iter().copied().filter(|_| size > Size::Short) {
             while self.add_due_letter(sending, id, Takes::All) {}
