@@ -27,6 +27,8 @@ const BURST_FRAMES_WITH_COPIES: usize = 8;
 const BURST_FRAMES_MAX: usize = 9;
 /// An order has to wait for a long turn to end, so only a backlog gets one.
 const OVERFLOWS_FOR_LONG_TURN: u8 = 3;
+/// A station takes one door in so many, by how often it has knocked in vain. The highest suits two whole crews that move at once.
+const KNOCK_ODDS: [u32; 9] = [1, 1, 1, 2, 3, 5, 8, 3, 8];
 const PERIOD_STEP: Time = 250 * MILLISECOND;
 /// After so many turns in a row with nothing heard, someone is likely to be talking, and the radio keeps all that it is given.
 const HUSHED_AFTER_TURNS: usize = 10;
@@ -362,7 +364,7 @@ impl Access {
 
     /// Many may want one door, so knocks that bring no turn make the next less likely, for a while.
     fn knocks_now(&mut self, at: Time) -> bool {
-        let odds = 1 + self.knocks / 3 % if self.need >= Need::Urgent { 3 } else { 5 };
+        let odds = KNOCK_ODDS[(self.knocks as usize).min(KNOCK_ODDS.len() - 2 + self.knocks as usize % 2)];
         self.wants_door(at) && self.random.random_ratio(1, odds)
     }
 

@@ -17,7 +17,7 @@ const ABSENT_PERIOD: Time = 8 * SECOND;
 const FORGOTTEN_AFTER_MISSES: u8 = 14;
 /// The turns of one round take no longer than this, so that a door is never far off.
 const TURNS_FOR: Time = 620 * MILLISECOND;
-const NEWCOMERS_WITHIN: Time = 3 * SECOND;
+const NEWCOMERS_WITHIN: Time = 4 * SECOND;
 const FEW_ANSWERS: usize = 5;
 const WAIT_MAX: Time = 10 * SECOND;
 const GUARD_MIN: Time = 2 * MILLISECOND;
@@ -167,7 +167,7 @@ impl Roll {
 
     /// People come in groups.
     pub fn doors_for_newcomers(&self, now: Time) -> u8 {
-        if now - self.newcomer_at < self.timing.scaled(NEWCOMERS_WITHIN) { 3 } else { 0 }
+        if now - self.newcomer_at < self.timing.scaled(NEWCOMERS_WITHIN) { 5 } else { 0 }
     }
 
     pub fn gap(&self) -> Time {

@@ -32,6 +32,8 @@ struct Sending<'a> {
     grant: Grant,
     /// The neighbours that it can reach, those that have gone longest without a letter first.
     peers: Vec<NodeId>,
+    /// Those whose acknowledgment is in only one frame of it.
+    acknowledged_once: Vec<NodeId>,
 }
 
 impl Framing<'_> {
@@ -85,7 +87,7 @@ impl Framing<'_> {
             self.review_net(net);
             if let Some(grant) = net.access.grant(now) {
                 let peers = self.peers_on(net, Some(grant.caller));
-                self.fill_grant(Sending { net, grant, peers });
+                self.fill_grant(Sending { net, grant, peers, acknowledged_once: Vec::new() });
                 self.review_net(net);
             }
         }
@@ -155,7 +157,7 @@ impl Framing<'_> {
                 false
             }
         };
-        let Sending { net, grant, peers } = sending;
+        let Sending { net, grant, peers, .. } = sending;
         let need = self.need_of_net(net, false);
         net.access.set_need(need);
         let frames = net.access.send(self.now, grant, has_rest);
@@ -245,6 +247,7 @@ impl Framing<'_> {
         let called = sending.net.access.plan(now, &mut sending.grant);
         for id in peers {
             let due = self.endpoint.session(id).and_then(|session| session.ack_due());
+            let due = due.or(sending.acknowledged_once.contains(&id).then_some(Time::MAX));
             if due.is_some_and(|due| called.contains(&id) || (due <= now && !is_lean)) {
                 sending.grant.load.make_room();
                 self.add_letter(sending, id, Takes::Nothing, true);

@@ -30,7 +30,7 @@ const ORDER_FRAMES_MAX: usize = 3;
 const ROLL_CALL_PERIODS: Time = 3;
 const ROLL_CALL_MIN: Time = 4 * SECOND;
 /// More than any frame takes.
-const KEYS_MAX: usize = 48;
+pub(super) const KEYS_MAX: usize = 48;
 /// A longer record would seldom arrive whole. It goes to each station in pieces, which are acknowledged one by one.
 const RECORD_FRAMES_MAX: usize = 4;
 
@@ -120,7 +120,7 @@ impl Framing<'_> {
         }
     }
 
-    fn can_share(&self, sending: &Sending, id: NodeId) -> bool {
+    pub(super) fn can_share(&self, sending: &Sending, id: NodeId) -> bool {
         sending.net.access.misses(id).is_some() && self.endpoint.can_broadcast_to(self.now, id)
     }
 

@@ -6,7 +6,7 @@ use echelon_link::{Ask, LETTER_OVERHEAD_BYTES_MAX};
 use echelon_turns::{Letter, Need, Reply};
 
 use super::Sending;
-use super::broadcasts::{is_shareable, owes_many_cards};
+use super::broadcasts::{KEYS_MAX, is_shareable, owes_many_cards};
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
 use crate::frames::{Framing, Sent};
@@ -52,7 +52,7 @@ impl Net {
 }
 
 impl Framing<'_> {
-    pub(super) fn add_handshakes(&mut self, Sending { net, grant, peers }: &mut Sending) {
+    pub(super) fn add_handshakes(&mut self, Sending { net, grant, peers, .. }: &mut Sending) {
         let copies = if grant.size.is_none() { 2 } else { 1 };
         while let Some(answer) = net.answers.pop_front_if(|it| it.bytes.len() <= grant.load.room_in_parts(it.to)) {
             answer.to.into_iter().for_each(|to| net.access.expect(to, Reply::Full));
@@ -66,7 +66,7 @@ impl Framing<'_> {
             net.access.expect(id, Reply::Full);
             if let Some((due, sent)) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut()) {
                 *sent = sent.saturating_add(1);
-                let wait = (2 * net.access.period() * Time::from(*sent)).min(HELLO_PERIODS_MAX);
+                let wait = (2 * net.access.period() * Time::from(1 + *sent / 6)).min(HELLO_PERIODS_MAX);
                 *due = self.now + wait;
             }
         }
@@ -100,6 +100,25 @@ impl Framing<'_> {
             && self.endpoint.owes_net_key(self.now, id)
     }
 
+    /// What waits for a station, and no broadcast will take.
+    fn own_keys(&self, sending: &Sending, id: NodeId) -> Vec<(Class, Key)> {
+        let outbox = |id: &NodeId| Some(&self.peers[id].exchange.as_ref()?.outbox);
+        let Some(own) = outbox(&id) else { return Vec::new() };
+        let shares = |&&other: &&NodeId| other != id && self.can_share(sending, id) && self.can_share(sending, other);
+        let others: Vec<_> = sending.peers.iter().filter(shares).filter_map(outbox).collect();
+        // It would only go on to find, range by range, the cards that it is about to be sent. But its own card waits for the first
+        // verdicts, and every other net waits for that.
+        let holds_verdicts = self.replica.cards().get(&id).is_some() && owes_many_cards(own);
+        let is_own = |&(class, key): &(Class, Key)| match key {
+            Key::Message(serial) => {
+                !(holds_verdicts && matches!(own.message(self.now, serial), Some(Message::Verdict(_))))
+            }
+            _ => !is_shareable(key) || !others.iter().any(|other| other.is_waiting(class, key)),
+        };
+        let keys = |class| own.waiting(class).take(KEYS_MAX).map(move |key| (class, key));
+        Class::ALL.into_iter().flat_map(keys).filter(is_own).collect()
+    }
+
     /// Returns whether one went.
     pub(super) fn add_letter(&mut self, sending: &mut Sending, id: NodeId, takes: Takes, goes_empty: bool) -> bool {
         self.try_letter(sending, id, takes, goes_empty, None).is_some()
@@ -120,20 +139,12 @@ impl Framing<'_> {
         let owes_key = is_whole && self.owes_net_key(sending, id);
         let is_probe = owes_key || (takes != Takes::Nothing && self.is_probe_due(id, id == sending.grant.caller));
         let turn = |framing: &mut Self| {
+            let own = if takes == Takes::Own { framing.own_keys(sending, id) } else { Vec::new() };
             let exchange = framing.peers.exchange_mut(id)?;
             let carries = match takes {
                 Takes::Nothing => Carries::Nothing,
                 Takes::Urgent => Carries::Urgent,
-                Takes::Own => {
-                    let outbox = &exchange.outbox;
-                    // The station would only go on to find, range by range, the cards that it is about to be sent.
-                    let holds_verdicts = owes_many_cards(outbox);
-                    let is_verdict = |serial| matches!(outbox.message(now, serial), Some(Message::Verdict(_)));
-                    let is_held = |key| holds_verdicts && matches!(key, Key::Message(serial) if is_verdict(serial));
-                    let keys =
-                        Class::ALL.into_iter().flat_map(|class| outbox.waiting(class).map(move |key| (class, key)));
-                    Carries::Keys(keys.filter(|&(_, key)| !is_shareable(key) && !is_held(key)).collect())
-                }
+                Takes::Own => Carries::Keys(own),
                 Takes::All => {
                     let due = Class::ALL.map(|class| exchange.has_fresh(class, role.is_upstream));
                     Carries::All(exchange.scheduler.shares.choose_lead(|class| due[class as usize]))
@@ -152,8 +163,10 @@ impl Framing<'_> {
         let report_bytes =
             |sent: &Sent| if let Sent::Presence(_, report) = sent { postcard::to_stdvec(report).ok() } else { None };
         if let Some(report) = token.iter().find_map(report_bytes).filter(|_| !role.is_upstream) {
+            // A unit stops vouching for what it has not been told lately.
+            let most = PRESENCE_REST_MAX / if self.incident.tree.is_unit(id) { 3 } else { 1 };
             let rest = sending.net.access.period() * report.len() as Time / PRESENCE_BYTES_PER_PERIOD;
-            self.peers.exchange_mut(id)?.on_net.get_or_insert_default().presence_at = now + rest.min(PRESENCE_REST_MAX);
+            self.peers.exchange_mut(id)?.on_net.get_or_insert_default().presence_at = now + rest.min(most);
         }
         if ask > Ask::Never {
             sending
@@ -162,10 +175,14 @@ impl Framing<'_> {
                 .expect(id, reply_to(&token).max(if owes_key { Reply::Acknowledgment } else { Reply::InTime }));
         }
         let key_room = if owes_key { room.saturating_sub(payload.len()) } else { 0 };
+        let had_ack_due = self.endpoint.session(id)?.ack_due().is_some();
         let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
         let is_doubled = sending.grant.size.is_none() && bytes.len() <= DOUBLED_BYTES_MAX;
+        sending.acknowledged_once.extend((had_ack_due && !is_doubled && copies.is_none()).then_some(id));
         sending.grant.load.add(Letter { to: Some(id), bytes }, copies.unwrap_or(1 + usize::from(is_doubled)));
-        self.peers.exchange_mut(id)?.on_net.get_or_insert_default().letter_at = now;
+        if takes != Takes::Nothing {
+            self.peers.exchange_mut(id)?.on_net.get_or_insert_default().letter_at = now;
+        }
         Some(())
     }
 }
