@@ -38,6 +38,10 @@ pub struct Topology {
 pub struct Rank(Tier, NodeId);
 
 impl Tier {
+    pub fn above(self) -> Option<Self> {
+        Self::ALL.into_iter().find(|above| above.below() == Some(self))
+    }
+
     pub fn below(self) -> Option<Self> {
         Self::ALL.get(self as usize + 1).copied()
     }

@@ -232,7 +232,7 @@ impl Topology {
             Act::Move { .. } if self.is_retired(change.unit) => {
                 self.retirements_of(change.unit).all(|retirement| !retirement.seen.contains(&change.version()))
             }
-            Act::Move { parent, .. } => self.parent(change.unit) != Some(*parent),
+            Act::Move { parent, .. } => self.parent(change.unit) != Some(*parent) && self.is_placed(*parent),
             Act::Address(address) => !self.is_retired(change.unit) && self.address(change.unit) != Some(address),
             Act::Replace { .. } => {
                 let has_lost_to = |last: &Arc<TreeChange>| last != *change && last.is_blind_to(change);

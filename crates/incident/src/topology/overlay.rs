@@ -63,6 +63,12 @@ pub(super) fn join(held: &mut Vec<Held>, Held { change, saved_by }: Held) {
     }
 }
 
+/// Whether a unit is a founder, or has been put under one that is known. Added units have the ids past the deputy's.
+fn is_known(held: &[Held], deputy: NodeId, unit: NodeId) -> bool {
+    let is_under_known = |it: &Held| it.change.parents().take(1).any(|parent| is_known(held, deputy, parent));
+    unit < deputy || held[of_unit(held, unit)].iter().any(is_under_known)
+}
+
 impl Overlay {
     pub fn new(mut held: Vec<Held>, deputy: NodeId) -> Self {
         held.shrink_to_fit();
@@ -82,7 +88,8 @@ impl Overlay {
             let unit = of_unit[0].change.unit.0;
             let unaware = || retirements.iter().filter(|(_, it)| !it.units.contains(unit) && !it.left.contains(unit));
             overlay.place(of_unit, |parent| {
-                retired.contains(parent.0) && unaware().any(|(_, it)| it.units.contains(parent.0))
+                (retired.contains(parent.0) && unaware().any(|(_, it)| it.units.contains(parent.0)))
+                    || !(retired.contains(unit) || is_known(&held, deputy, parent))
             });
         }
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
@@ -92,7 +99,8 @@ impl Overlay {
         Self { held, ..overlay }
     }
 
-    /// Takes all the changes of one unit. A parent `is_closed` to it if that was retired by a post which had never known it there.
+    /// Takes all the changes of one unit. A parent `is_closed` to it if that was retired by a post which had never known it there,
+    /// or if the move has overtaken its addition.
     fn place(&mut self, held: &[Held], is_closed: impl Fn(NodeId) -> bool) {
         let placings = || held.iter().filter(|it| it.change.parents().next().is_some());
         let stands = |it: &Held| !(it.change.is_move() && it.change.parents().take(1).any(&is_closed));

@@ -107,6 +107,16 @@ fn an_added_node_has_its_tier_code_and_home_before_the_news_of_it() {
 }
 
 #[test]
+fn a_move_that_has_overtaken_the_addition_of_its_parent_waits_for_that() {
+    let tree = uneven();
+    let (crew, (team, grown)) = (tree.find("d1-s1-c1").unwrap(), grown(&tree, tree.find("d2").unwrap()));
+    let whole = moved(&grown, crew, team).unwrap();
+    let early = tree.with_changes(whole.changes_of(crew).cloned());
+    assert_eq!((early.parent(crew), early.losers().count()), (tree.parent(crew), 0));
+    assert_eq!(early.with_changes(whole.changes().to_vec()), whole);
+}
+
+#[test]
 fn at_first_the_rings_are_those_that_the_links_are_laid_by() {
     let tree = uneven();
     for node in tree.founding.nodes() {

@@ -58,6 +58,7 @@ impl Lookup<'_> {
         if !self.incident.tree.is_unit(unit) {
             return Err(bad_request(format!("{} is a device; name a crew or a unit above one", self.name(unit))));
         }
+        name.map(|name| self.find_unit(name)).transpose()?;
         let message = || format!("{} holds {what}; ask {} or a unit above it", self.name(self.me), self.name(unit));
         if is_in_view(unit) { Ok(unit) } else { Err(ApiError::new(ErrorCode::OutOfView, message())) }
     }

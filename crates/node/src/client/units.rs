@@ -33,6 +33,11 @@ impl Lookup<'_> {
         Ok(unit)
     }
 
+    /// One by which [`Self::find_unit`] finds it, even if another unit has its name.
+    pub fn sure_name(&self, unit: NodeId) -> String {
+        if self.replica.rival_units(unit).next().is_some() { self.incident.tree.code(unit) } else { self.name(unit) }
+    }
+
     pub fn find_serving_unit(&self, name: &str) -> Outcome<NodeId> {
         let unit = self.find_unit(name)?;
         let message =

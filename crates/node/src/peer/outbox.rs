@@ -307,6 +307,13 @@ impl Outbox {
         }
     }
 
+    /// Those that are being gathered wait no longer, and go ahead of the roster.
+    pub fn hurry_receipts(&mut self) {
+        for (id, (_, devices)) in std::mem::take(&mut self.gathered) {
+            self.owe_receipts(Class::Urgent, id, Receipts::APPLIED, &devices);
+        }
+    }
+
     /// At every tick.
     pub fn release_receipts(&mut self) {
         self.gathered.values_mut().for_each(|(ticks, _)| *ticks += 1);

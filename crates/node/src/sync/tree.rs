@@ -105,7 +105,7 @@ impl Replicating<'_> {
             let goes = way == Way::Up || (way == Way::Down && is_needed());
             if goes {
                 // It must not overtake its change, nor the receipts of the orders that had been waiting for those radios.
-                exchange.outbox.release_receipts();
+                exchange.outbox.hurry_receipts();
                 let is_behind = exchange.outbox.is_queued(Class::Repair, Key::TreeChange(id));
                 exchange.outbox.mark(if is_behind { Class::Repair } else { Class::Roster }, Key::TreeSaved(id));
             }
@@ -160,7 +160,9 @@ impl Replicating<'_> {
     /// After a batch. Says that this node has saved its own move or retirement.
     pub(super) fn confirm_tree_changes(&mut self) {
         let (tree, me) = (self.replica.tree(), self.me);
-        let own = tree.changes_of(me).chain(tree.retirements_of(me)).map(|change| change.id());
+        let has_taken_effect =
+            |change: &&Arc<TreeChange>| change.parents().take(1).all(|parent| tree.is_placed(parent));
+        let own = tree.changes_of(me).filter(has_taken_effect).chain(tree.retirements_of(me)).map(|change| change.id());
         for id in Vec::from_iter(own.filter(|&id| self.saver.has_saved_row(Row::TreeChange(id)))) {
             self.merge_tree_saved(id, &IdSet::of(me.0), None);
         }

@@ -60,12 +60,12 @@ impl View<'_> {
 
     pub(super) fn summaries(&self, query: &UnitQuery) -> Outcome<Summaries> {
         let mut summaries = vec![self.summary(query)?];
-        let unit = self.find(&summaries[0].unit)?;
+        let unit = query.unit.as_deref().map_or(Ok(self.replica.unit_of(self.me)), |name| self.find(name))?;
         let tree = &self.incident.tree;
         let is_held =
             |&child: &NodeId| tree.is_unit(child) && tree.contains(self.me, child) && self.replica.is_in_picture(child);
         for child in tree.children(unit).filter(is_held).collect::<Vec<_>>() {
-            summaries.push(self.summary(&UnitQuery { unit: Some(self.name(child)), stale: query.stale })?);
+            summaries.push(self.summary(&UnitQuery { unit: Some(self.sure_name(child)), stale: query.stale })?);
         }
         Ok(Summaries { summaries })
     }

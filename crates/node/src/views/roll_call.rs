@@ -125,7 +125,9 @@ impl View<'_> {
         roll.applied.join(&inherited);
         roll.targets = IdSet::union([&own_targets, &inherited]);
         // A retirement on paper takes no one off the ground.
-        let released = released.minus(&replica.leaving());
+        // Only those who hold its card know that one has joined a serving crew.
+        let elsewhere = replica.staying_on().minus(&bound).minus(tree.leaving());
+        let released = released.minus(&replica.leaving().minus(&elsewhere));
         // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.
         let asked = if entry.asks_outcome() {
             roll.applied.clone()

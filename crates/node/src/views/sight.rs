@@ -34,7 +34,10 @@ impl View<'_> {
         };
         // Only a crew can take in a radio.
         let is_open = |crew: u32| self.replica.is_in_picture(NodeId(crew)) || tree.leaving().contains(crew);
-        let may_be_manned = |&other: &NodeId| tree.units_of_tier(other, Tier::Crew).iter().any(is_open);
+        let may_be_manned = |&other: &NodeId| {
+            tree.units_of_tier(other, Tier::Crew).iter().any(is_open)
+                || (!tree.is_retired(other) && tree.moving_out_of(other).next().is_some())
+        };
         tree.units_in(unit)
             .minus(self.replica.reach())
             .iter()

@@ -183,7 +183,7 @@ impl Drafting<'_> {
         let tree = &self.incident.tree;
         let (parent, tier) = (tree.place(self.find_serving_unit(name)?), tree.tier(unit));
         let [unit_name, parent_name] = [unit, parent].map(|node| self.name(node));
-        match Tier::ALL.into_iter().find(|above| above.below() == Some(tier)) {
+        match tier.above() {
             None => Err(bad_request(format!("{unit_name} is a command post, and is under no unit"))),
             Some(above) if above == tree.tier(parent) => Ok(parent),
             Some(above) => Err(bad_request(format!(

@@ -69,6 +69,8 @@ fn two_units_of_one_name_both_stand_and_an_order_to_that_name_awaits_both() {
     let id = cluster.at("ic").evacuate("Hotshots");
     assert_eq!(cluster.at("ic").roll_call(&id).pending, ["Saw 1", "Saw 2"]);
     assert_eq!(cluster.at("ic").refusal(retirement("Hotshots", true)), ErrorCode::Conflict);
+    assert_eq!(cluster.at("ic").refusal(Request::Roster(unit("Hotshots"))), ErrorCode::Conflict);
+    cluster.call("ic", Request::Summaries(unit(STRIKE))).unwrap();
     let code = units_at(&mut cluster, "ic").units.pop().unwrap().code.unwrap();
     assert_alarm_until(&mut cluster, "one_name_two_units", "Hotshots", retirement(&code, true));
 }
