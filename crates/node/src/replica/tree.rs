@@ -65,6 +65,13 @@ pub fn is_evacuation(entry: &Entry) -> bool {
 }
 
 impl Surroundings<'_> {
+    /// The retirement of a visitor changes the roster too, wherever its unit was.
+    pub fn with_visitors(mut self, replica: &Replica) -> Self {
+        let visitors = replica.away.iter().filter(|(_, crew)| self.divisions.contains(crew.0));
+        visitors.for_each(|(device, _)| _ = self.devices.insert(device.0));
+        self
+    }
+
     /// `None` for the history of units elsewhere, which a side that has never heard of them does not need.
     pub fn nearness(&self, change: &TreeChange) -> Option<Nearness> {
         let takes_ours = change.retirees().is_some_and(|retirees| retirees.devices.meets(&self.devices));
@@ -111,9 +118,9 @@ impl Replica {
         retired.minus(&with_their_crews).iter().filter(|&radio| is_serving(self.crew_of(NodeId(radio)))).collect()
     }
 
-    /// Those of them that a command binds, if it is an evacuation.
+    /// Those of them that a command binds, if it is an evacuation that has not expired.
     pub fn leaving_under(&self, id: CommandId, entry: &Entry) -> IdSet {
-        let leaving = if is_evacuation(entry) { self.leaving() } else { IdSet::default() };
+        let leaving = if is_evacuation(entry) && !entry.expired { self.leaving() } else { IdSet::default() };
         leaving.iter().filter(|&radio| self.binds(id, entry, NodeId(radio))).collect()
     }
 
@@ -136,7 +143,8 @@ impl Replica {
         if tree.tier(self.me) <= Tier::Division || tree.retired().is_empty() {
             return Vec::new();
         }
-        let (around, issuers) = (side.surroundings(tree), self.commands().keys().map(|id| id.issuer()));
+        let (around, issuers) =
+            (side.surroundings(tree).with_visitors(self), self.commands().keys().map(|id| id.issuer()));
         let units = issuers.chain(tree.stranded().filter_map(|unit| tree.parent(unit))).map(|unit| unit.0).collect();
         let on_roll_calls = self.receipts.values().flat_map(|all| all.rungs()).map(|(_, nodes)| nodes);
         let named = IdSet::union(on_roll_calls.chain([&units]));

@@ -171,6 +171,10 @@ impl Replicating<'_> {
         // An old card, which a later one is about to replace, must not list anyone.
         let placed = if self.progress.heard.has(self.replica.crew_of(device)) { one.clone() } else { IdSet::default() };
         self.own_commands().into_iter().for_each(|id| self.list_among(id, &placed));
+        for id in if self.incident.tree.is_retired(device) { self.own_commands() } else { Vec::new() } {
+            let awaited = self.replica.leaving_under(id, &self.replica.commands()[&id]).intersection(&one);
+            self.merge_receipts(id, Receipts::LISTED, &awaited, None);
+        }
         self.list_heir(device);
         self.each_onward(None, |replica, _, way, exchange| {
             let is_there = way == Way::Down && exchange.interest.serves(device);

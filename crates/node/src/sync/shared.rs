@@ -277,7 +277,7 @@ impl Listing<'_> {
 
     fn tree(&mut self, section: Section) {
         let Self { replica, interest, .. } = *self;
-        let around = LazyCell::new(|| interest.surroundings(replica.tree()));
+        let around = LazyCell::new(|| interest.surroundings(replica.tree()).with_visitors(replica));
         let nearness = match section {
             Section::Orders => Nearness::Chain,
             Section::Roster => Nearness::Division,

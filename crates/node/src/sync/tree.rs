@@ -43,6 +43,19 @@ impl Replicating<'_> {
         for key in answers.filter(|&id| id != change.id()).flat_map(|id| [Key::TreeChange(id), Key::TreeSaved(id)]) {
             self.answer_source(Some(from), key, true);
         }
+        // An addition may first have come with no age, from its own relay's key.
+        let is_fresh = made_since >= Some(self.started_at);
+        if is_fresh
+            && change.name().is_some()
+            && tree.change(change.id()).is_some()
+            && !self.progress.heard.has(change.unit)
+        {
+            self.changes.push_back(Change::Tree(Box::new(Reshaping {
+                before: tree.clone(),
+                change: change.clone(),
+                is_fresh,
+            })));
+        }
         self.merge_tree_change(change, made_since, Some(from));
     }
 
