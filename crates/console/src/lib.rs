@@ -56,6 +56,7 @@ const FILES: &[(&str, &str)] = files![
     "unit/progress.js",
     "unit/remembered.js",
     "unit/reports.js",
+    "unit/reshape.js",
     "unit/roll-call.js",
     "unit/side.js",
     "unit/tree.js",

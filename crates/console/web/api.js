@@ -68,6 +68,13 @@ export const get = (path, query = {}) => call(`${path}?${new URLSearchParams(que
 export const put = (path, fields) =>
   call(path, { method: "PUT", body: JSON.stringify(fields), priority: "high" }, { "content-type": "application/json" });
 
+/**
+ * @param {string} path
+ * @param {Record<string, string>} query
+ */
+export const remove = (path, query) =>
+  call(`${path}?${new URLSearchParams(query)}`, { method: "DELETE", priority: "high" });
+
 export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 /**
@@ -105,11 +112,16 @@ export class Writer {
   async post(path, fields = {}) {
     const tries = this.#tries.get(path) ?? { key: newKey(), forms: new Set() };
     this.#tries.set(path, tries);
-    tries.forms.add(JSON.stringify(fields));
+    const form = JSON.stringify(fields);
+    const isFirstTry = !tries.forms.has(form);
+    tries.forms.add(form);
     try {
       return await post(path, fields, tries.key);
     } catch (error) {
-      if (!isConflict(error) || tries.forms.size === 1) throw error;
+      const isOnlyForm = tries.forms.size === 1;
+      // A form whose only try was refused can't turn out to have been saved.
+      if (isFirstTry && error instanceof Refusal) tries.forms.delete(form);
+      if (!isConflict(error) || isOnlyForm) throw error;
       this.#tries.delete(path);
       throw new AlreadySaved();
     }

@@ -5,6 +5,7 @@ import { doubtNote } from "../doubt.js";
 import { age, label, mayBeDirection, mean, number, reading, tier } from "../words.js";
 import { LongList } from "./long-list.js";
 import { remembered } from "./remembered.js";
+import { reshaping } from "./reshape.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Picture } from "./picture.js" */
@@ -172,5 +173,6 @@ function totals(desk, picture) {
     h("h3", {}, "Capabilities, present or not"),
     capabilities.length > 0 ? h("ul.chips", {}, capabilities) : h("p.note", {}, "None known"),
     readings.length > 0 && h("table", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, readings)),
+    reshaping(desk, picture),
   );
 }

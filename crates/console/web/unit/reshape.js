@@ -1,0 +1,110 @@
+// A command post's changes to the tree.
+
+import { put, remove } from "../api.js";
+import { ask, heading } from "../dialog.js";
+import { button, h, quoted } from "../dom.js";
+import { count, tier } from "../words.js";
+
+/** @import { Desk } from "./desk.js" */
+/** @import { Picture } from "./picture.js" */
+
+/** @param {string} unit */
+const unitPath = (unit) => `/v1/units/${encodeURIComponent(unit)}`;
+
+/**
+ * @param {string} label
+ * @param {import("../dom.js").Props} props
+ */
+const input = (label, props) =>
+  h("label", { key: label }, label, h("input", { required: true, autocomplete: "off", ...props }));
+
+/**
+ * Nothing is chosen at first, so a second tap on the button that opened the question changes nothing.
+ * @param {string} label
+ * @param {string} name
+ * @param {string[]} options
+ */
+const pick = (label, name, options) =>
+  h(
+    "label",
+    { key: label },
+    label,
+    h(
+      "select",
+      { name, required: true },
+      ["", ...options].map((value) => h("option", { value }, value)),
+    ),
+  );
+
+/** @param {string} parent */
+function askToAdd(parent) {
+  ask({
+    body: () => [
+      heading("Add a unit under ", quoted(parent)),
+      input("Name", { name: "unit" }),
+      input("Address of its relay", { name: "address", placeholder: "192.0.2.7:17000" }),
+      h("p", {}, "Then make its relay's folder on this post, with ", h("code", {}, "echelon unit replace NAME"), "."),
+    ],
+    yes: () => "Add the unit",
+    act: (writer, field) => writer.post("/v1/units", { unit: field("unit"), parent, address: field("address") }),
+  });
+}
+
+/**
+ * @param {Picture} picture
+ * @param {string} unit
+ */
+function askToMove(picture, unit) {
+  const parent = picture.lineage(unit)[1];
+  const others = picture.units.filter((other) => other.tier === parent?.tier && other !== parent);
+  ask({
+    body: () => [
+      heading("Move ", quoted(unit), "?"),
+      pick(
+        `New ${tier(parent?.tier ?? "").toLowerCase()}`,
+        "parent",
+        others.map(({ name }) => name),
+      ),
+      h("p", {}, "All that is below it moves too. Until it has saved the move, the evacuations of both bind it."),
+    ],
+    yes: () => "Move the unit",
+    act: (_, field) => put(unitPath(unit), { parent: field("parent") }),
+  });
+}
+
+const [STILL_ON, OFF] = ["may still be on", "are all off, so no evacuation is to wait for them"];
+
+/**
+ * @param {Desk} desk
+ * @param {string} unit
+ */
+function askToRetire(desk, unit) {
+  const devices = () => count(desk.picture.value?.within(unit).length ?? 0, "device");
+  ask({
+    body: () => [
+      heading("Retire ", quoted(unit), "?"),
+      h("p.bad", {}, h("b", {}, `Evacuations will no longer go to its ${devices()}.`), " This can't be undone."),
+      pick("Its radios", "radios", [STILL_ON, OFF]),
+    ],
+    yes: () => `Retire the unit and ${devices()}`,
+    isGrave: true,
+    act: (_, field) => remove(unitPath(unit), { gone: String(field("radios") === OFF) }),
+  });
+}
+
+/**
+ * What can be done to the chosen unit.
+ * @param {Desk} desk
+ * @param {Picture} picture
+ */
+export function reshaping(desk, picture) {
+  const unit = picture.unit(desk.unit);
+  if (desk.contact.status.tier !== "ic" || !unit) return null;
+  return h(
+    "div.chips",
+    {},
+    unit.tier !== "crew" && button("small", "Add a unit…", () => askToAdd(unit.name)),
+    ["strike", "crew"].includes(unit.tier) && button("small", "Transfer it…", () => askToMove(picture, unit.name)),
+    unit.tier !== "ic" && button("small", "Retire it…", () => askToRetire(desk, unit.name)),
+  );
+}
