@@ -32,6 +32,11 @@ The first version went by the age alone, and a test showed that a running crew c
 ## Ports
 `init` gives a bare IP address `--base-port`, which no shared file records. To assume 17000 would re-address every relay of an incident on another port, and cut it apart. A bare address therefore keeps its unit's port.
 
+## Cost
+[The field guide](../docs/field.md#the-mornings-roster) has the times. An addition took about 0.2 s of CPU among 42,000 folders. That was not profiled, but each one lists them all twice, to find a namesake in any letter case.
+
+Of 51 ways to save or alter one sample file, 28 gave the same plan, and one more only added a note. Twelve changed a name on purpose, and gave another plan. Ten were refused with their cause.
+
 ## The test of a changing tree
 `season.rs` cuts a team off by freezing its processes, as the tests have no emulated radios. Every device sends up to ten positions a second throughout. The test's last check is that some were saved,
 and it caught the first version, whose reports were all malformed. The seven tests take 28 s and 10 core-seconds on a loaded machine.
