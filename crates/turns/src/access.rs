@@ -138,7 +138,7 @@ impl Access {
             // It listens first, as its standby may be calling.
             floor: Floor::new(timing, now + timing.scaled(random.random_range(REST / 2..2 * REST))),
             burst_until: LONG_AGO,
-            round_until: LONG_AGO,
+            round_until: now,
             longest_turn: 0,
             unheard_turns: 0,
             sequel: Vec::new(),
@@ -436,7 +436,7 @@ impl Access {
         let next = self.floor.hand_on(now, self.name(), self.random.random());
         self.period = (self.roll.rotation() * self.floor.callers()).max(self.roll.wait);
         let period = u8::try_from(self.period / PERIOD_STEP + 1).unwrap_or(u8::MAX);
-        let doors = 1 + u8::from(turns.len() > 3 || !self.roll.is_answering(now)) + self.roll.doors_for_newcomers(now);
+        let doors = 1 + u8::from(turns.len() > 3 || turns.is_empty()) + self.roll.doors_for_newcomers(now);
         // Until the true lead is known, one that is as long on the air stands in for it.
         let call = Call { lead_ms: 1 << 13, gap_ms: (gap / MILLISECOND) as u8, period, doors, next, turns };
         let count =

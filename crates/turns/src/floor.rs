@@ -9,7 +9,9 @@ use crate::timing::Timing;
 use crate::{MILLISECOND, SECOND, Time};
 
 /// A caller that has not been heard for this long, and as long again for each of the others, has stopped.
-const RIVAL_FOR: Time = 2 * SECOND;
+const RIVAL_FOR: Time = 3 * SECOND;
+/// A busy caller that does not know of us leaves no pause. So after this long for each caller, we cut in.
+const KEPT_OUT_FOR: Time = 2 * SECOND;
 const RIVALS_MAX: usize = 64;
 /// By then, two frames of the caller that was named would have been heard.
 const HANDED_OVER_WITHIN: Time = 300 * MILLISECOND;
@@ -63,6 +65,7 @@ impl Floor {
     /// When we may begin a round, if our last ends at this time.
     pub fn free_at(&self, ours_until: Time) -> Time {
         let wait = self.timing.scaled(HANDED_OVER_WITHIN) as f64 * (1.0 + self.luck * self.callers() as f64);
-        self.taken_until.max(ours_until) + if self.is_ours_next { 0 } else { wait as Time }
+        let in_turn = self.taken_until.max(ours_until) + if self.is_ours_next { 0 } else { wait as Time };
+        in_turn.min(ours_until + self.timing.scaled(KEPT_OUT_FOR) * self.callers() + wait as Time)
     }
 }

@@ -23,7 +23,7 @@ const ROOM_BYTES_MIN: usize = 24;
 const HELLO_PERIODS_MAX: Time = 30 * SECOND;
 /// Each station has its own list of who is present. This keeps news of that to a tenth of the air while a division starts.
 const PRESENCE_BYTES_PER_PERIOD: Time = 16;
-const PRESENCE_REST_MAX: Time = 10 * SECOND;
+const PRESENCE_REST_MAX: Time = 15 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Takes {
@@ -151,7 +151,9 @@ impl Framing<'_> {
                 }
             };
             let is_rested = exchange.on_net.as_ref().is_none_or(|on_net| on_net.presence_at <= now);
-            let has_presence = is_whole && role.tells_presence && is_rested;
+            // A device has little use for who is present until it knows who they are.
+            let lacks_roster = exchange.interest.is_device() && owes_many_cards(&exchange.outbox);
+            let has_presence = is_whole && role.tells_presence && is_rested && !lacks_roster;
             Some(Turn { carries, has_presence, is_probe, is_bulk: true, fill_bytes: Some(room), ..Turn::default() })
         };
         // The first try may only have cut a long record into pieces.
@@ -164,7 +166,7 @@ impl Framing<'_> {
             |sent: &Sent| if let Sent::Presence(_, report) = sent { postcard::to_stdvec(report).ok() } else { None };
         if let Some(report) = token.iter().find_map(report_bytes).filter(|_| !role.is_upstream) {
             // A unit stops vouching for what it has not been told lately.
-            let most = PRESENCE_REST_MAX / if self.incident.tree.is_unit(id) { 3 } else { 1 };
+            let most = PRESENCE_REST_MAX / if self.incident.tree.is_unit(id) { 4 } else { 1 };
             let rest = sending.net.access.period() * report.len() as Time / PRESENCE_BYTES_PER_PERIOD;
             self.peers.exchange_mut(id)?.on_net.get_or_insert_default().presence_at = now + rest.min(most);
         }
