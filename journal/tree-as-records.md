@@ -64,9 +64,23 @@ With three changes and a lost disk it visits 965,545 worlds and 12,675 sets of r
 - Its first failure was the model's own, which forgot that a retired radio is awaited by another list. But looking for that failure by hand turned up three orders of arrival in which a crew believed in a parent whose evacuations did not bind it.
   All came from a move that loses to a retirement, and sends the unit back with no record. A retired unit now stays where it was moved. For one that is sent back, every former parent binds until a post moves it again. The corrected model was not run on the old rule.
 
+## What it costs
+
+Five real processes of the full incident, one of each tier, ran once in the development profile on a busy machine, at 20 kbps with no loss. `ic` made 482 changes, which is a tenth of the units: 370 moves of crews, 16 retirements of teams and 96 additions.
+
+| | `ic` | division | team | device |
+| --- | ---: | ---: | ---: | ---: |
+| private dirty memory before, KiB | 10,492 | 2,720 | 2,216 | 2,008 |
+| after | 27,980 | 3,488 | 2,692 | 2,448 |
+| processor time for each change, ms | 38 | 2.9 | 1.2 | 0.7 |
+
+`ic` took 24 s to make them, and the device had the last 3 s later. Listing all 4,821 units then took the device to 3,044 KiB.
+`ic`'s time most likely goes to recounting 40,000 devices at each change, which was not profiled. An order that comes meanwhile waits for one change. Recounting only the moved unit is the next step.
+The nodes of one process share each record, so a simulated node keeps about 50 B for it by the sizes of the types. The full simulation was not measured.
+
 ## Wrong guesses
 
 - A retired unit's changes were all taken for history. But a new node that lacks a founding crew's last move puts it back under its first team. Only an added unit can be forgotten.
 - Only the units above a retired radio were told that it had saved that. A team whose former member was retired elsewhere then never released it, in 10 of 100 seeds.
 - A unit that moved within its division made its new team stale for a comparison. No roster changes there, so that is now so only if the move may be older than the start.
-- [1000](bugs/1000-change-that-changes-nothing-hangs.md), [1001](bugs/1001-unstarted-unit-blocks-the-all-clear.md), [1002](bugs/1002-reassigned-to-an-unknown-crew.md) and [1003](bugs/1003-lost-disk-beside-an-added-crew.md).
+- [1000](bugs/1000-change-that-changes-nothing-hangs.md), [1001](bugs/1001-unstarted-unit-blocks-the-all-clear.md), [1002](bugs/1002-reassigned-to-an-unknown-crew.md), [1003](bugs/1003-lost-disk-beside-an-added-crew.md), [1004](bugs/1004-retired-radio-stays-on.md), [1005](bugs/1005-records-overtake-the-tree.md) and [1006](bugs/1006-read-of-a-doubled-name.md).

@@ -220,7 +220,7 @@ impl Driver {
             (Some(address), _) => self.radio.answer(address, bytes),
             (None, Some(address)) => self.radio.dial(address, bytes),
             (None, None) => {
-                Err(io::Error::other("it has no address in addresses.txt, and no command post has given it one"))
+                Err(io::Error::other("no command post has said where it is, and it has no address in addresses.txt"))
             }
         };
         if let Err(error) = sent {

@@ -32,11 +32,14 @@ impl View<'_> {
         let is_nearest = |&other: &NodeId| {
             other != unit && other != self.me && tree.parent(other).is_some_and(|parent| !self.is_cut_off(parent))
         };
-        // Only a crew can take in a radio.
+        // Only a crew can take in a radio. But a unit that has ever had one may have given orders.
         let is_open = |crew: u32| self.replica.is_in_picture(NodeId(crew)) || tree.leaving().contains(crew);
+        let is_former_parent =
+            |unit| tree.changes().iter().any(|held| held.change.parents().skip(1).any(|it| it == unit));
         let may_be_manned = |&other: &NodeId| {
             tree.units_of_tier(other, Tier::Crew).iter().any(is_open)
-                || (!tree.is_retired(other) && tree.moving_out_of(other).next().is_some())
+                || !tree.is_retired(other)
+                    && (!tree.is_added(other) || tree.units_in(other).iter().map(NodeId).any(is_former_parent))
         };
         tree.units_in(unit)
             .minus(self.replica.reach())
