@@ -209,6 +209,12 @@ impl<T> Endpoint<T> {
         self.send_pieces(peer, news, |sealed| Packet::Summons(sealed))
     }
 
+    /// On a unit's new relay, to go with a hello. A peer that has lost the news would go on taking the old relay for this one.
+    pub fn prove_new_key(&self, unit: NodeId) -> Option<Transmit> {
+        let proof = self.identity.directory.proof_of_new_key(self.identity.node)?;
+        Some(Transmit { peer: unit, heard_at: None, bytes: Packet::NewKey(&proof).to_bytes() })
+    }
+
     /// Tells a unit that has dismissed us what it must still know of us.
     pub fn protest(&mut self, unit: NodeId, news: &[u8]) -> Vec<Transmit> {
         self.send_pieces(unit, news, |sealed| Packet::Protest(sealed))

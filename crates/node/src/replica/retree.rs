@@ -17,6 +17,11 @@ pub(super) struct Recount {
 }
 
 impl Replica {
+    /// For one that a change of the tree has made invalid, just before a valid one is joined, which might otherwise lose to it.
+    pub fn drop_cancel(&mut self, id: CommandId) {
+        self.commands.entry(id).and_modify(|entry| entry.cancel = None);
+    }
+
     /// For a tree in which everyone has the same place.
     pub fn set_tree(&mut self, tree: Topology) {
         self.incident = Arc::new(self.incident.with_tree(tree));

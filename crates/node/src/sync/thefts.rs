@@ -6,13 +6,14 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, EventId, SECOND, Time};
+use echelon_crdt::{CommandId, Entry, EventId, SECOND, Time};
 use echelon_incident::{Act, NodeId, TreeChange};
 
 use super::Replicating;
 use crate::change::Change;
 use crate::peer::{Class, Cue, Outbox, Source};
 use crate::replica::{Call, is_mayday};
+use crate::signing::Statement;
 use crate::wire::{Forgery, Message};
 
 /// An alarm outlasts the longest wait between two comparisons.
@@ -65,6 +66,17 @@ impl Replicating<'_> {
         if tree.is_post(self.me) && (held.len() < HELD_MAX || held.contains_key(&subject)) {
             held.insert(subject, (self.now, forgery));
             self.changes.push_back(Change::Link);
+        }
+    }
+
+    /// A true cancellation takes the place of a thief's, which could not be passed on.
+    pub(super) fn make_way_for_cancel(&mut self, id: CommandId, new: &Entry) {
+        let held = self.replica.commands().get(&id).filter(|held| new.cancel.is_some() && held.cancel != new.cancel);
+        let Some((header, cancel)) = held.and_then(|held| Some((&held.header, held.cancel.as_ref()?))) else { return };
+        if *header == new.header
+            && Statement::Cancel(id, header).is_by_thief(self.incident, cancel.by, &cancel.signature)
+        {
+            self.replica.drop_cancel(id);
         }
     }
 

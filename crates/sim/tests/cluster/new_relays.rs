@@ -170,5 +170,6 @@ fn what_a_thief_did_behind_a_ridge_is_refused_and_is_an_alarm_until_a_post_settl
             cluster.at("ic").status().doubts
         );
         assert_eq!(open_maydays(&mut cluster, DEVICE), 0);
+        assert_eq!(cluster.at(DEVICE).roll_call(&genuine).command.doubts, []);
     }
 }
