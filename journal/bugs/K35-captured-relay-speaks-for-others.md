@@ -11,7 +11,7 @@ It could do that in the caller's name, or in its own. It could also clear the ca
 
 ## Cause
 Receipts are sets of ids, which relays merge and no one signs. A device's own clearing is believed from any unit with no signature. A unit's clearing is signed, but no node can check
-that the unit was above the caller, as cards are not signed. A relay's key is in every node's directory, so it can't be revoked.
+that the unit was above the caller, as cards are not signed. A relay's key was in every node's directory for good.
 
 ## Fix
 Each mayday has a *seal* of 8 B, which no one but its radio can foresee. A clearing names the seal, and holds for no other. A node that lacks the mayday keeps the clearing, and drops it when the mayday
@@ -21,7 +21,7 @@ Every clearing of a sealed mayday is signed. A unit signs the id, the seal and i
 and sends a whole signature with its key and certificate. A mayday of an earlier release has no seal, and is cleared as before.
 
 ## What is left
-A captured relay can still clear a mayday that it has heard, in its own name. The caller's page says who did, and can call again. That ends when a relay can be revoked, and its clearings can then be found by their signer.
+A captured relay can still clear a mayday that it has heard, in its own name. The caller's page says who did, and can call again. Once it is [replaced as stolen](../new-relays.md), its links are refused, and the clearings that the post had not seen are undone. Those that the post had seen stand.
 It can also invent maydays or events in a device's name until that device is at its [limits](../../docs/api.md#limits).
 
 Forged receipts are a limit. Take two histories of one order to 2,000 devices behind a relay. In one they all confirm. In the other some are off, and the relay says that they confirmed. The issuer can tell these apart only by
