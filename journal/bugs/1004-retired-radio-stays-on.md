@@ -15,7 +15,7 @@ A retirement lists radios by where the post last knew them. Only those who had m
 A retired radio whose card names a serving crew counts as still on the ground, and is an alarm until it is enrolled again or revoked. Any retired node says so in its `status`.
 
 ## What failed
-At first every unit kept such a radio out of `released`. But only those that hold its card can know, so an issuer and `ic` disagreed in 2 of about 100 seeds. It now stays `released` on orders that no longer bind it. To refuse the move was weighed, but the holder would be there all the same.
+At first every unit kept such a radio out of `released`. But only those that hold its card can know, so an issuer and `ic` disagreed in 2 of about 100 seeds. It now stays `released` on every order that does not await it. To refuse the move was weighed, but the holder would be there all the same.
 
 ## Cost
 If such a radio is then switched off, it stays `pending` until it is revoked.

@@ -125,8 +125,9 @@ impl View<'_> {
         roll.applied.join(&inherited);
         roll.targets = IdSet::union([&own_targets, &inherited]);
         // A retirement on paper takes no one off the ground.
-        // Only those who hold its card know that one has joined a serving crew.
-        let elsewhere = replica.staying_on().minus(&bound).minus(tree.leaving());
+        // Only those who hold its card know that one has joined a serving crew, so that counts only where it is awaited.
+        let confirming = if entry.cancel.is_some() { &rung(Receipts::ENDED) } else { &roll.applied };
+        let elsewhere = replica.staying_on().minus(&bound.minus(confirming)).minus(tree.leaving());
         let released = released.minus(&replica.leaving().minus(&elsewhere));
         // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.
         let asked = if entry.asks_outcome() {
