@@ -19,6 +19,7 @@
 //! - `replica`: what the node knows, and what follows from it.
 //! - `signing` and `coding`: what is signed, and how numbers and text are coded.
 //! - `counters` and `io`: what the node counts, and what passes between it and its driver.
+//! - `repack`: gives back a B-tree's spare room.
 
 mod change;
 mod client;
@@ -32,6 +33,7 @@ mod peer;
 mod period;
 mod presence;
 mod recovery;
+mod repack;
 mod replica;
 mod router;
 mod signing;

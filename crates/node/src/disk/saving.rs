@@ -15,6 +15,7 @@ use crate::counters::Counters;
 use crate::disk::{
     Batch, Effect, FORMAT_VERSION, Ledger, Logged, OwnWrites, Row, Table, put, put_clearing, put_receipts, write_mayday,
 };
+use crate::repack::repack;
 use crate::replica::Replica;
 use crate::telemetry::AllPeaks;
 use crate::{Output, Write};
@@ -122,6 +123,7 @@ impl Saving<'_> {
         saver.due = self.now + CLOCK_PERIOD;
         saver.note_heard_capabilities(self.replica, self.me);
         (batch.rows, batch.history) = saver.take_unsaved(self.now, &draft.writes);
+        repack(&mut batch.rows);
         batch.replies = std::mem::take(&mut saver.replies);
         if !saver.has_held_back && std::mem::take(&mut saver.has_hole) {
             self.counters.history_trims += 1;

@@ -135,7 +135,10 @@ pub fn get<T: Decode<Stored>>(disk: &dyn Disk, key: &[u8]) -> Result<Option<T>, 
 }
 
 pub fn put(key: Vec<u8>, value: &impl Encode<Stored>) -> Write {
-    Write::Put { key, value: layout::to_bytes(value) }
+    let mut value = layout::to_bytes(value);
+    // A batch holds all its values at once.
+    value.shrink_to_fit();
+    Write::Put { key, value }
 }
 
 pub fn decode<T: Decode<Stored>>(bytes: &[u8]) -> layout::Result<T> {

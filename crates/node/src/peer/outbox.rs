@@ -8,10 +8,11 @@ use echelon_incident::NodeId;
 
 use super::backlog::Backlog;
 use super::{Class, Key, Part};
+use crate::repack::repack;
 use crate::wire::{Age, Item, Message};
 
 /// The first and the latest frame to carry a key's present value.
-type Carried = Option<(u64, u64)>;
+type Carried = (u64, u64);
 
 const GATHERED_FOR_TICKS: u8 = 3;
 /// Enough to keep a link busy.
@@ -19,7 +20,8 @@ const BACKFILL_PIECES_MAX: u32 = 16;
 
 #[derive(Default)]
 pub struct Outbox {
-    keys: BTreeMap<(Class, Key), Carried>,
+    /// Few of a long queue are on their way at once, so the rest keep no room for their frames.
+    keys: BTreeMap<(Class, Key), Option<Box<Carried>>>,
     /// How many keys each class has. Each turn of a link asks about every class, and nearly all are empty.
     counts: [u32; Class::ALL.len()],
     /// The devices that each `Key::Receipts` stands for.
@@ -27,7 +29,7 @@ pub struct Outbox {
     /// Receipts that wait for the rest of their roll call, and for how many ticks they have.
     gathered: BTreeMap<CommandId, (u8, IdSet)>,
     /// Maydays and other critical events become keys one at a time. None of these is empty.
-    backlogs: BTreeMap<Class, Backlog>,
+    backlogs: BTreeMap<Class, Box<Backlog>>,
     /// The devices that had many maydays open when their last went.
     many_maydays: IdSet,
     /// The open maydays that the peer has sent or acknowledged in this session.
@@ -81,6 +83,12 @@ impl Outbox {
         release_if_empty(&mut self.receipts);
     }
 
+    /// Through an outage, commands and receipts wait here until they are swept.
+    pub fn repack(&mut self) {
+        repack(&mut self.keys);
+        repack(&mut self.receipts);
+    }
+
     pub fn forget_command(&mut self, id: CommandId) {
         self.gathered.remove(&id);
         let rungs = self.receipts.range((id, 0)..=(id, u8::MAX)).map(|(&(_, rung), _)| Key::Receipts(id, rung));
@@ -125,10 +133,10 @@ impl Outbox {
         self.known_callers = IdSet::default();
     }
 
-    fn of_class(&self, class: Class) -> impl Iterator<Item = (Key, Carried)> + '_ {
+    fn of_class(&self, class: Class) -> impl Iterator<Item = (Key, Option<Carried>)> + '_ {
         let count = self.counts[class as usize] as usize;
         let keys = if count == 0 { Default::default() } else { self.keys.range((class, Key::Advert)..) };
-        keys.take(count).map(|(&(_, key), &carried)| (key, carried))
+        keys.take(count).map(|(&(_, key), carried)| (key, carried.as_deref().copied()))
     }
 
     pub fn queued(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
@@ -137,7 +145,7 @@ impl Outbox {
 
     /// The events that have yet to become keys.
     pub fn backlog(&self, class: Class) -> impl Iterator<Item = EventId> + '_ {
-        self.backlogs.get(&class).into_iter().flat_map(Backlog::events)
+        self.backlogs.get(&class).into_iter().flat_map(|backlog| backlog.events())
     }
 
     /// What is queued or in pieces, and then the events that have yet to become keys.
@@ -272,13 +280,13 @@ impl Outbox {
 
     pub fn carried(&mut self, class: Class, key: Key, frame: u64) {
         if let Some(carried) = self.keys.get_mut(&(class, key)) {
-            *carried = Some((carried.map_or(frame, |(first, _)| first), frame));
+            carried.get_or_insert_with(|| Box::new((frame, frame))).1 = frame;
         }
     }
 
     pub fn settle(&mut self, class: Class, key: Key, frame: u64, delivered: bool) {
-        match self.keys.get(&(class, key)) {
-            Some(&Some((first, _))) if delivered && first <= frame => {
+        match self.keys.get(&(class, key)).and_then(Option::as_deref) {
+            Some(&(first, _)) if delivered && first <= frame => {
                 self.forget(key);
                 key.event().into_iter().for_each(|id| self.withdraw_critical(id));
                 if let Key::Mayday(id) = key {
@@ -288,7 +296,7 @@ impl Outbox {
                     self.held_maydays.entry(id.track).and_modify(|numbers| numbers.remove(id.number));
                 }
             }
-            Some(&Some((_, latest))) if !delivered && latest == frame => self.mark(class, key),
+            Some(&(_, latest)) if !delivered && latest == frame => self.mark(class, key),
             _ => {}
         }
     }

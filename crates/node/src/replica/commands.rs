@@ -14,6 +14,7 @@ use echelon_incident::{NodeId, Topology};
 
 use super::Replica;
 use super::tree::is_evacuation;
+use crate::repack::repack;
 
 type Contains = fn(&Topology, NodeId, NodeId) -> bool;
 
@@ -180,11 +181,7 @@ impl Replica {
         Some(before)
     }
 
-    /// Commands come in order, which leaves a B-tree's nodes half empty. One that is built at a go has them full.
     pub fn repack_commands(&mut self) {
-        fn repack<T: Default + IntoIterator + FromIterator<T::Item>>(tree: &mut T) {
-            *tree = std::mem::take(tree).into_iter().collect();
-        }
         repack(&mut self.commands);
         repack(&mut self.issued_by);
         repack(&mut self.expiries);

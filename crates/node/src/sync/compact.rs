@@ -38,6 +38,7 @@ impl Replicating<'_> {
         self.sweep_own_commands();
         self.state.unfounded = UnfoundedReceipts::recount(self.replica);
         self.replica.repack_commands();
+        self.peers.exchanges_mut().for_each(|exchange| exchange.outbox.repack());
         self.renew_worn_sessions();
         if is_level {
             self.drop_history_of_tree();

@@ -17,6 +17,10 @@ pub struct RecentCommands(Vec<(Time, CommandId)>);
 
 impl RecentCommands {
     pub fn add(&mut self, now: Time, id: CommandId) {
+        // All that an outage held back comes at once, at the node's peak of memory, so the list must not double.
+        if self.0.len() == self.0.capacity() {
+            self.0.reserve_exact(self.0.len() / 8 + 1);
+        }
         self.0.push((now, id));
     }
 
