@@ -60,3 +60,10 @@ fn crews_that_share_a_channel_find_it_busier() {
     let [apart, together] = [&[][..], &[shared]].map(|steps| play("key_up_ms = 1", steps).nets[&Tier::Crew].busy);
     assert!(together > 3.0 * apart, "{apart} apart, and {together} together");
 }
+
+#[test]
+fn devices_whose_receipts_die_with_their_head_dial_its_next_start() {
+    let kill = "{ at_s = 30.7, do = 'kill', nodes = { tier = 'crew', count = 4 }, for_s = 0.1 }";
+    let (at_once, later) = reached(&play("hidden = 0.3", &[kill]));
+    assert_eq!(at_once + later, 12);
+}

@@ -447,6 +447,10 @@ impl Access {
         }
         let later = self.sequel.split_off(self.sequel.len().min(count));
         let packed = std::mem::replace(&mut self.sequel, later);
+        if self.has_sequel() {
+            // Stations must not take the wait for a failure of their head.
+            self.roll.wait = self.roll.wait.max(5 * self.roll.rotation() / 2);
+        }
         let with_call = |letters| {
             let frame = Frame { letters, call: Some(call.clone()), ..self.frame() };
             if frame.length() <= timing.frame_bytes { frame } else { Frame { call: None, ..frame } }

@@ -180,18 +180,18 @@ impl Framing<'_> {
         if caller == sending.net.access.net() && size > Size::Short {
             sending.net.served_at = sending.net.served_at.max(self.now);
         }
+        self.add_handshakes(sending);
         let outbox = self.peers.get(&caller).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
         let is_urgent = outbox.is_some_and(|it| it.has_waiting(Class::Maydays) || it.has_waiting(Class::Urgent));
         let goes_twice =
             is_to_caller && is_urgent && size > Size::Short && self.now - sending.net.bulk_at < 2 * BULK_HELD_FOR;
         let has_gone = goes_twice && self.try_letter(sending, caller, Takes::Urgent, false, Some(2)).is_some();
         if has_gone && sending.grant.load.fits_twice() && self.need_of_net(sending.net, false) < Need::Urgent {
-            return false;
+            return self.need_of_net(sending.net, false) > Need::None;
         }
         if size > Size::Short {
             sending.net.bulk_at = self.now;
         }
-        self.add_handshakes(sending);
         // What is for the other unit is rare, and the caller's could fill every turn.
         if size > Size::Short {
             let is_starved =

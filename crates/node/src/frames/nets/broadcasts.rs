@@ -200,10 +200,10 @@ impl Framing<'_> {
     /// Frame by frame, ten stations would need each card sent three times over, and a stub each time. So cards go in one long
     /// broadcast, of which any half of the frames will do. It has those that most stations lack.
     pub(super) fn add_bulk(&mut self, sending: &mut Sending) {
-        // No station has a turn while one is on the air, so each first has a turn to say what it has.
+        // No station has a turn while one is on the air, so each first has two tries at saying what it has.
         let is_awaited = |&id: &NodeId| {
             let cards = self.peers[&id].exchange.iter().flat_map(|with| with.outbox.in_flight(Class::Roster));
-            matches!(sending.net.access.misses(id), Some(0)) && cards.filter(is_card).count() > BULK_CARDS_MIN
+            matches!(sending.net.access.misses(id), Some(..=1)) && cards.filter(is_card).count() > BULK_CARDS_MIN
         };
         if sending.peers.iter().any(is_awaited) {
             return;
