@@ -91,3 +91,35 @@ A backtrace at each new peak showed what a device's is made of. An order's recei
 The sum took up to 20 KB off the relays' peaks, but more off the short run's than the long one's, and the device's stayed, presumably as such a round differs and is split. It was reverted, and only the list of places is gone.
 With that, on a later commit, the device took 44,229 and 48,649 B, which is 9.99% more. So the test still passes by a hair.
 What would do is a split that needs no list of whole records either.
+
+## What a cut-off team's peak is made of
+
+`twelve_hours…` then [failed](bugs/1190-outage-queue-takes-too-much-room.md) at the team that is cut off, with 93,987 and 110,993 B. A copy of the test kept a backtrace for the team's live blocks, and listed them at each new peak.
+No one block was the cause, and nothing that we saw grows without bound. Before the comparison's list was sized at once on a team, it showed this.
+
+| the team | held, B | peak, B | what has been added |
+| --- | ---: | ---: | --- |
+| before the cut | 67,687 | 93,648 | the peak has a comparison's list, and the sort's copy of it |
+| cut for half an hour | 74,978 | 95,817 | 2 KB of departures on each dead link, and the first commands and receipts for the dead uplink |
+| an hour and a half | 80,826 | 99,064 | that queue is at about 12 KB, where sweeps keep it |
+| twelve hours | 83,898 | 104,747 | 16 critical events in custody, which is its limit |
+| the mend | 66,676 afterwards | 110,993 | one batch of about 100 writes saves the new commands and deletes the swept ones, while the queue is still full |
+
+Half an hour is too short for either bound to be reached. The short run's peak is that of a routine comparison, so a saving there makes the ratio worse, and only what an outage holds counts.
+
+These were built together, so each one's own gain was not measured.
+
+- Each compaction repacks an outbox's two B-trees, whose nodes were half empty.
+- A key's frame numbers are boxed, which takes a node from 584 to 408 B. That costs an allocation for each key sent, which we did not time. Backlogs are boxed too.
+- A batch's set of rows is repacked, and its values keep no spare room.
+- The list of recent commands grows by an eighth. It had doubled to 2,880 B.
+
+| half an hour and then twelve | the team, B | more |
+| --- | --- | ---: |
+| before | 93,987 and 110,993 | 18.1% |
+| after | 93,789 and 100,944 | 7.6% |
+
+Four traces have the same hashes before and after, and the other two memory tests pass with 2.3% at worst.
+To drop a dead link's queue, or to split the batch, would save more. Both were only weighed, as they change what is sent or when.
+
+Node 7, a device, is still the thinnest, with 44,564 and 48,697 B, or 9.3%. Nothing here was aimed at it.
