@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::Path;
 
-use echelon_sim::swarm::{Tally, bad_link_text, scenario_text, try_seeds};
+use echelon_sim::swarm::{Tally, bad_link_text, scenario_text, scenario_text_with, try_seeds};
 use echelon_sim::{Options, run, trace};
 use rayon::prelude::*;
 
@@ -38,10 +38,16 @@ fn the_first_seeds_show_no_fault() {
     assert_no_fault(1..=100, scenario_text);
 }
 
+/// Every third seed draws a deputy or changes to the tree, which could hide what its other troubles would show.
+#[test]
+fn the_first_seeds_show_no_fault_on_a_fixed_tree() {
+    assert_no_fault((3..=100).step_by(3), |seed| scenario_text_with(seed, &[]));
+}
+
 #[test]
 fn rebuilding_from_the_tree_at_random_changes_no_reply_and_no_packet() {
     (1..=24).into_par_iter().for_each(|seed| {
-        let scenario = scenario_text(seed).parse().unwrap();
+        let scenario = scenario_text_with(seed, &[]).parse().unwrap();
         let [plain, rebuilt] =
             [false, true].map(|retrees| trace(&scenario, &Options { retrees, ..Options::default() }));
         assert_eq!(plain.unwrap(), rebuilt.unwrap(), "seed {seed}");
@@ -52,7 +58,7 @@ fn rebuilding_from_the_tree_at_random_changes_no_reply_and_no_packet() {
 #[test]
 fn the_first_seeds_show_no_fault_without_their_guests() {
     let without_guest = |seed| {
-        let text = scenario_text(seed);
+        let text = scenario_text_with(seed, &[]);
         let stay = text.find("do = \"stay\"")?;
         Some(text[..text[..stay].rfind("[[step]]").unwrap()].to_owned())
     };

@@ -63,10 +63,16 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
             held_at_start(truth, (list.read, Some(&list.unseen)), &truth.facts.maydays.lists, |list| list.read);
         for case in by_unit.get(&scope).into_iter().flatten() {
             let mut in_scope = truth.placements.surely_in(case.device, scope);
+            let placement = truth.placements.of(case.device);
             if truth.tree.is_device(node) {
-                in_scope = in_scope
-                    .and(&truth.placements.surely_in(node, scope))
-                    .within(knows_team_by(truth, list.read), NEVER);
+                in_scope = in_scope.and(&truth.placements.surely_in(node, scope));
+            }
+            // A radio shows its own mayday wherever it takes itself to be.
+            if node != case.device && !truth.facts.tree.calls.is_empty() {
+                let (reader, caller) =
+                    (truth.tree.is_device(node).then_some(node), placement.has_moved(0, at).then_some(case.device));
+                let known = reader.into_iter().chain(caller).map(|device| truth.knew_way_to(list.read, device, scope));
+                in_scope = in_scope.within(known.max().unwrap_or(0), NEVER);
             }
             let before = listings.get(&(node, case.id)).copied();
             let look =
@@ -83,12 +89,6 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
             }
         }
     }
-}
-
-/// By when a device had heard of each move of its crew so far.
-fn knows_team_by(truth: &Truth, Read { node, at, .. }: Read) -> Micros {
-    let moves = truth.placements.of(node).crews_at(at).iter().flat_map(|&crew| truth.chains().transfers(crew));
-    moves.filter(|moved| moved.call.sent <= at).map(|moved| truth.heard_of(moved.call, node)).max().unwrap_or(0)
 }
 
 /// At the check, a list that is given as current has no mayday of a device that is elsewhere.

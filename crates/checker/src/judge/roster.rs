@@ -76,8 +76,7 @@ fn judge_sample(truth: &Truth, members: &Members, roster: &Roster, findings: &mu
     for &device in placements.visitors(&unit).iter().filter(|&&device| row_of(roster, device).is_none()) {
         let inside = placements.surely_in(device, unit);
         let arrived = required(device) == Some(true) && inside.covers(read.sent - GRACE, read.at);
-        let dropped =
-            !roster.stale && inside.covers(0, read.at) && placements.first_carried_out(device, unit) > read.at;
+        let dropped = !roster.stale && inside.covers(0, read.at) && !truth.may_seem_gone(device, unit, read);
         findings.check_as(Breach::wrong_if(dropped), Promise::CountedOnce, !arrived && !dropped, || {
             format!("{} left out {}", heading(truth, roster), truth.name(device))
         });

@@ -42,9 +42,7 @@ impl Bounds {
             let (maybe, surely) = (truth.placements.maybe_in(device, unit), truth.placements.surely_in(device, unit));
             let maybe = maybe.or(&truth.seemed_in(device, unit));
             bounds.joins.extend(maybe.first());
-            bounds
-                .leaves
-                .extend(surely.around(0).map(|span| span.1.min(truth.placements.first_carried_out(device, unit))));
+            bounds.leaves.extend(surely.around(0).map(|span| span.1));
             for (start, end) in maybe.minus(&surely).or(&truth.placements.of(device).swaps).iter() {
                 let path = truth.steady(device, TOP).and(&truth.steady(unit, TOP)).within(end, NEVER);
                 let known = path.iter().find(|(start, end)| end - start >= GRACE).map_or(NEVER, |span| span.0 + GRACE);
@@ -105,6 +103,12 @@ fn judge_counts(truth: &Truth, summary: &Summary, bounds: &Bounds, findings: &mu
     let most = bounds.joins.partition_point(|&joined| joined <= at) as u64;
     let least =
         if body.stale { 0 } else { (bounds.leaves.len() - bounds.leaves.partition_point(|&left| left <= at)) as u64 };
+    let may_seem_gone = |&&device: &&NodeId| {
+        truth.placements.surely_in(device, summary.unit).covers(0, at)
+            && truth.may_seem_gone(device, summary.unit, summary.read)
+    };
+    let visitors = truth.placements.visitors(&summary.unit).iter().take_while(|_| body.devices < least);
+    let least = least.saturating_sub(visitors.filter(may_seem_gone).count() as u64);
     findings.check(Promise::CountedOnce, (least..=most).contains(&body.devices), || {
         format!(
             "{} counted {} devices, where {least} had never left and {most} had ever joined",
@@ -157,7 +161,7 @@ fn survey(truth: &Truth, summary: &Summary, findings: &mut Findings) {
             !truth.path(device, read.node).contains(read.at)
                 && !truth.has_news(device, read.node, since, read.at)
                 && truth.placements.surely_in(device, unit).covers(0, read.at)
-                && truth.placements.first_carried_out(device, unit) > read.at
+                && !truth.may_seem_gone(device, unit, read)
         });
         findings.check(Promise::TrueAge, silent.is_none(), || {
             let (name, heard) =

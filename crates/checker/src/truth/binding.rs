@@ -41,36 +41,19 @@ impl Truth<'_> {
         self.maybe_bound(order, device).or(&self.seemed_in(device, self.reach(order)))
     }
 
-    /// When a device seems to come into a unit by such news: its former crew is moved in, or it joins one that has been moved out.
-    pub fn seemed_in(&self, device: NodeId, unit: NodeId) -> Spans {
-        let (chains, placement) = (self.chains(), self.placements.of(device));
-        let may_be_unheard = |mover, saved, at| {
-            let lacks = |node| {
-                self.heard_by(mover, node, saved) > at || self.facts.faults.of(node).lost_disk_within(saved, NEVER)
-            };
-            saved <= at && self.units_above(unit).into_iter().chain(self.tree.deputy()).any(lacks)
-        };
-        let seems_inside = |crew, at| {
-            chains.under(crew, unit, Certainty::Maybe).touches(0, at)
-                && chains
-                    .ever_above(crew)
-                    .into_iter()
-                    .any(|mover| chains.transfers(mover).iter().any(|moved| may_be_unheard(mover, moved.saved, at)))
-        };
-        let joins = placement.moves.iter().filter(|_| !placement.is_fixed).map(|moved| moved.version);
-        let joins = joins.filter(|join| seems_inside(join.value, join.sent)).map(|join| (join.sent, join.sent + 1));
-        joins.collect::<Spans>().or(&self.placements.carried_in(device, unit))
-    }
-
     /// When a device may have taken a command. One that was on its way as the device's unit saved a move still binds it, until
     /// it has heard of that.
     pub fn may_take(&self, order: &Order, device: NodeId) -> Spans {
         let bound = self.maybe_bound(order, device);
         let units = self.placements.of(device).units.iter();
         let moves = units.flat_map(|&unit| self.chains().transfers(unit).iter().map(move |moved| (unit, moved.saved)));
-        let crossed = moves.filter(|&(_, saved)| order.sent <= saved && saved != NEVER && bound.contains(saved));
-        let unheard: Spans = crossed.map(|(unit, saved)| (saved, self.heard_by(device, unit, saved))).collect();
-        bound.or(&unheard)
+        let had_bound = |unit, at| {
+            bound.contains(at) || self.chains().under(unit, self.reach(order), Certainty::Maybe).contains(at)
+        };
+        let crossed = moves.filter(|&(unit, saved)| order.sent <= saved && saved != NEVER && had_bound(unit, saved));
+        let unheard =
+            |(unit, saved)| self.placements.maybe_in(device, unit).within(saved, self.heard_by(device, unit, saved));
+        crossed.map(unheard).fold(bound.clone(), |all, unheard| all.or(&unheard))
     }
 
     fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {

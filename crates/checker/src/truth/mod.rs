@@ -11,6 +11,7 @@ pub mod orders;
 pub mod placement;
 mod posts;
 pub mod register;
+mod seeming;
 pub mod turns;
 
 use std::sync::Arc;

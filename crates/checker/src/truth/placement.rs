@@ -283,35 +283,6 @@ impl<'a> Placements<'a> {
         self.inside(device, unit, Certainty::Maybe, &|_| Vec::new()).and(&self.chains.life(device, Certainty::Maybe))
     }
 
-    /// While a crew that the device had been in was being moved into a unit. A node that has yet to hear that the device has
-    /// left that crew takes it to have come along.
-    pub fn carried_in(&self, device: NodeId, unit: NodeId) -> Spans {
-        let (placement, mut all) = (self.of(device), Spans::default());
-        for (since, _, crews) in placement.timeline.iter().filter(|_| !placement.is_fixed) {
-            for &crew in crews {
-                let moves = self.chains.ever_above(crew).into_iter().flat_map(|above| self.chains.transfers(above));
-                let moving: Spans = moves.map(|moved| (moved.call.sent, moved.saved.saturating_add(1))).collect();
-                let inside = self.chains.chain(crew, self.tree.scope(unit), Certainty::Maybe, &|_| Vec::new());
-                all = all.or(&inside.and(&moving).within(*since, NEVER));
-            }
-        }
-        all.and(&self.chains.life(device, Certainty::Maybe))
-    }
-
-    /// The converse: when a crew that the device had been in may first have been outside a unit.
-    pub fn first_carried_out(&self, device: NodeId, unit: NodeId) -> Micros {
-        let (placement, unit) = (self.of(device), self.tree.scope(unit));
-        let outside = |crew, since| {
-            let inside = self.chains.chain(crew, unit, Certainty::Surely, &|_| Vec::new());
-            inside.complement().within(since, NEVER).first()
-        };
-        let stays = placement.timeline.iter().filter(|_| !placement.is_fixed);
-        stays
-            .flat_map(|(since, _, crews)| crews.iter().filter_map(|&crew| outside(crew, *since)))
-            .min()
-            .unwrap_or(NEVER)
-    }
-
     /// Whether or not it had yet to be added, or had been retired.
     pub(super) fn inside(&self, device: NodeId, unit: NodeId, certainty: Certainty, paper: Paper) -> Spans {
         let (placement, unit) = (self.of(device), self.tree.scope(unit));

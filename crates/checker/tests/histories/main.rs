@@ -16,6 +16,7 @@ mod presence;
 mod repeats;
 mod reshaping;
 mod roll_calls;
+mod seeming;
 mod thefts;
 mod units;
 mod verdicts;

@@ -69,3 +69,15 @@ fn a_relay_that_was_not_stolen_has_no_old_name() {
     let error = Checker::new(&History::new().0[0]).unwrap().feed(&call).unwrap_err();
     assert!(error.0.contains("there is no d2-s1@old"), "{error}");
 }
+
+#[test]
+fn an_order_from_before_the_theft_must_stand_only_if_the_post_had_it() {
+    let change = TreeChange::ReplaceRelay { unit: "d2-s1".into(), stolen: true };
+    let (changes, orders) = (vec![(s(160), change)], vec![(s(158), "own", "d2-s1")]);
+    let mut history = History::of(Plot { changes, orders, ..Plot::default() });
+    history.read_again("ic", s(160) + 1000, |reply| matches!(reply, echelon_api::Reply::Commands(_)));
+    alter!(history, "ic", CHECK.., Commands(list) => list.commands.retain(|command| command.id != "own"));
+    history.breaks(&[Promise::CaughtUp], "lacked command own");
+    alter!(history, "ic", s(160)..s(161), Commands(list) => list.commands.retain(|command| command.id != "own"));
+    history.passes();
+}

@@ -17,7 +17,7 @@ mod stages;
 mod steps;
 mod writes;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use echelon_api::Request;
@@ -151,6 +151,8 @@ pub struct Conductor {
     script: Option<Script>,
     recorder: Option<Recorder>,
     outages: BTreeMap<FaultId, Outage>,
+    /// The additions that posts have been asked for, and have yet to finish.
+    arriving: BTreeSet<NodeId>,
     transits: BTreeMap<NodeId, Transit>,
     finals: Finals,
     /// For the observers alone.
@@ -218,6 +220,7 @@ impl Conductor {
             script: None,
             recorder: None,
             outages: BTreeMap::new(),
+            arriving: BTreeSet::new(),
             transits: BTreeMap::new(),
             finals: Finals::default(),
             rng: generator(seed, "observers", 0),

@@ -28,11 +28,20 @@ pub(super) struct Petition {
 
 impl Conductor {
     pub(super) fn change_tree(&mut self, post: NodeId, named: TreeChange) {
-        let (id, change) = (self.next_id(), named.resolve(self.tree()).expect("the plan was validated"));
+        let change = named.resolve(self.tree()).expect("the plan was validated");
+        // An addition could never be finished once its first units were retired.
+        if matches!(change, TreeChange::Retire { unit } if self.arriving.iter().any(|&new| self.tree().contains(unit, new)))
+        {
+            return self.plan_chore(self.now + ASK_AGAIN_AFTER, Chore::Change(post, named));
+        }
+        let id = self.next_id();
         self.record(self.now, Entry::TreeCall { id, node: self.name(post), change: named });
         let mut nodes = VecDeque::from([*change.unit()]);
         match change {
-            TreeChange::AddUnit { unit } => nodes = self.tree().newcomers(unit).collect(),
+            TreeChange::AddUnit { unit } => {
+                self.arriving.insert(unit);
+                nodes = self.tree().newcomers(unit).collect();
+            }
             TreeChange::MoveUnit { unit, parent } => self.expect_move(unit, parent),
             // What the post knows now decides what stands.
             TreeChange::ReplaceRelay { stolen: true, .. } => self.look_at_all_commands(post),
@@ -95,6 +104,9 @@ impl Conductor {
             (petition.change, &outcome)
         {
             self.forget_move(unit, parent);
+        }
+        if let TreeChange::AddUnit { unit } = petition.change {
+            self.arriving.remove(&unit);
         }
         self.record(at, Entry::TreeReturn { id: petition.id, outcome });
     }

@@ -1,7 +1,7 @@
 //! Does on the ground what people would when a post has changed the tree: brings radios, links them, and switches them off.
 
 use echelon_api::{Reply, Request};
-use echelon_checker::chart::Groundwork;
+use echelon_checker::chart::{Groundwork, TreeChange};
 use echelon_checker::history::Entry;
 use echelon_incident::{Credentials, NodeId, Tier};
 
@@ -37,6 +37,7 @@ pub(super) struct Farewell {
 }
 
 pub(super) enum Chore {
+    Change(NodeId, TreeChange),
     Ask(Petition),
     Arrive { node: NodeId, key: String },
     Watch(NodeId),
@@ -67,6 +68,7 @@ impl Conductor {
     pub(super) fn do_chore(&mut self, due: Micros, chore: Chore) {
         match chore {
             _ if self.stage > Stage::Quiet => {}
+            Chore::Change(post, change) => self.change_tree(post, change),
             Chore::Ask(petition) => self.petition(petition),
             Chore::Arrive { node, key } => self.bring(node, key),
             Chore::Watch(unit) => self.watch_transit(unit),

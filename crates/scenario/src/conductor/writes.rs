@@ -10,6 +10,7 @@ use crate::load::{Stream, Traffic, Wish};
 use crate::{Action, CallId, Micros, Outcome, SECOND, Stage, TreeAction};
 
 /// From the heal. Each write puts off the check, so a radio that could never join its crew would keep a run from ending.
+/// It then ends with no check, which fails it.
 const HOLDERS_GIVE_UP_AFTER: Micros = 600 * SECOND;
 
 /// Where a call goes: to a node, or to the relay that was stolen from it.
@@ -83,7 +84,7 @@ impl Conductor {
 
     pub(super) fn grant(&mut self, due: Micros, node: NodeId, wish: Wish, label: Option<String>) {
         if self.stage == Stage::Quiet && self.now > self.stage_began + HOLDERS_GIVE_UP_AFTER {
-            return;
+            return self.stage = Stage::Done;
         }
         let (request, write) = match wish {
             Wish::Emit(event) => (Request::Emit { event, key: None }, Write::Plain),

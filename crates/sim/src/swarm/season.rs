@@ -109,6 +109,8 @@ impl Season<'_> {
 
     /// All but the keys that are the verb's own.
     pub(super) fn step(&mut self, at_s: f64, verb: &str, issuer: &str, node: &str) {
+        // A history goes by names, so it can't tell that the deputy has retired a radio which `ic` had just replaced.
+        let issuer = if verb == "retire" && self.draft.text.contains("do = \"replace\"") { "ic" } else { issuer };
         self.draft.begin_step(at_s, verb);
         self.draft.word("nodes", node);
         self.draft.word("issuer", issuer);

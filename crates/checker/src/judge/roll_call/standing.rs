@@ -21,7 +21,8 @@ impl Replay<'_> {
         let (truth, order, at) = (self.truth, self.order, roll.read.at);
 
         let is_target = truth.tree.is_unit(order.target) || device == order.target;
-        let stayed = truth.surely_bound(order, device).covers(0, at) && !self.may_seem_gone(device, at);
+        let stayed = truth.surely_bound(order, device).covers(0, at)
+            && !truth.may_seem_gone(device, truth.reach(order), roll.read);
         let places @ [.., left] = self.places(device);
         let has_left = left > 0 && !self.may_be_overruled(device);
         let is_right = match places.iter().sum() {
@@ -57,13 +58,6 @@ impl Replay<'_> {
             let is_right = joined || truth.listed(order, device) != Some(false);
             findings.check(Promise::TrueAcknowledgments, is_right, || format!("{}, which was no target", what()));
         }
-    }
-
-    /// Whether it has changed crews, and one that it had been in has been moved out of reach.
-    fn may_seem_gone(&self, device: NodeId, at: Micros) -> bool {
-        let placements = &self.truth.placements;
-        placements.of(device).has_moved(0, at)
-            && placements.first_carried_out(device, self.truth.reach(self.order)) <= at
     }
 
     /// Whether it was surely in reach after the issue. A stale read may name one that is no target, as it left before the

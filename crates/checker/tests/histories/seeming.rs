@@ -1,0 +1,78 @@
+//! A node may have a device's move without its crew's, or its crew's without the device's. `MOVER` leaves `d2-s1-c1` at 70 s.
+
+use echelon_api::{EntryType, InboxEntry, Reply};
+use echelon_checker::Promise::{CountedOnce, Critical, OnceInOrder};
+use echelon_checker::history::Micros;
+
+use crate::model::{HIDDEN, MOVER, Plot, WITNESS, entry, maydays, s};
+use crate::reshaping::{moving, with_moved_team};
+use crate::{History, alter};
+
+fn with_move(at: Micros, crew: &str, team: &str) -> History {
+    History::of(Plot { changes: vec![(at, moving(crew, team))], ..Plot::default() })
+}
+
+impl History {
+    fn counting(mut self, node: &str, at: Micros, unit: &str, devices: u64) -> Self {
+        self.read_again(node, at, |reply| matches!(reply, Reply::Summary(_)));
+        alter!(self, node, at..=at, Summary(summary) => {
+            summary.unit = unit.into();
+            summary.capabilities.clear();
+            summary.readings.clear();
+            (summary.devices, summary.present, summary.events, summary.age_ms) = (devices, 0, 0, None);
+        });
+        self
+    }
+}
+
+#[test]
+fn a_device_may_seem_to_leave_with_its_former_crew_only_until_its_own_move_is_known() {
+    let moved_out = || with_move(s(80), "d2-s1-c1", "d1-s2");
+    moved_out().counting("ic", s(90), "d2", 6).passes();
+    moved_out().counting("ic", s(90), "d2", 5).breaks(&[CountedOnce], "counted 5 devices");
+    // By then `ic` has shown it in its new crew.
+    moved_out().counting("ic", s(95), "d2", 6).breaks(&[CountedOnce], "counted 6 devices");
+    moved_out().counting("d2-s2", s(95), "d2", 6).passes();
+    moved_out().counting("d2-s2", s(210), "d2", 6).breaks(&[CountedOnce], "counted 6 devices");
+}
+
+#[test]
+fn a_device_may_seem_to_come_along_with_its_former_crew() {
+    let moved_in = || with_move(s(80), "d2-s1-c1", "d1-s2");
+    moved_in().counting("ic", s(90), "d1", 10).passes();
+    moved_in().counting("ic", s(90), "d1", 11).breaks(&[CountedOnce], "counted 11 devices");
+}
+
+#[test]
+fn a_device_that_joins_a_moved_crew_may_count_in_its_old_team_only_until_the_move_is_known() {
+    let counted_after_move_at = |at| with_move(at, "d2-s2-c1", "d2-s1").counting("d2", s(75), "d2-s2", 5);
+    counted_after_move_at(s(60)).passes();
+    counted_after_move_at(s(5)).breaks(&[CountedOnce], "counted 5 devices");
+}
+
+#[test]
+fn an_order_that_is_on_its_way_as_a_unit_saves_its_move_may_be_taken_in_that_unit_alone() {
+    let taken_by = |device| {
+        let mut history = with_moved_team();
+        let order = InboxEntry { issuer: "d1".into(), ..entry(EntryType::Applied, "later") };
+        history.issue(s(200) + 300_001, &order, "d1", 5);
+        history.deliver(device, s(204), order);
+        history
+    };
+    taken_by(HIDDEN).passes();
+    taken_by(WITNESS).breaks(&[OnceInOrder], "which did not bind it then");
+}
+
+#[test]
+fn a_radio_is_owed_its_new_teams_maydays_once_it_has_heard_of_the_move_and_its_own_always() {
+    let listing_none = |(crew, team), node, at| {
+        let mut history = with_move(s(10), crew, team);
+        history.add([maydays(s(35), node, &[WITNESS]), maydays(at, node, &[""; 0])]);
+        history
+    };
+    let (callers, others) = (("d2-s1-c1", "d2-s2"), ("d2-s2-c2", "d2-s1"));
+    listing_none(callers, MOVER, s(40)).passes();
+    listing_none(callers, WITNESS, s(40)).breaks(&[Critical], "hid the mayday");
+    listing_none(others, "d2-s2-c2-u1", s(125)).passes();
+    listing_none(others, "d2-s2-c2-u1", s(135)).is_late(Critical, "which was due by 130");
+}
