@@ -102,7 +102,15 @@ impl Facts {
         match work {
             Groundwork::Moved { unit: name, parent } => {
                 let (unit, parent) = (self.setup.node(name)?, self.setup.node(parent)?);
-                if !self.tree.changes().any(|write| write.value.change == TreeChange::MoveUnit { unit, parent }) {
+                let change = TreeChange::MoveUnit { unit, parent };
+                let last_move = self.tree.saved_moves.iter().rfind(|saved| saved.1 == unit);
+                let retirement =
+                    self.tree.changes().find(|it| last_move.is_some_and(|last| it.value.listed.contains(&last.2)));
+                let is_asked = self.tree.changes().any(|write| write.value.change == change);
+                if let Some(call) = retirement.map(|write| write.call).filter(|_| !is_asked) {
+                    // The retirement of its new parent has beaten its move, and so moves it back.
+                    self.tree.calls.push(Write { call, value: Reshaping { change, listed: Vec::new() } });
+                } else if !is_asked {
                     return Err(HistoryError(format!("{name} has moved where no post was asked to move it")));
                 }
                 self.tree.saved_moves.push((self.now, unit, parent));

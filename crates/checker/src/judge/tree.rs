@@ -22,7 +22,8 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
     }
 }
 
-/// A move wins against one that its post had seen. Of two that conflict, either may.
+/// A move wins against one that its post had seen. Of two that conflict, either may. A retirement of the new parent that
+/// had not seen the move leaves the unit where it was.
 fn judge_parent(truth: &Truth, unit: NodeId, findings: &mut Findings) {
     let transfers = truth.chains().transfers(unit);
     let is_kept = |call: &Call| call.fate == Fate::Saved && truth.facts.faults.of(call.node).keeps(call.done);
@@ -31,7 +32,12 @@ fn judge_parent(truth: &Truth, unit: NodeId, findings: &mut Findings) {
         return;
     }
     let is_beaten = |moved: &&Transfer| kept.iter().any(|later| truth.heard_of(moved.call, later.node) < later.sent);
-    let winners: Vec<_> = transfers.iter().filter(|moved| !is_beaten(moved)).map(|moved| moved.to).collect();
+    let unbeaten = || transfers.iter().filter(|moved| !is_beaten(moved));
+    let may_be_void = |moved: &&Transfer| {
+        truth.chains().retirement(moved.to).is_some_and(|call| truth.heard_of(moved.call, call.node) >= call.sent)
+    };
+    let winners =
+        Vec::from_iter(unbeaten().map(|moved| moved.to).chain(unbeaten().filter(may_be_void).map(|moved| moved.from)));
     let parent = truth.tree.parent(unit).expect("a post does not move");
     findings.check_settled(Promise::Converged, winners.contains(&parent), || {
         let names: Vec<_> = winners.iter().map(|&winner| truth.name(winner)).collect();

@@ -164,6 +164,17 @@ fn a_unit_ends_under_the_parent_of_the_move_that_wins() {
 }
 
 #[test]
+fn a_move_may_lose_only_to_a_retirement_of_its_new_parent_that_had_not_seen_it() {
+    let never_saved = |moved_at| {
+        let changes = vec![(s(185), TreeChange::Retire { unit: "d2-s1".into() })];
+        let mut history = History::of(Plot { ic_dead: Some(s(26)..s(95)), changes, ..Plot::default() });
+        history.add(tree_call(moved_at, "ic2", moving("d1-s2-c2", "d2-s1"), Vec::new()));
+        history.report().promises[&Promise::Converged].examples.iter().any(|it| it.contains("the move that wins"))
+    };
+    assert!(never_saved(s(110)) && !never_saved(s(184)));
+}
+
+#[test]
 fn news_of_a_moved_crew_comes_by_its_old_uplink_only_until_it_has_settled() {
     let mut history = History::of(Plot { changes: vec![(s(10), moving("d2-s1-c2", "d1-s2"))], ..Plot::default() });
     let new_neighbours = ["d1-s1", "d1-s2", "d1-s2-c1", "d1-s2-c2"];

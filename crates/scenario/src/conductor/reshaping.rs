@@ -134,11 +134,17 @@ impl Conductor {
         self.transit(unit).is_asked = false;
         if let Outcome::Reply(Reply::Status(status)) = outcome
             && let Some(parent) = status.parent.as_ref().and_then(|name| self.tree().find(name))
-            && self.transit(unit).parents.contains(&parent)
+            && (self.transit(unit).parents.contains(&parent) || self.is_under_the_retired(unit))
         {
             self.plan_chore(at, Chore::Relink { unit, parent });
         }
         self.stage <= Stage::Quiet
+    }
+
+    /// Its move has then lost, and it goes back.
+    fn is_under_the_retired(&self, unit: NodeId) -> bool {
+        let is_retired = |node: NodeId| self.contacts[node.0 as usize].is_retired;
+        !is_retired(unit) && self.tree().parent(unit).is_some_and(is_retired)
     }
 
     fn relink(&mut self, unit: NodeId, parent: NodeId) {

@@ -77,7 +77,10 @@ impl Replay<'_> {
             [call.node, self.order.issuer].iter().all(|&unit| truth.heard_by(device, unit, call.done) <= gone);
         // One that had moved out before has left, like any other.
         let was_target = truth.surely_bound(self.order, device).contains(call.sent.saturating_sub(1));
-        let is_right = self.is_in(RollList::Released, device) || !(was_told && was_target);
+        // One that has joined a crew which serves is still on the ground.
+        let may_have_stayed = self.order.issue.command.kind == CommandKind::Evacuate
+            && truth.placements.of(device).crews_at(gone - 1).iter().any(|&crew| truth.tree.exists(crew));
+        let is_right = may_have_stayed || self.is_in(RollList::Released, device) || !(was_told && was_target);
         findings.check_as(Breach::Late, Promise::Converged, is_right, || what("had not released"));
     }
 }
