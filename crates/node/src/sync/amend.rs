@@ -37,6 +37,7 @@ impl Interest {
         }
     }
 }
+const ASK_UPSTREAM_AFTER: Timer = Timer::new(5 * SECOND, 4);
 
 impl Replicating<'_> {
     pub(super) fn receive_amendment(&mut self, amendment: &Arc<Amendment>, from: NodeId) {
@@ -121,6 +122,9 @@ impl Replicating<'_> {
 
     /// If we lack it too, it is passed on when it comes.
     pub(super) fn tell_name(&mut self, device: NodeId, peer: NodeId) {
+        if self.incident.tree.is_unit(peer) && self.is_unnamed_newcomer(device) {
+            self.replica.await_name(device, self.now);
+        }
         let Some(exchange) = self.peers.exchange_mut(peer) else { return };
         if self.incident.tree.is_unit(device) {
             let changes = self.incident.tree.changes_to_start_in(device);
@@ -134,8 +138,26 @@ impl Replicating<'_> {
         }
     }
 
+    fn is_unnamed_newcomer(&self, device: NodeId) -> bool {
+        let tree = &self.incident.tree;
+        tree.is_device(device)
+            && self.replica.lacks_enrolment(device)
+            && tree.parent(device).is_some_and(|home| tree.is_added(home))
+    }
+
+    /// A radio that walks out of a new team can bring a mayday without its caller's name, which no comparison then brings.
+    fn ask_upstream_for_a_name(&mut self) {
+        let again = ASK_UPSTREAM_AFTER.at(self.replica.path_period);
+        let awaited = self.replica.amendments.awaited.iter().filter(|&(&device, _)| self.is_unnamed_newcomer(device));
+        let longest = awaited.map(|(&device, &(_, asked_at))| (asked_at, device)).min();
+        if let Some((_, device)) = longest.filter(|&(asked_at, _)| self.now >= asked_at.saturating_add(again)) {
+            self.ask_name(device, self.peers.iter().find(|(_, peer)| peer.is_upstream).map(|(&id, _)| id));
+        }
+    }
+
     /// At every tick. A read that is held must look again once a name is no longer waited for.
     pub(super) fn review_names(&mut self) {
+        self.ask_upstream_for_a_name();
         let wait = NAME_WAIT.at(self.replica.path_period);
         let has_just_ended = |since: Time| (wait..wait + 2 * SECOND).contains(&(self.now - since));
         if self
