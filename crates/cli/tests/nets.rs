@@ -14,6 +14,10 @@ fn every_device_confirms_an_order_by_name_across_both_nets() {
     up.until("every node is up", |up| up.output().contains("Ctrl-C"));
     let shown = home.ok("order evacuate ic Leave --wait");
     assert!(shown.contains("12 of 12") && shown.contains("d1-s2-c2-u3"), "{shown}");
+
+    home.ok("unit add Hotshots --under d1-s1");
+    up.until("it has said why it starts no relay", |up| up.output().contains("have radios only for"));
+    home.until("status d1-s1-c1", |status| status["nets"][0]["heard"][0] == "d1-s1");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{IncidentDir, NodeFolder};
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::{NodeId, Role, Tier};
 use echelon_scenario::print;
 use parking_lot::Mutex;
 
@@ -55,6 +55,8 @@ impl<'a> Newcomers<'a> {
         if incident.founding.has(credentials.node) {
             return Ok(true);
         }
+        let is_on_net = Role::ALL.into_iter().any(|role| incident.settings.allows_radio(tier, role));
+        ensure!(!is_on_net, "the emulated nets have radios only for the nodes that `init` made");
         let dialled_at = match terrain.addresses.get(&name) {
             _ if tier == Tier::Device => None,
             Some(address) => address

@@ -1,6 +1,5 @@
 //! Puts a conductor's actions into effect, on real processes and in real time.
 
-use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -118,18 +117,6 @@ impl Site {
         self.emulator.add_nets(nets.conditions, seed)
     }
 
-    /// A unit that is alone in its tier never stands by for another, however the tree changes.
-    fn radios(&self, settings: &Settings, node: NodeId) -> impl Iterator<Item = OsString> {
-        let tier = self.chart.tier(node);
-        let has_fellow = move || self.chart.nodes().any(|other| other != node && self.chart.tier(other) == tier);
-        let is_used = move |&role: &Role| settings.allows_radio(tier, role) && (role != Role::Standby || has_fellow());
-        let modem = move |role| self.addresses().modem(RadioId { station: node.0, role });
-        Role::ALL
-            .into_iter()
-            .filter(is_used)
-            .map(move |role| format!("--radio={role}=kiss+tcp://{}", modem(role)).into())
-    }
-
     /// Makes ready to start this host's nodes. `adjust` may add to each one's plan. On one machine, time begins now.
     pub fn launch(self, dir: &IncidentDir, adjust: impl Fn(NodeId, &mut NodePlan) -> Result<()>) -> Result<Rig> {
         let (tree, logs) = (&dir.incident().founding, dir.path().join(LOGS));
@@ -141,7 +128,6 @@ impl Site {
             let (name, tier) = (self.chart.name(node), self.chart.tier(node));
             let folder = NodeFolder::in_incident(dir.path(), &name);
             let mut plan = plan(dir, self.addresses(), node, (name, tier), folder);
-            plan.args.extend(self.radios(&dir.incident().settings, node));
             adjust(node, &mut plan).map(|()| plan)
         };
         let plans = self.share.nodes().map(plan).collect::<Result<_>>()?;
@@ -161,7 +147,12 @@ fn plan(
 ) -> NodePlan {
     let (api, is_device) = (addresses.own(node), tier == Tier::Device);
     let log = dir.path().join(LOGS).join(folder.path().file_name().unwrap_or_default()).with_added_extension("log");
-    let args = vec!["--addresses".into(), dir.path().join(EMULATED_ADDRESSES).into()];
+    let mut args = vec!["--addresses".into(), dir.path().join(EMULATED_ADDRESSES).into()];
+    // A unit with no sibling has a standby radio too, as one may be added.
+    let roles = Role::ALL.into_iter().filter(|&role| dir.incident().settings.allows_radio(tier, role));
+    let radio =
+        |role| format!("--radio={role}=kiss+tcp://{}", addresses.modem(RadioId { station: node.0, role })).into();
+    args.extend(roles.map(radio));
     NodePlan { node, name, is_device, folder, args, api, log, clock: None }
 }
 
