@@ -136,7 +136,7 @@ These choices are new. Each was weighed, and only the chosen way was built.
 | an address with no baud | refused | A default. Modems come set to 9,600, 57,600 and 115,200, and a wrong one looks like a dead channel |
 | retrying | the opening thread tries twice a second until it succeeds, and then ends | a timer in the driver, and a new thread for each try |
 | a fault that goes on | one line in the log each minute | A line at each power of two, as for UDP. After a season's 64 unpluggings the next 63 would be silent |
-| where channel labels are kept | one text of `UNIT = LABEL` lines in `settings.toml` | The directory, as before. That needs a new format, can't be edited when the radio plan changes, and has no place for a unit that arrives later. One text costs a device no more to parse |
+| where channel labels are kept | one text of `UNIT = LABEL` lines in `settings.toml` | The directory, as before. That needs a new format, can't be edited when the radio plan changes, and has no place for a unit that arrives later. With 40,000 devices the text takes 105 kB; its cost in memory was not measured |
 | how a person learns to turn the knob | the reassignment names the channel, and `status` has a doubt while the crew is unheard | a field of the inbox entry, which would be wrong once a later move had won |
 
 **On direwolf again.** `interop/channel.py` ticks every 4 ms, and fills the silence with hiss, as an open squelch does. These are from one client's write until another's

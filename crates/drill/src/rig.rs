@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{AddressBook, IncidentDir, NodeFolder};
-use echelon_incident::{NodeId, Role, Settings, Tier, Tree};
+use echelon_incident::{NodeId, Role, Tier, Tree};
 use echelon_radio::RadioId;
 use echelon_scenario::{Action, Chart, Conductor, Ids, Micros, Nets, Phase, Share, StartDisk, TreeAction};
 

@@ -36,8 +36,8 @@ impl NetSettings {
     /// The tiers whose units can head nets.
     pub const TIERS: [Tier; 2] = [Tier::Crew, Tier::Strike];
     const WAIT_MS_MAX: f64 = 10_000.0;
-    /// Presence must cross two nets within 58 s, though a station may lose several turns in a row.
-    const ROUND_S_MAX: f64 = 10.0;
+    /// With longer rounds, some orders never arrived (journal/net-swarm.md).
+    const ROUND_S_MAX: f64 = 5.0;
 
     pub fn validate(&self) -> Result<(), SettingError> {
         if self.tiers.is_empty() || self.tiers.iter().any(|tier| !Self::TIERS.contains(tier)) {

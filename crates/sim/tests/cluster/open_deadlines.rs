@@ -156,3 +156,19 @@ fn open_a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute()
     );
     assert_in_time("K23", Promise::CaughtUp, "after 60 s with every unit in reach", &scenario);
 }
+
+#[test]
+#[should_panic(expected = "bug 1160")]
+fn open_a_crowded_net_keeps_its_teams_maydays_current() {
+    let scenario = r#"
+        shape = "1x1x2x30"
+        duration_s = 100
+        net = { tiers = ["crew", "strike"] }
+        load = { moves_per_h = 0 }
+        step = [
+            { at_s = 10, every_s = 15, times = 6, do = "command", nodes = "ic" },
+            { at_s = 12, every_s = 7, times = 12, do = "burst", kind = "mayday", nodes = { tier = "device" } },
+        ]
+    "#;
+    assert_in_time("1160", Promise::Critical, "the mayday", scenario);
+}
