@@ -106,7 +106,7 @@ impl<'a> Statement<'a> {
     }
 
     pub fn is_by_thief(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
-        incident.keys.is_by_thief(&incident.tree, unit, &self.bytes(), signature)
+        incident.tree.was_robbed(unit) && incident.keys.is_by_thief(&incident.tree, unit, &self.bytes(), signature)
     }
 
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
@@ -128,6 +128,11 @@ pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Opti
                 && Statement::Cancel(id, header).is_by(incident, part.by, &part.signature))
     });
     body_holds && cancel_holds
+}
+
+pub fn is_cancelled_by_thief(incident: &Incident, id: CommandId, entry: &Entry) -> bool {
+    let statement = Statement::Cancel(id, &entry.header);
+    entry.cancel.as_ref().is_some_and(|cancel| statement.is_by_thief(incident, cancel.by, &cancel.signature))
 }
 
 /// A hash that only this key can make.

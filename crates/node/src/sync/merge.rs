@@ -154,6 +154,7 @@ impl Replicating<'_> {
 
     /// The entry's signatures have been checked.
     pub(crate) fn merge_entry(&mut self, id: CommandId, entry: &Entry, source: Source) {
+        self.make_way_for_cancel(id, entry);
         let parts = |entry: &Entry| [(Part::Cancel, entry.cancel.is_some()), (Part::Body, entry.body.is_some())];
         let before = self.replica.commands().get(&id).cloned();
         for (part, _) in parts(entry).into_iter().filter(|&(_, is_there)| is_there) {

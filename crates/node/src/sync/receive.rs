@@ -199,7 +199,6 @@ impl Replicating<'_> {
                 self.replica.drop_word_of_expiry(id);
             }
             let is_new = self.replica.commands().get(&id).is_none_or(|known| known.body.is_none());
-            self.make_way_for_cancel(id, &entry);
             self.merge_entry(id, &entry, Some(origin.peer));
             self.weigh_copy(id, &signed, origin.peer, is_new);
             if is_new && entry.body.is_some() {

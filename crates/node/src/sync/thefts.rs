@@ -13,7 +13,7 @@ use super::Replicating;
 use crate::change::Change;
 use crate::peer::{Class, Cue, Outbox, Source};
 use crate::replica::{Call, is_mayday};
-use crate::signing::Statement;
+use crate::signing::is_cancelled_by_thief;
 use crate::wire::{Forgery, Message};
 
 /// An alarm outlasts the longest wait between two comparisons.
@@ -72,16 +72,16 @@ impl Replicating<'_> {
     /// A true cancellation takes the place of a thief's, which could not be passed on.
     pub(super) fn make_way_for_cancel(&mut self, id: CommandId, new: &Entry) {
         let held = self.replica.commands().get(&id).filter(|held| new.cancel.is_some() && held.cancel != new.cancel);
-        let Some((header, cancel)) = held.and_then(|held| Some((&held.header, held.cancel.as_ref()?))) else { return };
-        if *header == new.header
-            && Statement::Cancel(id, header).is_by_thief(self.incident, cancel.by, &cancel.signature)
-        {
+        if held.is_some_and(|held| held.header == new.header && is_cancelled_by_thief(self.incident, id, held)) {
             self.replica.drop_cancel(id);
         }
     }
 
     fn is_settled(&self, subject: Subject) -> bool {
-        matches!(subject, Subject::Command(id) if self.replica.commands().get(&id).is_some_and(|entry| entry.is_dead()))
+        let Subject::Command(id) = subject else { return false };
+        let has_ended =
+            |entry: &Entry| entry.expired || (entry.is_dead() && !is_cancelled_by_thief(self.incident, id, entry));
+        self.replica.commands().get(&id).is_some_and(has_ended)
     }
 
     /// At every tick.

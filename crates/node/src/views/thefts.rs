@@ -28,7 +28,7 @@ impl View<'_> {
                 (Statement::of_command(id, &entry.header, body?), id.issuer(), &body?.signature, "stolen_order", deed)
             }
         };
-        let is_stolen = self.incident.tree.was_robbed(unit) && statement.is_by_thief(self.incident, unit, signature);
+        let is_stolen = statement.is_by_thief(self.incident, unit, signature);
         is_stolen.then(|| {
             Doubt::new(code, format!("A relay that was stolen from {} {deed}. Ask your crew boss.", self.name(unit)))
         })

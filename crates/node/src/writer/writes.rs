@@ -312,7 +312,8 @@ impl Drafting<'_> {
 
     pub(super) fn cancelled(&self, id: CommandId, entry: &Entry) -> Entry {
         let sign = || Cancel { by: self.me, signature: Statement::Cancel(id, &entry.header).sign(self.signing_key) };
-        Entry { cancel: Some(entry.cancel.clone().unwrap_or_else(|| Arc::new(sign()))), ..entry.clone() }
+        let held = entry.cancel.clone().filter(|_| !crate::signing::is_cancelled_by_thief(self.incident, id, entry));
+        Entry { cancel: Some(held.unwrap_or_else(|| Arc::new(sign()))), ..entry.clone() }
     }
 
     fn draft_answer(&self, draft: &mut Draft, name: &str, reply: Answer) -> Outcome<Answered> {

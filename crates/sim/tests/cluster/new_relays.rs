@@ -173,3 +173,24 @@ fn what_a_thief_did_behind_a_ridge_is_refused_and_is_an_alarm_until_a_post_settl
         assert_eq!(cluster.at(DEVICE).roll_call(&genuine).command.doubts, []);
     }
 }
+
+#[test]
+fn a_post_that_took_a_thiefs_cancellation_before_the_news_has_the_alarm_and_can_settle_it() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    let order = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.run_for(20 * SECOND);
+    cluster.partition([&["ic"], &["ic2"]]);
+    let key = key_from(&mut cluster, "ic2", new_relay(STRIKE, true, None));
+    cluster.call(STRIKE, cancel(&order)).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.start_new(STRIKE, &key);
+    cluster.heal();
+    for post in ["ic", "ic2"] {
+        cluster.expect("the alarm", |cluster| alarms(cluster, post, "stolen_cancellation").contains(&order));
+    }
+    cluster.call("ic", cancel(&order)).unwrap();
+    for post in ["ic", "ic2"] {
+        cluster.expect("it is settled", |cluster| alarms(cluster, post, "stolen_cancellation").is_empty());
+        assert!(cluster.at(post).standing().is_empty());
+    }
+}
