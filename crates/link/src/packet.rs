@@ -79,6 +79,7 @@ pub enum Packet<'a> {
     /// A piece of a radio's answer to a dismissal.
     Protest(&'a [u8]),
     /// In answer to a hello that may have been meant for an earlier relay. It is signed, and so needs no seal.
+    /// Its digest goes first, to tell it from noise.
     NewKey(&'a [u8]),
 }
 
@@ -107,7 +108,7 @@ impl<'a> Packet<'a> {
             TERMS => Self::Terms(rest),
             DISMISSAL => Self::Dismissal(rest),
             SUMMONS => Self::Summons(rest),
-            NEW_KEY => Self::NewKey(rest),
+            NEW_KEY => Self::NewKey(rest.split_first_chunk().filter(|(check, proof)| **check == digest(proof))?.1),
             PROTEST => Self::Protest(rest),
             _ => return None,
         })
@@ -135,7 +136,7 @@ impl<'a> Packet<'a> {
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),
             Self::Summons(sealed) => join(&[SUMMONS], sealed),
-            Self::NewKey(proof) => join(&[NEW_KEY], proof),
+            Self::NewKey(proof) => [&[NEW_KEY][..], &digest(proof), proof].concat(),
             Self::Protest(sealed) => join(&[PROTEST], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
             Self::Hail(ref reach) => join(&[HAIL], &reach.to_bytes()),

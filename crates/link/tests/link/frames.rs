@@ -139,7 +139,7 @@ fn no_flipped_or_cut_frame_passes_or_spoils_the_real_one() {
 /// Mostly with a first byte and a length that get past the parser.
 fn junk() -> impl Strategy<Value = Vec<u8>> {
     let length = prop_oneof![0..6usize, 14..20usize, 46..50usize, 158..166usize, 0..2_000usize, Just(65_535)];
-    (prop_oneof![any::<u8>(), 0xc0..0xc7u8], length.prop_flat_map(|length| vec(any::<u8>(), length)))
+    (prop_oneof![any::<u8>(), 0xc0..0xc7u8, 0xcd..=0xcfu8], length.prop_flat_map(|length| vec(any::<u8>(), length)))
         .prop_map(|(first, rest)| [vec![first], rest].concat())
 }
 
