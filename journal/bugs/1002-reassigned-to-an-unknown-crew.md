@@ -12,10 +12,10 @@ A radio showed a reassignment to `nc41787`, its holder walked there, and it was 
 An order goes ahead of everything, and the additions of other divisions go last. An addition has the crew's key and address.
 
 ## Fix
-Such a reassignment does not bind the radio until it knows the crew, and later orders pass it. Each node that gets one asks its sender for the additions.
+A radio shows such a reassignment only once it knows the crew. That issuer's later orders wait behind it, for 40 s at most. Each node that gets one asks its sender for the additions.
 
 ## What failed
-To have the order wait its turn was weighed and ruled out, as its issuer's next evacuation would have waited up to 40 s behind it.
+The first fix let later orders pass at once, so that no evacuation would wait. The reassignment then entered out of its issuer's order, at seed 7076.
 
 ## Test
 `units::a_device_is_not_sent_to_an_added_crew_before_it_can_dial_that`. It was written with the fix, and not run without it.

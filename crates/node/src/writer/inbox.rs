@@ -114,12 +114,7 @@ impl Drafting<'_> {
         // A radio that has saved its retirement takes only the orders that had been waiting for it.
         let has_gone = replica.tree().is_retired(self.me) && !replica.leaving().contains(self.me.0);
         let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
-        // It must not walk off to an added crew that it can't dial. No later order waits for the news of that.
-        let can_go = |entry: &Entry| {
-            entry.body.iter().filter_map(|body| body.action.destination()).all(|crew| replica.tree().is_placed(crew))
-        };
-        let binds =
-            |id, entry: &Entry| replica.binds(id, entry, self.me) && can_go(entry) && !void.contains(&id) && counts(id);
+        let binds = |id, entry: &Entry| replica.binds(id, entry, self.me) && !void.contains(&id) && counts(id);
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)
     }
@@ -150,7 +145,13 @@ impl Drafting<'_> {
         // The last radio's card, which comes with the roster, may show a move that came after its reassignment.
         // Being ready is not enough, as an empty disk gets there alone.
         let lacks_card = !(self.progress.ready && self.saver.meta.filled) && self.replica.is_inherited(entry, self.me);
-        (self.progress.may_apply || self.surely_binds(id)) && !lacks_card && !self.replicator.hearsay().bars(id)
+        // Its holder must not walk off to an added crew that it can't dial.
+        let mut crews = entry.body.iter().filter_map(|body| body.action.destination());
+        let can_go = crews.all(|crew| self.replica.tree().is_placed(crew));
+        (self.progress.may_apply || self.surely_binds(id))
+            && can_go
+            && !lacks_card
+            && !self.replicator.hearsay().bars(id)
     }
 
     fn draft_delivery(&mut self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {
