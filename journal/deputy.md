@@ -58,6 +58,9 @@ The deputy's orders also wait behind that link's acknowledgments: their median w
 With three full divisions and ten deaths of `ic`, in the simulator, before telemetry went straight to the deputy, seed 1 gave 460 ms for `applied_ms`, 1,751 ms for `confirmed_ms`
 and 885 ms for a mayday, at p99. Every promise held.
 
+In calm, on `scenarios/division.toml` with seed 71, p99 without a deputy and with one was 499 and 513 ms for `applied_ms`, 1,379 and 1,258 ms for `confirmed_ms`, and 14,871 and 10,629 ms
+for positions. Those gain because each post passes on what its own link brought. Before that, three seeds gave 486 to 549 ms for `applied_ms` with a deputy, and 499 to 593 ms without.
+
 ## What failed
 
 - On a link of 256 kbps with 200 ms of jitter, frames came further out of order than an acknowledgment or the replay window can tell. In three draws of eight, the deputy refused
