@@ -61,13 +61,13 @@ the same too, down to the count of checks of each promise. Nothing in the node c
 The histories of 80 seeds were also judged again with three additions in the header that are never made, which shifts the slots of all but the first units. Their violations, extensions and waits for orders, critical events and positions were the same.
 
 Each rule has a history that keeps it and one that breaks it, made from the ideal incident in `crates/checker/tests/histories`. The conductor plays the whole shift change against stand-ins.
-**No real node has met these rules.** The old rules needed many corrections once the swarm ran, and these will too.
+No real node had met these rules by then. What happened when one did is [below](#when-real-nodes-met-the-rules).
 
 ## Where the bench had to choose
 
 | the plan does not say | the bench takes it that |
 | --- | --- |
-| which links a ring has after a change | it closes at once, in order of slot, when a unit arrives, saves a move, or is switched off |
+| which links a ring has after a change | it closes at once, in order of the nodes' own ids, when a unit arrives, saves a move, or is switched off |
 | what `ic2`'s status gives as its parent | none |
 | what a retirement's reply lists | each unit and device that it takes |
 | whether a retired radio's events stay in tallies | they leave the summary, as a revoked radio's do, and stay in the lists of events |
@@ -75,30 +75,52 @@ Each rule has a history that keeps it and one that breaks it, made from the idea
 | whether an order follows its target out of the issuer's unit | it does not, as with a device |
 | what the deputy holds while `ic` lives | the roster with presence, orders and maydays. Nothing else is read there at the check |
 
-## What must be wired up with the node's features
+## Wiring it to real nodes
 
-1. Narrow `Scenario::require_fixed_tree` as each feature lands. `sim/src/play.rs` and `drill/src/drill/mod.rs` call it, and `crates/cli/tests/drill.rs` tests it.
-2. Build the world from `Scenario::chart()`, and start only the nodes that exist. `Seating` takes a chart already. `World`, the air meter and `Nets::carries` in `sim`, and the rig,
-   emulator, meter and addresses in `drill`, still go by `init`'s tree.
-3. Map slots to the nodes' ids, by name. Every `Action` gives slots, and they differ from `init`'s ids as soon as there is a deputy or an addition.
-4. With `deputy`, make the incident with one. The link between the posts comes with its own rate, but `Scenario::settings` does not yet tell the nodes of it.
-5. Serve `Action::Tree`, which is `unreachable!` in `World::apply` and in the rig:
-   - `Change`: make the calls, with `key` for idempotency, and answer with `handle_tree_outcome`. An addition is the unit and each of its `Chart::newcomers`, under their
-     names, so it takes several calls. Keep the folders, as `Start` follows.
-   - `NewRelay`: start from the new folder next time.
-   - `Steal`: keep the process, let it ignore its revocation, and give it the unit's packets too. Its calls in flight end as they do at a kill.
-   - `CallStolen`: call that process.
-6. Have a unit's `status` name its new parent only once the move is saved. The conductor and the checker both go by that.
-7. Teach the checker the code of a radio that is enrolled in an added or moved crew, if it is not the crew's name and `-x1` (`Chart::crew_of_code`).
-8. Draw these steps in the swarm, and move the two files of `crates/scenario/tests/season/` to `scenarios/`.
-9. Let hosts share such a run, if it is wanted. `Conductor::shared` refuses it.
+| question | chosen | passed over |
+| --- | --- | --- |
+| who turns a change into requests | The conductor. A driver only hands a key to a node, and says where a unit is dialled | Each driver, as first planned. An addition takes a request for each node, with retries, and that would have been written twice |
+| when an addition's nodes start | Each as soon as it has its key. A key carries its unit's records, so a post that loses its disk halfway gets them back, and can finish | All at the end. That post would have refused the rest for good |
+| the order of a ring | By the ids that posts give, which the history records | By slot. A post starts at a random id, so the bench would have laid links that no node dials |
+| a stolen relay | A second process, which sends as the unit and gets a copy of its packets | A restart from a copy of the folder, which would have lost the thief its sessions |
+| a retirement whose post loses its disk | The radios stay on until the post shows it again | Switching them off anyway. They would stay on the roster, and every rule at the check would need an exception |
+| `up`, which has no plan | After the first change the emulator links any pair that talks, and applies the ridges itself | A new chart and conductor at each change. Slots would shift under running processes |
+
+Only the chosen ways were built. Moving the simulator onto slots left the 48 hashes of `traces` the same. Reading the drivers showed one fault in each: neither let a pair have its link
+the other way round, as it does when a ring shrinks to two.
+
+## When real nodes met the rules
+
+| drawn | seeds | wrong |
+| --- | ---: | ---: |
+| a deputy, first run | 1,200 | 7, of which 6 were the checker's |
+| moves, first run | 100 | 11 |
+| retirements, first run | about 100 | over 20, and one run never ended |
+| all five kinds, last run | 400 | 11: see [1090](bugs/1090-swarm-fails-on-a-changing-tree.md) |
+
+Most of the node's faults were one kind: a record that overtakes the addition of the unit that it names. A card took its device off the roster, a move took its crew out of the tree, and a reassignment
+sent a radio to a crew that it could not dial.
+
+The checker was wrong in these ways:
+
+- It took a radio's move and its crew's to be known together. They are two records with different sources, and a node can have either alone (`truth/seeming.rs`).
+- It had a moved unit's radios know of the move as soon as the unit did, though an order may be on its way to them.
+- It required word of `ic` for a whole roll call at the deputy, a name for a unit whose addition had not come, and the end of an order to a retired radio.
+- It held a stolen relay's earlier orders to stand, even those that the post never knew of.
+
+The first mend of the first was too wide. Its excuse never expired, and a disk that was lost after a read could excuse that read. A second reading caught it, and each excuse now has a history on either side of its edge.
+
+The swarm's own third draws only a deputy and additions. With all five kinds, one of the 33 gated seeds was late ([1092](bugs/1092-dead-parent-shows-as-up.md)), and at about one fault in 13 seeds
+nearly any change to the node would have failed the gate. The other kinds join `NOVELTIES` in `swarm/troubles.rs` once 1090 is closed.
 
 ## What the checker does not judge
 
-- The replies that do not exist yet: `units`, `record`, the alarms for a lost conflict or a stolen relay's deeds, a clash of names, and "needs a crew".
-- `retire --gone`, `unit address`, empty units, single resources, a deputy that is added later, and replacing a post. No step makes these.
-- An addition or a retirement that is lost with its post's disk. The bench goes on as if it stood, and will report what is missing.
+- `record`, the alarms for a stolen relay's deeds, a clash of names, and "needs a crew".
+- `retire --gone`, `unit address`, single resources, a deputy that is added later, and replacing a post. No step makes these.
+- Two posts that replace one relay, as the conductor would run the later and not the winner. Nor a radio that one post replaces as the other retires it. The swarm draws neither.
+- A unit that one post adds under a parent which the other retires. The bench switches the parent off, and moves the unit nowhere.
 - That a new or moved unit calls its picture current only after hearing its neighbours. That rule is kept for units that have stayed.
-- A double count that is smaller than the number of devices retired by then, as a summary's upper bound is all that have ever joined. The check at the end is exact.
-- A stale picture on a unit, once some move has lost to another and so is never saved.
+- A double count in a summary that is smaller than the number of devices retired by then, as its upper bound is all that have ever joined. Rosters, and the check at the end, are exact.
+- A stale picture within 60 s of any move, or once some move has lost to another and so is never saved.
 - News that crosses by a stolen relay while the new one is dead. The checker would call it impossible.
+- Any of this across several machines. `Scenario::fits` refuses it.

@@ -26,7 +26,7 @@ pub struct Args {
     /// Put every seed's crews or strike teams on shared channels
     #[arg(long, conflicts_with_all = ["RunArgs", "bad_links"])]
     pub nets: bool,
-    /// Let every seed draw these, and no other change to the incident [default: every third seed draws any]
+    /// Let every seed draw these, and no other change to the incident [default: every third seed draws deputy,add_unit]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
     /// Also write the report as JSON. A swarm's has `seeds`, and the lists `wrong` and `late`

@@ -20,7 +20,7 @@ impl Facts {
             let known = Vec::from_iter(shown.map(|(id, _, state)| (id, state)));
             let is_known = |id: Option<Id>| known.iter().any(|known| Some(known.0) == id);
             let new_relay =
-                self.faults.of(unit).losses.iter().find(|loss| loss.is_new_radio && loss.killed >= theft.sent);
+                self.faults.of(unit).losses.iter().find(|loss| loss.is_new_radio && loss.started >= theft.sent);
             let is_old = |call: &Call| call.node == unit && call.sent <= new_relay.map_or(NEVER, |loss| loss.killed);
             for issue in self.commands.issues.iter_mut().filter(|it| is_old(&it.call) && !is_known(it.value.id)) {
                 issue.call.is_stolen = true;
