@@ -98,6 +98,7 @@ impl Framing<'_> {
     fn review_net(&mut self, net: &mut Net) {
         let stood_in = std::mem::replace(&mut net.stands_in, net.access.stands_in(self.now));
         if net.stands_in && !stood_in {
+            net.invite_children(self.replica);
             let is_child = |&id: &NodeId| id != net.access.net();
             let children: Vec<NodeId> = self.peers_on(net, None).into_iter().filter(is_child).collect();
             children.into_iter().for_each(|child| net.access.invite(child));

@@ -28,16 +28,17 @@ impl Node {
         });
         let routine = if tree.is_crew(me) { ROUTINE_OF_DEVICES } else { ROUTINE_OF_CREWS };
         let home = if role == Role::Child { self.replica.parent() } else { settings.net_of(tree, me, role) };
-        let mut access = Access::new(told, me, role, home.unwrap_or(me), routine, self.random.random(), now);
-        if role == Role::Head {
-            let children = if tree.is_crew(me) { self.replica.members(me) } else { tree.child_set(me) };
-            children.iter().for_each(|child| access.invite(echelon_incident::NodeId(child)));
-        }
+        let access = Access::new(told, me, role, home.unwrap_or(me), routine, self.random.random(), now);
         self.endpoint.set_period(nets.radio, access.period());
         nets.all.retain(|net| net.role != role);
         nets.all.reserve_exact(1);
         let (answers, served_at) = (Default::default(), now + JOINING_FOR);
         nets.all.push(Net { role, access, answers, served_at, bulk_at: LONG_AGO, stands_in: false });
+        nets.all
+            .last_mut()
+            .filter(|_| role == Role::Head)
+            .into_iter()
+            .for_each(|net| net.invite_children(&self.replica));
     }
 
     /// For whatever the radio in this role has heard.

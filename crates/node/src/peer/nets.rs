@@ -7,6 +7,8 @@ use echelon_incident::{Incident, NodeId, Role};
 use echelon_link::RadioId;
 use echelon_turns::{Access, Letter};
 
+use crate::replica::Replica;
+
 pub struct Net {
     pub role: Role,
     pub access: Access,
@@ -23,6 +25,13 @@ pub struct Net {
 impl Net {
     /// Anyone can draw an answer, so the oldest gives way.
     const ANSWERS_MAX: usize = 32;
+
+    /// So that they need not all knock.
+    pub fn invite_children(&mut self, replica: &Replica) {
+        let (tree, head) = (replica.tree(), self.access.net());
+        let children = if tree.is_crew(head) { replica.members(head) } else { tree.child_set(head) };
+        children.iter().for_each(|child| self.access.invite(NodeId(child)));
+    }
 
     pub fn answer(&mut self, to: NodeId, bytes: Vec<u8>) {
         let letter = Letter { to: Some(to), bytes };
