@@ -1,6 +1,6 @@
 # Taking turns on a shared net
 
-> Shared channels were never finished, and their code is not in the product. This entry is kept for what was measured and learned.
+> This is the first attempt, whose code was lost. [Turns](turns.md) tells of the protocol that is in the product.
 
 A *net* is one half-duplex channel for a unit (its *head*), the unit's children and its *standby*. This is how the protocol came to be as it
 is, and where it still falls short. [The medium](medium.md) is its test bench.
