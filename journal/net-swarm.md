@@ -40,7 +40,9 @@ The limit began at a round of 10 s, reasoned from presence alone. That was far t
 | crews of 40 | 5.1 | 51 | one order in 1,600 never came |
 | crews of 18 at 9.6 kbps and 150 ms, before the two fixes | 9.8 | never | 29 in 720 never came |
 
-So it is 5 s. A limit of 2 s would refuse narrowband FM, on which the main job does work.
+A later build, on the same seed, broke promises with crews of 15 too, and with crews of 20 one order took 125 s. So single runs vary widely, and the manual has those later ones.
+
+The limit is 5 s. A limit of 2 s would refuse narrowband FM, on which the main job does work.
 
 ## On real processes
 

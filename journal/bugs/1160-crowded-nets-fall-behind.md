@@ -14,7 +14,7 @@ Two causes were found and mended: records that few stations lacked waited behind
 The rest is not traced. Seeds 19, 39, 47 and 80 of `--nets` were wrong both before and after those fixes.
 
 ## Fix
-None yet. `init` refuses a net whose round is over 5 s, and the manual advises 2 s.
+None yet. `init` refuses a net whose round is over 5 s, and the manual advises 1.5 s.
 
 ## Test
 `open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`. The roll call that names a leaver has no test of its own.
