@@ -30,4 +30,5 @@ Nothing was built. Accepting both keys was weighed, but a dialler must choose on
 None, as nothing has changed.
 
 ## Test
-`echelon sim` plays [1031-9112.toml](1031-9112.toml) and [1031-9075.toml](1031-9075.toml). Neither is a test yet.
+`echelon sim` plays [1031-9112.toml](1031-9112.toml) and [1031-9075.toml](1031-9075.toml). Neither is a test, as each rests on one draw.
+`new_relays::open_whichever_relay_is_started_works_when_both_posts_have_made_one` is expected to fail.

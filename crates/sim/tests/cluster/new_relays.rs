@@ -194,3 +194,17 @@ fn a_post_that_took_a_thiefs_cancellation_before_the_news_has_the_alarm_and_can_
         assert!(cluster.at(post).standing().is_empty());
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 1031")]
+fn open_whichever_relay_is_started_works_when_both_posts_have_made_one() {
+    for started in 0..2 {
+        let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+        cluster.partition([&["ic"], &["ic2"]]);
+        let keys = ["ic", "ic2"].map(|post| key_from(&mut cluster, post, new_relay(CREW, false, None)));
+        cluster.heal();
+        cluster.start_new(CREW, &keys[started]);
+        cluster.run_for(MINUTE);
+        assert!(reaches_command(&mut cluster, DEVICE), "bug 1031");
+    }
+}
