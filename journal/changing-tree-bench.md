@@ -96,7 +96,7 @@ the other way round, as it does when a ring shrinks to two.
 | a deputy, first run | 1,200 | 7, of which 6 were the checker's |
 | moves, first run | 100 | 11 |
 | retirements, first run | about 100 | over 20, and one run never ended |
-| all five kinds, last run | 400 | 11: see [1090](bugs/1090-swarm-fails-on-a-changing-tree.md) |
+| all five kinds, last run | 400 | 12: see [1090](bugs/1090-swarm-fails-on-a-changing-tree.md) |
 
 Most of the node's faults were one kind: a record that overtakes the addition of the unit that it names. A card took its device off the roster, a move took its crew out of the tree, and a reassignment
 sent a radio to a crew that it could not dial.
@@ -110,7 +110,7 @@ The checker was wrong in these ways:
 
 The first mend of the first was too wide. Its excuse never expired, and a disk that was lost after a read could excuse that read. A second reading caught it, and each excuse now has a history on either side of its edge.
 
-The swarm's own third draws only a deputy and additions. With all five kinds, one of the 33 gated seeds was late ([1092](bugs/1092-dead-parent-shows-as-up.md)), and at about one fault in 13 seeds
+The swarm's own third draws only a deputy and additions. With all five kinds, one of the 33 gated seeds was late ([1092](bugs/1092-dead-parent-shows-as-up.md)), and at about one fault in 14 seeds
 nearly any change to the node would have failed the gate. The other kinds join `NOVELTIES` in `swarm/troubles.rs` once 1090 is closed.
 
 ## What the checker does not judge
