@@ -33,7 +33,6 @@ mod peer;
 mod period;
 mod presence;
 mod recovery;
-mod repack;
 mod replica;
 mod router;
 mod signing;

@@ -15,8 +15,8 @@ use crate::counters::Counters;
 use crate::disk::{
     Batch, Effect, FORMAT_VERSION, Ledger, Logged, OwnWrites, Row, Table, put, put_clearing, put_receipts, write_mayday,
 };
-use crate::repack::repack;
 use crate::replica::Replica;
+use crate::replica::repack::repack;
 use crate::telemetry::AllPeaks;
 use crate::{Output, Write};
 use echelon_crdt::Incarnation;

@@ -8,7 +8,7 @@ use echelon_incident::NodeId;
 
 use super::backlog::Backlog;
 use super::{Class, Key, Part};
-use crate::repack::repack;
+use crate::replica::repack::repack;
 use crate::wire::{Age, Item, Message};
 
 /// The first and the latest frame to carry a key's present value.

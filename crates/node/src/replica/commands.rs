@@ -14,7 +14,7 @@ use echelon_incident::{NodeId, Topology};
 
 use super::Replica;
 use super::tree::is_evacuation;
-use crate::repack::repack;
+use crate::replica::repack::repack;
 
 type Contains = fn(&Topology, NodeId, NodeId) -> bool;
 

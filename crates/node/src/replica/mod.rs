@@ -11,6 +11,7 @@ pub mod limits;
 mod mayday_text;
 mod maydays;
 mod past;
+pub(crate) mod repack;
 mod retree;
 mod silences;
 mod start_order;
