@@ -57,13 +57,22 @@ fn a_mover_is_served_on_its_new_net_and_one_that_stays_on_its_old() {
 #[test]
 fn crews_that_share_a_channel_find_it_busier() {
     let shared = "{ at_s = 0, do = 'share_channel', nodes = { tier = 'crew', count = 4 } }";
-    let [apart, together] = [&[][..], &[shared]].map(|steps| play("key_up_ms = 1", steps).nets[&Tier::Crew].busy);
+    let [apart, together] =
+        [&[][..], &[shared]].map(|steps| play("kbps = 1000, key_up_ms = 1", steps).nets[&Tier::Crew].busy);
     assert!(together > 3.0 * apart, "{apart} apart, and {together} together");
 }
 
 #[test]
 fn devices_whose_receipts_die_with_their_head_dial_its_next_start() {
     let kill = "{ at_s = 30.7, do = 'kill', nodes = { tier = 'crew', count = 4 }, for_s = 0.1 }";
-    let (at_once, later) = reached(&play("hidden = 0.3", &[kill]));
-    assert_eq!(at_once + later, 12);
+    assert_eq!(play("hidden = 0.3", &[kill]).orders["everyone"].confirmed_ms.never, 0);
+}
+
+#[test]
+#[should_panic(expected = "after 60 s with a path")]
+fn open_devices_of_four_crews_on_one_slow_channel_show_as_present() {
+    let shared = "{ at_s = 0, do = 'share_channel', nodes = { tier = 'crew', count = 4 } }";
+    for key_up_ms in [1, 10, 30, 60, 100, 150] {
+        play(&format!("key_up_ms = {key_up_ms}"), &[shared]);
+    }
 }
