@@ -57,8 +57,13 @@ fn a_mover_is_served_on_its_new_net_and_one_that_stays_on_its_old() {
 #[test]
 fn crews_that_share_a_channel_find_it_busier() {
     let shared = "{ at_s = 0, do = 'share_channel', nodes = { tier = 'crew', count = 4 } }";
-    let [apart, together] =
-        [&[][..], &[shared]].map(|steps| play("kbps = 1000, key_up_ms = 1", steps).nets[&Tier::Crew].busy);
+    // Nets that take turns send less when they share, so this is for each byte that a device sends.
+    let [apart, together] = [&[][..], &[shared]].map(|steps| {
+        let report = play("kbps = 1000, key_up_ms = 1", steps);
+        let (busy, sent) = (report.nets[&Tier::Crew].busy, report.air_bytes_per_s[&Tier::Device].sent.unwrap());
+        println!("busy for {busy} of the time, and a device sends {sent} B/s");
+        busy / sent
+    });
     assert!(together > 3.0 * apart, "{apart} apart, and {together} together");
 }
 
