@@ -80,15 +80,26 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Beside other systems](peers.md)
 - [Scale: 44,821 nodes in one process, then ten times that](scale.md)
 
+## A tree that changes
+
+- [The tree as signed records](tree-as-records.md)
+- [A second command post](deputy.md)
+- [Replacing a relay](new-relays.md)
+- [The day's roster](the-days-roster.md)
+
 ## Shared channels
 
 - [The shared medium, and judging runs on it](medium.md)
 - [Taking turns on a shared net](nets.md)
 - [KISS modems](kiss.md)
 - [Nets between real processes, and the peer on them](net-emulator.md)
+- [Turns and broadcasts on a net](turns.md)
+- [Timers on a net](net-timers.md)
+- [The swarm on nets, and the limit on a round](net-swarm.md)
 
 ## The test bench
 
+- [What a swarm seed costs](cheaper-seeds.md)
 - [The simulator](simulator.md)
 - [The checker: judge with hindsight, keep it compact](checker.md)
 - [The radio emulator, and starting thousands of processes](emulator.md)
