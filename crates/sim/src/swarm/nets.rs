@@ -22,7 +22,7 @@ const LASTING: Choices = &[("for_s", &["3", "20", "75"])];
 /// The most crews that an incident may have for them to grow to their real size.
 const FULL_CREWS_MAX: u32 = 4;
 
-/// `text` is a valid scenario on private links, whose first three keys are those that every draft begins with.
+/// `text` is a valid scenario on private links.
 pub fn on_nets(seed: u64, text: &str) -> String {
     let plain: Scenario = text.parse().expect("the swarm draws valid scenarios");
     let (mut rng, mut shape) = (generator(seed, "swarm nets", 0), plain.shape.fan_outs());
@@ -30,7 +30,9 @@ pub fn on_nets(seed: u64, text: &str) -> String {
         shape[3] = 10;
     }
     let mut draft = Draft::new(rng, seed, shape, plain.duration_s as u32);
-    let mut parts = text.splitn(4, '\n').last().unwrap_or_default().split(STEP);
+    let is_written = |line: &str| ["shape =", "duration_s =", "seed ="].iter().any(|key| line.starts_with(key));
+    let rest: String = text.split_inclusive('\n').filter(|line| !is_written(line)).collect();
+    let mut parts = rest.split(STEP);
     draft.text.extend(parts.next());
     draft.table("net", NET, 0.25);
     draft.some(TIMING, 1.0);
@@ -59,13 +61,13 @@ pub fn on_nets(seed: u64, text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::swarm::scenario_text_with;
+    use crate::swarm::scenario_text;
 
     #[test]
     fn a_scenario_keeps_its_steps_and_some_gain_voice_or_a_shared_channel() {
         let mut texts = String::new();
         for seed in 0..500 {
-            let plain = scenario_text_with(seed, &[]);
+            let plain = scenario_text(seed);
             let text = on_nets(seed, &plain);
             let [before, after] =
                 [&plain, &text].map(|it| it.parse::<Scenario>().unwrap_or_else(|error| panic!("{error}\n{it}")));
