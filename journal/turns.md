@@ -70,3 +70,9 @@ It is not enough yet. [Bug 1130](bugs/1130-division-on-nets-is-slow-to-start.md)
 | a device never dialled its restarted head | its doubled receipt filled every turn |
 
 I expected carrier sense and hidden stations to be the hard part. Under 1% of the time is lost to collisions. Nearly every fault was one kind of traffic starving another.
+
+## A test that assumed carrier sense
+
+`crews_that_share_a_channel_find_it_busier` wanted four nets on one channel to be over three times as busy as one. With turns they are 2.8 times, as they send less when they share.
+We first divided by what a device sends, and got 2.999: that was the wrong measure, as it leaves out the heads. The test now divides the channel's use by all that one net sends in the same run.
+That is 0.99 for a net by itself and 3.89 for four. The scenario and the factor of three are as they were.

@@ -57,13 +57,16 @@ fn a_mover_is_served_on_its_new_net_and_one_that_stays_on_its_old() {
 #[test]
 fn crews_that_share_a_channel_find_it_busier() {
     let shared = "{ at_s = 0, do = 'share_channel', nodes = { tier = 'crew', count = 4 } }";
-    // Nets that take turns send less when they share, so this is for each byte that a device sends.
+    // Nets that take turns send less when they share. So this is the channel's use over what one crew's net itself sends.
     let [apart, together] = [&[][..], &[shared]].map(|steps| {
         let report = play("kbps = 1000, key_up_ms = 1", steps);
-        let (busy, sent) = (report.nets[&Tier::Crew].busy, report.air_bytes_per_s[&Tier::Device].sent.unwrap());
-        println!("busy for {busy} of the time, and a device sends {sent} B/s");
-        busy / sent
+        let air_of = |(tier, nodes): (Tier, f64)| nodes * report.air_bytes_per_s[&tier].sent.unwrap() * 8.0 / 1e6;
+        let all: f64 = [(Tier::Device, 12.0), (Tier::Crew, 4.0), (Tier::Strike, 2.0)].into_iter().map(air_of).sum();
+        let own = (all - 2.0 * report.nets[&Tier::Strike].busy) / 4.0;
+        report.nets[&Tier::Crew].busy / own
     });
+    println!("{apart} apart, and {together} together");
+    assert!((0.9..1.1).contains(&apart), "a net by itself is busy for {apart} times what it sends");
     assert!(together > 3.0 * apart, "{apart} apart, and {together} together");
 }
 
