@@ -31,9 +31,8 @@ pub fn on_nets(seed: u64, text: &str) -> String {
     }
     let mut draft = Draft::new(rng, seed, shape, plain.duration_s as u32);
     let is_written = |line: &str| ["shape =", "duration_s =", "seed ="].iter().any(|key| line.starts_with(key));
-    let rest: String = text.split_inclusive('\n').filter(|line| !is_written(line)).collect();
-    let mut parts = rest.split(STEP);
-    draft.text.extend(parts.next());
+    let mut parts = text.split(STEP);
+    draft.text.extend(parts.next().unwrap_or_default().split_inclusive('\n').filter(|line| !is_written(line)));
     draft.table("net", NET, 0.25);
     draft.some(TIMING, 1.0);
     let tiers = draft.pick(&TIERS);
