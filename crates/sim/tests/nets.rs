@@ -7,9 +7,13 @@ use echelon_sim::{Options, run};
 const ORDER: &str = "{ at_s = 30, do = 'command', nodes = 'ic', label = 'everyone' }";
 
 fn play(net: &str, steps: &[&str]) -> Report {
+    play_with(net, steps, &Options::default())
+}
+
+fn play_with(net: &str, steps: &[&str], options: &Options) -> Report {
     let (top, steps) = ("shape = '1x2x2x3'\nduration_s = 100\nload = { moves_per_h = 0 }", steps.join(", "));
     let text = format!("{top}\nstep = [{ORDER}, {steps}]\nnet = {{ tiers = ['crew', 'strike'], {net} }}");
-    let report = run(&text.parse::<Scenario>().unwrap(), &Options::default()).unwrap();
+    let report = run(&text.parse::<Scenario>().unwrap(), options).unwrap();
     assert!(report.ok, "{report}");
     report
 }
@@ -58,14 +62,15 @@ fn a_mover_is_served_on_its_new_net_and_one_that_stays_on_its_old() {
 fn crews_that_share_a_channel_find_it_busier() {
     let shared = "{ at_s = 0, do = 'share_channel', nodes = { tier = 'crew', count = 4 } }";
     // Nets that take turns send less when they share. So this is the channel's use over what one crew's net itself sends.
-    let [apart, together] = [&[][..], &[shared]].map(|steps| {
+    let [(busy_apart, apart), (busy_together, together)] = [&[][..], &[shared]].map(|steps| {
         let report = play("kbps = 1000, key_up_ms = 1", steps);
         let air_of = |(tier, nodes): (Tier, f64)| nodes * report.air_bytes_per_s[&tier].sent.unwrap() * 8.0 / 1e6;
         let all: f64 = [(Tier::Device, 12.0), (Tier::Crew, 4.0), (Tier::Strike, 2.0)].into_iter().map(air_of).sum();
         let own = (all - 2.0 * report.nets[&Tier::Strike].busy) / 4.0;
-        report.nets[&Tier::Crew].busy / own
+        let busy = report.nets[&Tier::Crew].busy;
+        (busy, busy / own)
     });
-    println!("{apart} apart, and {together} together");
+    assert!(busy_together > 2.0 * busy_apart, "busy for {busy_apart} apart, and {busy_together} together");
     assert!((0.9..1.1).contains(&apart), "a net by itself is busy for {apart} times what it sends");
     assert!(together > 3.0 * apart, "{apart} apart, and {together} together");
 }
@@ -73,7 +78,16 @@ fn crews_that_share_a_channel_find_it_busier() {
 #[test]
 fn devices_whose_receipts_die_with_their_head_dial_its_next_start() {
     let kill = "{ at_s = 30.7, do = 'kill', nodes = { tier = 'crew', count = 4 }, for_s = 0.1 }";
-    assert_eq!(play("hidden = 0.3", &[kill]).orders["everyone"].confirmed_ms.never, 0);
+    let file = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("receipts-that-die.jsonl");
+    let report = play_with("hidden = 0.3", &[kill], &Options { history: Some(file.clone()), ..Options::default() });
+    assert_eq!(report.orders["everyone"].confirmed_ms.never, 0);
+    // No wait is measured for a device whose path broke on the way, so the roll call itself is read too.
+    let history = std::fs::read_to_string(file).unwrap();
+    let lines = history.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let calls = lines.filter(|line| line["roll_call"]["node"] == "ic").map(|line| line["roll_call"].clone());
+    let last =
+        calls.rev().find(|call| call["command"]["kind"] == "evacuate" && call["command"]["target"] == "ic").unwrap();
+    assert_eq!(last["applied"], 12, "{last}");
 }
 
 #[test]
