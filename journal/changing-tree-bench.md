@@ -113,14 +113,31 @@ The first mend of the first was too wide. Its excuse never expired, and a disk t
 The swarm's own third draws only a deputy and additions. With all five kinds, one of the 33 gated seeds was late ([1092](bugs/1092-dead-parent-shows-as-up.md)), and at about one fault in 14 seeds
 nearly any change to the node would have failed the gate. The other kinds join `NOVELTIES` in `swarm/troubles.rs` once 1090 is closed.
 
+## Excuses that were withdrawn
+
+A second reader, a model, did not accept seven loosenings of the bench.
+
+| loosening | now |
+| --- | --- |
+| `once-failed/42.toml` was overwritten by a new draw of its seed | It is restored, and the new one is `tree-42.toml`. The gate could not parse names with `tree-`, and now plays those files too |
+| The swarm never had both posts replace one relay, which hid [1031](bugs/1031-wrong-answers-beside-a-running-thief.md) | It draws that again |
+| A holder walked back after ten refusals, which hid [1003](bugs/1003-lost-disk-beside-an-added-crew.md) | The holder stays |
+| Any two replacements of a relay excused an alarm | Both must precede the read, and the later post may not yet have heard of the first |
+| Any move excused every stale picture, for ever if it was never saved | It excuses only the posts and the divisions that it touches. An unsaved move ends once its unit must have heard of it, or the reader of that unit's retirement |
+| A unit whose new parent was retired could go to any parent | It may go only to the one before |
+| A retired unit's code was excused on every node | Only on a node that may not have heard of the addition by the retirement |
+
+Each of the last four has a history that failed under the old rule. No second reader has checked these mends. The counts of wrong seeds above, and those in 1090, were taken
+before them, so the last run's count is likely too low.
+
 ## What the checker does not judge
 
 - `record`, the alarms for a stolen relay's deeds, a clash of names, and "needs a crew".
 - `retire --gone`, `unit address`, single resources, a deputy that is added later, and replacing a post. No step makes these.
-- Two posts that replace one relay, as the conductor would run the later and not the winner. Nor a radio that one post replaces as the other retires it. The swarm draws neither.
+- A radio that one post replaces as the other retires it. The swarm does not draw that.
 - A unit that one post adds under a parent which the other retires. The bench switches the parent off, and moves the unit nowhere.
 - That a new or moved unit calls its picture current only after hearing its neighbours. That rule is kept for units that have stayed.
 - A double count in a summary that is smaller than the number of devices retired by then, as its upper bound is all that have ever joined. Rosters, and the check at the end, are exact.
-- A stale picture within 60 s of any move, or once some move has lost to another and so is never saved.
+- A stale picture within 60 s of a move's end, at a post or in a division that the move touches.
 - News that crosses by a stolen relay while the new one is dead. The checker would call it impossible.
 - Any of this across several machines. `Scenario::fits` refuses it.

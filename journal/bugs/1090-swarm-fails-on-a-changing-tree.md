@@ -3,7 +3,7 @@ Status: open
 # 1090: About one seed in 35 is wrong when the tree changes amid other faults
 
 ## Found by
-`echelon sim --season deputy,add_unit,move_unit,retire,replace_relay --swarm 7001..7400`, just before `582fb28e`. Twelve seeds were wrong.
+`echelon sim --season deputy,add_unit,move_unit,retire,replace_relay --swarm 7001..7400`, just before `582fb28e`. Twelve seeds were wrong. The bench then had [excuses that were later withdrawn](../changing-tree-bench.md#excuses-that-were-withdrawn), so the true rate is likely higher.
 
 ## How it showed
 

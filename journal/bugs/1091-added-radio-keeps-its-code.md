@@ -16,4 +16,4 @@ a team-mate who walked out must have carried the mayday, before it had the name 
 For a radio of an added crew, a node goes on asking its upstream, which does the same if it lacks the name (`sync/amend.rs`). What is awaited is not saved, so a restart ends the asking.
 
 ## Test
-`scenarios/once-failed/42.toml` failed before the fix. It rests on one draw of the losses.
+`scenarios/once-failed/tree-42.toml` failed before the fix. It rests on one draw of the losses.

@@ -8,7 +8,7 @@ use echelon_sim::swarm::{Tally, bad_link_text, scenario_text, scenario_text_with
 use echelon_sim::{Options, run, trace};
 use rayon::prelude::*;
 
-/// Each is named for the seed that drew it when it failed.
+/// Each is named for the seed that drew it when it failed, after `tree-` if it was drawn with changes to the tree.
 const ONCE_FAILED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/once-failed");
 
 const BAD_LINK_SEEDS: u64 = 4_000;
@@ -20,8 +20,8 @@ const BASELINE_HASH: &str = "5e3cf3c6954302ad";
 /// Standard errors. A node that is no worse goes past it once in 740 times.
 const ALLOWANCE: f64 = 3.0;
 
-fn once_failed(seed: u64) -> String {
-    fs::read_to_string(Path::new(ONCE_FAILED).join(format!("{seed}.toml"))).unwrap()
+fn once_failed(name: &str) -> String {
+    fs::read_to_string(Path::new(ONCE_FAILED).join(format!("{name}.toml"))).unwrap()
 }
 
 #[track_caller]
@@ -69,8 +69,13 @@ fn the_first_seeds_show_no_fault_without_their_guests() {
 #[test]
 fn scenarios_that_once_failed_show_no_fault() {
     let files = fs::read_dir(ONCE_FAILED).unwrap().map(|file| file.unwrap().path());
-    let seeds: Vec<u64> = files.map(|path| path.file_stem().unwrap().to_str().unwrap().parse().unwrap()).collect();
-    assert!(assert_no_fault(seeds.into_iter(), once_failed).seeds > 0);
+    let names = Vec::from_iter(files.map(|path| path.file_stem().unwrap().to_str().unwrap().to_owned()));
+    let (changing, fixed): (Vec<_>, Vec<_>) = names.iter().partition(|name| name.starts_with("tree-"));
+    for (prefix, names) in [("tree-", changing), ("", fixed)] {
+        println!("playing {prefix}SEED.toml");
+        let seeds = names.into_iter().map(|name| name[prefix.len()..].parse().unwrap());
+        assert!(assert_no_fault(seeds, |seed| once_failed(&format!("{prefix}{seed}"))).seeds > 0);
+    }
 }
 
 /// The most late runs that are still consistent with the baseline's rate, by a one-sided test of two proportions.
@@ -110,5 +115,5 @@ fn presence_settles_in_a_division_that_moves_have_shuffled() {
 /// One in twenty of these once counted a mover's last events in two divisions, in the moment after `ic` resumed.
 #[test]
 fn the_whole_counts_no_event_twice_while_a_division_has_yet_to_hear_of_a_move() {
-    assert_no_fault(1..=40, |seed| once_failed(8273).replace("seed = 8273", &format!("seed = {seed}")));
+    assert_no_fault(1..=40, |seed| once_failed("8273").replace("seed = 8273", &format!("seed = {seed}")));
 }

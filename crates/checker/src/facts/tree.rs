@@ -45,6 +45,13 @@ impl TreeLog {
         self.calls.iter().filter(|write| write.call.fate != Fate::Refused)
     }
 
+    /// The retirement of a moved unit's new parent, if `parent` is the one that it had before that move.
+    fn sent_back_by(&self, unit: NodeId, parent: NodeId) -> Option<Call> {
+        let &(saved, _, to) = self.saved_moves.iter().rfind(|saved| saved.1 == unit)?;
+        let retirement = self.changes().find(|write| write.value.listed.contains(&to))?;
+        (self.at(saved.saturating_sub(1)).parent(unit) == Some(parent)).then_some(retirement.call)
+    }
+
     /// The last call by `at` that replaced a unit's relay as stolen.
     pub fn theft(&self, unit: NodeId, at: Micros) -> Option<Call> {
         let thefts =
@@ -103,11 +110,8 @@ impl Facts {
             Groundwork::Moved { unit: name, parent } => {
                 let (unit, parent) = (self.setup.node(name)?, self.setup.node(parent)?);
                 let change = TreeChange::MoveUnit { unit, parent };
-                let last_move = self.tree.saved_moves.iter().rfind(|saved| saved.1 == unit);
-                let retirement =
-                    self.tree.changes().find(|it| last_move.is_some_and(|last| it.value.listed.contains(&last.2)));
                 let is_asked = self.tree.changes().any(|write| write.value.change == change);
-                if let Some(call) = retirement.map(|write| write.call).filter(|_| !is_asked) {
+                if let Some(call) = self.tree.sent_back_by(unit, parent).filter(|_| !is_asked) {
                     // The retirement of its new parent has beaten its move, and so moves it back.
                     self.tree.calls.push(Write { call, value: Reshaping { change, listed: Vec::new() } });
                 } else if !is_asked {

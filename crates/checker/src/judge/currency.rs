@@ -2,12 +2,12 @@
 
 use echelon_incident::NodeId;
 
-use crate::facts::Read;
 use crate::facts::pictures::Roster;
+use crate::facts::{Call, Read};
 use crate::findings::{Breach, Findings};
 use crate::history::Micros;
 use crate::report::Promise;
-use crate::spans::Spans;
+use crate::spans::{NEVER, Spans};
 use crate::time::{FAULT_LAG_MAX, GRACE, SECOND, Secs};
 use crate::truth::Truth;
 
@@ -31,10 +31,8 @@ pub fn judge(
     if !is_current && !read.is_final {
         let since = read.sent.saturating_sub(GRACE);
         let is_in_touch = |node| truth.steady(node, truth.post_in_charge(read.at)).covers(since, read.at);
-        // A move brings new units to hear from, for those that it moves and for those that they come among.
         let has_moved = || {
-            let mut moves = truth.tree.units().flat_map(|unit| truth.chains().transfers(unit));
-            moves.any(|moved| moved.call.sent <= read.at && moved.saved >= since)
+            is_near_a_move(truth, read, since)
                 || (truth.tree.is_device(read.node) && truth.placements.of(read.node).has_shifted(since, read.at))
         };
         // The other post keeps no picture stale, nor does a unit that is new or has gone.
@@ -55,6 +53,33 @@ pub fn judge(
             format!("{} gave its {what} as current, with no word of {name} since its start at {start}", shown())
         });
     }
+}
+
+/// Whether a unit may have been moving, since a time, within, into or out of the reader's division. That brings new units to
+/// hear from. A post is near every move.
+fn is_near_a_move(truth: &Truth, read: Read, since: Micros) -> bool {
+    let (chains, own) = (truth.chains(), truth.units_above(read.node));
+    let is_near = |unit| {
+        truth.tree.is_post(read.node)
+            || chains.ever_above(unit).iter().any(|above| !truth.tree.is_post(*above) && own.contains(above))
+    };
+    let heard = |call: Call, node| {
+        truth.heard_by(node, call.node, truth.facts.faults.of(call.node).over_by(call.sent, call.done))
+    };
+    truth.tree.units().any(|unit| {
+        chains.transfers(unit).iter().any(|moved| {
+            // One that is never saved has lost by when its unit has heard of it, or the reader of that unit's retirement.
+            let ended = match moved.saved {
+                NEVER => {
+                    heard(moved.call, unit).min(chains.retirement(unit).map_or(NEVER, |call| heard(call, read.node)))
+                }
+                saved => saved,
+            };
+            moved.call.sent <= read.at
+                && ended >= since
+                && (own.contains(&unit) || is_near(moved.from) || is_near(moved.to))
+        })
+    })
 }
 
 /// Whether a team or division may have had no one in it at a read. It then keeps no one stale.

@@ -11,11 +11,12 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
     let faults = &truth.facts.faults;
     for ((node, code), [first, last]) in &truth.facts.codes.0 {
         if let Some(unit) = truth.tree.added_by_code(code) {
-            // A node that was away gets the present tree, and not its history.
-            if truth.chains().retirement(unit).is_some_and(|call| call.sent <= last.at) {
+            let named = truth.chains().addition(unit).map_or(NEVER, |call| truth.heard_of(call, *node));
+            // A node that was away from the addition until the retirement gets the present tree, and not its history.
+            if truth.chains().retirement(unit).is_some_and(|call| call.sent <= last.at.min(named)) {
                 continue;
             }
-            let is_due = truth.chains().addition(unit).is_some_and(|call| truth.heard_of(call, *node) < last.sent);
+            let is_due = named < last.sent;
             findings.check_as(
                 Breach::unsettled_if(last.is_final),
                 Promise::Converged,

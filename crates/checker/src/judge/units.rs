@@ -3,9 +3,8 @@
 use echelon_incident::NodeId;
 
 use crate::chart::TreeChange;
-use crate::facts::tree::Reshaping;
 use crate::facts::units::UnitList;
-use crate::facts::{Call, Fate, Write};
+use crate::facts::{Call, Fate};
 use crate::findings::{Breach, Findings};
 use crate::report::Promise;
 use crate::truth::Truth;
@@ -20,9 +19,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
             truth.tree.units().for_each(|unit| judge_sample(truth, list, unit, findings));
         }
         for &unit in &list.alarms {
-            let is_new_relay = |write: &&Write<Reshaping>| matches!(write.value.change, TreeChange::ReplaceRelay { unit: of, .. } if of == unit);
-            let has_cause =
-                may_have_lost_a_move(truth, unit, list) || truth.facts.tree.changes().filter(is_new_relay).count() > 1;
+            let has_cause = may_have_lost_a_move(truth, unit, list) || may_have_lost_a_relay(truth, unit, list);
             findings.check(Promise::Converged, has_cause, || what("had no cause for an alarm about", unit));
         }
         for &unit in contested.iter().filter(|_| list.read.is_final && truth.tree.is_post(list.read.node)) {
@@ -84,14 +81,28 @@ fn judge_sample(truth: &Truth, list: &UnitList, unit: NodeId, findings: &mut Fin
     findings.check_as(Breach::Late, Promise::Converged, !is_behind, || what("60 s after a post had changed that"));
 }
 
+fn may_not_have_seen(truth: &Truth, one: Call, later: Call) -> bool {
+    one.sent <= later.sent && truth.heard_of(one, later.node) >= later.sent
+}
+
+/// Whether, by a read, a post had replaced the unit's relay when it may not have known of an earlier replacement.
+fn may_have_lost_a_relay(truth: &Truth, unit: NodeId, list: &UnitList) -> bool {
+    let calls = Vec::from_iter(truth.facts.tree.changes().filter_map(|write| match write.value.change {
+        TreeChange::ReplaceRelay { unit: of, .. } if of == unit && write.call.sent <= list.read.at => Some(write.call),
+        _ => None,
+    }));
+    calls
+        .iter()
+        .enumerate()
+        .any(|(place, &one)| calls[place + 1..].iter().any(|&later| may_not_have_seen(truth, one, later)))
+}
+
 /// Whether, by a read, the unit had been moved twice, or had been moved and it or that parent retired.
 fn may_have_lost_a_move(truth: &Truth, unit: NodeId, list: &UnitList) -> bool {
     let (chains, is_made) = (truth.chains(), |call: Call| call.sent <= list.read.at);
     let moves = || chains.transfers(unit).iter().filter(|moved| is_made(moved.call));
-    let may_not_have_seen =
-        |one: Call, later: Call| one.sent <= later.sent && truth.heard_of(one, later.node) >= later.sent;
     moves().enumerate().any(|(place, moved)| {
-        moves().skip(place + 1).any(|later| may_not_have_seen(moved.call, later.call))
+        moves().skip(place + 1).any(|later| may_not_have_seen(truth, moved.call, later.call))
             || [unit, moved.to].iter().any(|&node| chains.retirement(node).is_some_and(is_made))
     })
 }

@@ -304,3 +304,60 @@ fn a_history_with_changes_reads_back_from_json() {
         }
     }
 }
+
+fn may_be_stale(mut history: History, node: &str, at: Micros) -> bool {
+    history.read_again(node, at, |reply| matches!(reply, echelon_api::Reply::Maydays(_)));
+    alter!(history, node, at..at + s(1), Maydays(list) => list.stale = true);
+    !history.report().promises[&Promise::CaughtUp].examples.iter().any(|it| it.contains("as stale, after 60 s"))
+}
+
+#[test]
+fn a_move_excuses_a_stale_picture_only_in_its_own_divisions() {
+    let moved = || History::of(Plot { changes: vec![(s(80), moving("d2-s1-c2", "d2-s2"))], ..Plot::default() });
+    for (node, is_near) in [("ic", true), ("d2", true), ("d2-s2-c2-u1", true), ("d1", false), ("d1-s2-c2-u1", false)] {
+        assert_eq!(may_be_stale(moved(), node, s(95)), is_near, "{node}");
+    }
+}
+
+#[test]
+fn a_move_that_has_lost_excuses_a_stale_picture_no_more() {
+    let contested = |at| {
+        let changes = vec![(at, moving("d2-s1-c2", "d2-s2"))];
+        let mut history = History::of(Plot { ic_dead: Some(s(26)..s(95)), changes, ..Plot::default() });
+        history.add(tree_call(at + s(1), "ic2", moving("d2-s1-c2", "d1-s2"), Vec::new()));
+        may_be_stale(history, "d2", s(290))
+    };
+    assert!(contested(s(190)) && !contested(s(110)));
+}
+
+#[test]
+fn a_unit_whose_new_parent_is_retired_may_go_back_only_to_the_one_before() {
+    let goes_to = |parent: &str| {
+        let mut history = History::of(Plot { changes: vec![(s(10), moving("d2-s1-c2", "d1-s2"))], ..Plot::default() });
+        history.add(tree_call(s(19) + 7, "ic", TreeChange::Retire { unit: "d1-s2".into() }, vec!["d1-s2".into()]));
+        history.0.retain(|record| record.at_us < s(25));
+        let entry = Entry::Groundwork(Groundwork::Moved { unit: "d2-s1-c2".into(), parent: parent.into() });
+        history.checker().feed(&Record { at_us: s(25), entry })
+    };
+    goes_to("d2-s1").unwrap();
+    assert!(goes_to("d2-s2").unwrap_err().0.contains("where no post was asked to move it"));
+}
+
+#[test]
+fn a_retired_unit_goes_by_its_code_only_where_its_addition_may_have_been_missed() {
+    let is_excused = |retired_at| {
+        let (unit, code) = ("d2-s2-c3", "crew-4242");
+        let mut history = with_new_crew(s(3));
+        history
+            .note(s(141), Entry::Groundwork(Groundwork::Numbered { unit: unit.into(), id: 4242, code: code.into() }));
+        history.add(tree_call(retired_at, "ic", TreeChange::Retire { unit: unit.into() }, vec![unit.into()]));
+        history.read_again("d2", s(220), |reply| matches!(reply, echelon_api::Reply::Roster(_)));
+        alter!(history, "d2", s(220)..s(221), Roster(roster) => {
+            roster.members.iter_mut().filter(|member| member.crew == unit).for_each(|member| member.crew = code.into())
+        });
+        history.0.retain(|record| record.at_us < s(221));
+        !history.report().promises[&Promise::Converged].examples.iter().any(|it| it.contains("had only the code"))
+    };
+    assert!(is_excused(s(195)));
+    assert!(!is_excused(s(215)));
+}

@@ -2,7 +2,7 @@
 
 use echelon_api::{Doubt, Reply, Request, Unit, Units};
 use echelon_checker::Promise;
-use echelon_checker::chart::Chart;
+use echelon_checker::chart::{Chart, TreeChange};
 use echelon_checker::history::{Entry, Micros, Outcome, Record};
 
 use crate::History;
@@ -66,4 +66,25 @@ fn a_move_that_loses_is_an_alarm_and_no_other_is() {
     };
     contested(&["d2-s1-c2"]).passes();
     contested(&[]).breaks(&[Promise::Converged], "had no alarm for the lost move of d2-s1-c2");
+}
+
+#[test]
+fn two_new_relays_are_cause_for_an_alarm_only_once_they_may_have_conflicted() {
+    let has_cause = |post, replaced_at, read_at| {
+        let mut history = History::of(Plot { ic_dead: Some(s(26)..s(95)), ..Plot::default() });
+        for (post, at) in [("ic", s(110)), (post, replaced_at)] {
+            history.add(tree_call(
+                at,
+                post,
+                TreeChange::ReplaceRelay { unit: "d2-s2".into(), stolen: false },
+                Vec::new(),
+            ));
+        }
+        let report = history.with_units("ic", read_at, 0, &["d2-s2"]).report();
+        !report.promises[&Promise::Converged].examples.iter().any(|it| it.contains("had no cause"))
+    };
+    assert!(has_cause("ic2", s(115), s(120)));
+    assert!(!has_cause("ic2", s(115), s(114)), "the second had yet to be made");
+    assert!(!has_cause("ic", s(115), s(120)), "one post made both");
+    assert!(!has_cause("ic2", s(175), s(180)), "the second post had heard of the first");
 }

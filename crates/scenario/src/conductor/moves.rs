@@ -4,9 +4,9 @@
 //! `reassign`, a restart), the device's status decides. A device that lost its disk may have forgotten a move, though,
 //! and has not walked back for that. If the crew that it names is out of its radio's reach, its user asks it to join
 //! the one that it is with. It may learn of such a move only later, so its user also looks at it from then on, and does
-//! the same when it says that it hears a strange crew. If it has lost all word of that crew, and gets none, its user walks back.
+//! the same when it says that it hears a strange crew.
 
-use echelon_api::{CommandKind, ErrorCode, Inbox, Reply, Request, Status};
+use echelon_api::{CommandKind, Inbox, Reply, Request, Status};
 use echelon_incident::NodeId;
 
 use super::observers::RETRY_AFTER;
@@ -19,7 +19,6 @@ use crate::{Micros, Outcome, SECOND};
 const LOCATE_EVERY: Micros = 2 * SECOND;
 const GLANCE_EVERY: Micros = 5 * SECOND;
 const REJOIN_AGAIN_AFTER: Micros = SECOND;
-const REJOINS_MAX: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Trail {
@@ -30,8 +29,6 @@ pub(super) struct Trail {
     /// Its user looks at it now and then.
     is_watched: bool,
     reassignments: usize,
-    /// How often it has not known the crew that it was to rejoin.
-    vain_rejoins: u32,
 }
 
 impl Conductor {
@@ -107,12 +104,6 @@ impl Conductor {
                 self.locate(at, device);
             }
             Outcome::Unknown => self.locate(at, device),
-            Outcome::Refused(error) if error.code == ErrorCode::NotFound && self.contact(device).trail.lost => {
-                let trail = &mut self.contact(device).trail;
-                trail.vain_rejoins += 1;
-                trail.lost = !trail.vain_rejoins.is_multiple_of(REJOINS_MAX);
-                self.locate(at + REJOIN_AGAIN_AFTER, device);
-            }
             _ if self.contact(device).trail.lost => self.locate(at + REJOIN_AGAIN_AFTER, device),
             _ => {}
         }

@@ -111,10 +111,6 @@ impl Season<'_> {
     pub(super) fn step(&mut self, at_s: f64, verb: &str, issuer: &str, node: &str) {
         // A history goes by names, so it can't tell that the deputy has retired a radio which `ic` had just replaced.
         let issuer = if verb == "retire" && self.draft.text.contains("do = \"replace\"") { "ic" } else { issuer };
-        // Of two relays that the posts make for one unit, the conductor would run the later, and not the winner.
-        let has_replaced =
-            |post: &&str| self.draft.text.contains(&format!("{verb:?}\nnodes = {node:?}\nissuer = {post:?}"));
-        let issuer = ["ic", "ic2"].into_iter().filter(|_| verb == "replace_relay").find(has_replaced).unwrap_or(issuer);
         self.draft.begin_step(at_s, verb);
         self.draft.word("nodes", node);
         self.draft.word("issuer", issuer);
