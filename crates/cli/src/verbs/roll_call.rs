@@ -55,6 +55,7 @@ impl Goal {
             && roll_call.maybe_left.is_empty()
             && roll_call.maybe_targets.is_empty()
             && roll_call.partial.is_none()
+            && roll_call.command.doubts.iter().all(|doubt| doubt.code != "stolen_cancellation")
             && (!is_cancelled || roll_call.released.iter().all(|released| released.had_cancellation));
         match self {
             Self::Delivery => is_known && roll_call.targets > 0 && roll_call.applied == roll_call.targets,
@@ -251,4 +252,21 @@ fn row<'a>(name: &'a str, seen: &'a LastSeen, at: usize) -> [Cow<'a, str>; 5] {
     let Some(crew) = seen.crew[at] else { return [name, "", "", "", ""].map(Cow::from) };
     let [position, since] = last_position(seen.lat[at], seen.lon[at], seen.age_ms[at]).map(Cow::from);
     [name.into(), (&seen.crews[crew as usize]).into(), yes_or_no(seen.present[at]).into(), position, since]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_wait_succeeds_on_an_order_that_a_thief_has_cancelled() {
+        let reply = serde_json::json!({
+            "id": "ic.1.00000000.1", "issuer": "ic", "kind": "evacuate", "target": "ic", "text": "", "state": "standing",
+            "targets": 2, "applied": 2, "accepted": 0, "unable": [], "pending": [], "left": [], "next": "",
+        });
+        let mut roll_call: RollCall = serde_json::from_value(reply).unwrap();
+        assert!(Goal::Delivery.is_met(&roll_call));
+        roll_call.command.doubts.push(echelon_api::Doubt::new("stolen_cancellation", "Give it again."));
+        assert!(!Goal::Delivery.is_met(&roll_call));
+    }
 }
