@@ -53,7 +53,11 @@ impl Receipts {
     pub const CREWS: u8 = 40;
     /// The same for its cancellation.
     pub const CREWS_ENDED: u8 = 41;
-    pub const RUNGS: u8 = 42;
+    /// Those whom an earlier release enrolled, with no record of whether the command had expired by then.
+    pub const UNDATED: u8 = 42;
+    /// Those who had yet to confirm another cancellation of this issuer's when that was swept. This command stays for them.
+    pub const IN_ARREARS: u8 = 43;
+    pub const RUNGS: u8 = 44;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.
