@@ -46,6 +46,17 @@ fn link_key(key: &VerifyingKey) -> [u8; 32] {
     key.to_montgomery().0
 }
 
+impl TreeChange {
+    /// That of the relay which it makes.
+    pub fn link_key(&self) -> Option<[u8; 32]> {
+        VerifyingKey::from_bytes(self.key()?).ok().as_ref().map(link_key)
+    }
+}
+
+pub fn is_signed(key: &[u8; 32], message: &[u8], signature: &Signature) -> bool {
+    VerifyingKey::from_bytes(key).is_ok_and(|key| key.verify_strict(message, signature).is_ok())
+}
+
 fn certified(node: NodeId, link_key: &[u8; 32]) -> Vec<u8> {
     [b"echelon 1 certificate".as_slice(), &node.0.to_le_bytes(), link_key].concat()
 }
@@ -108,12 +119,12 @@ impl Credentials {
     }
 
     /// Likewise for a unit's next relay.
-    pub fn for_new_relay(&self, unit: NodeId, salt: [u8; 8]) -> (Act, Self) {
+    pub fn for_new_relay(&self, unit: NodeId, salt: [u8; 8], after_theft: bool) -> (Act, Self) {
         let mut hasher = blake3::Hasher::new_derive_key("echelon 1 new relay");
         hasher.update(&self.secret).update(&layout::to_bytes::<EnrolledKey>(&(unit, salt)));
         let secret = SigningKey::from_bytes(hasher.finalize().as_bytes());
         (
-            Act::Replace { key: secret.verifying_key().to_bytes(), salt },
+            Act::Replace { key: secret.verifying_key().to_bytes(), salt, after_theft },
             Self::certify(unit, &secret, &self.signing_key()),
         )
     }
@@ -250,7 +261,14 @@ impl PublicKeys {
     /// Whether it is the key of a relay that has been replaced. One that is unknown may be a later relay's.
     pub fn is_replaced(&self, tree: &Topology, unit: NodeId, key: &[u8; 32]) -> bool {
         tree.last_replacement(unit).is_some()
-            && self.all_of(tree, unit).skip(1).any(|earlier| link_key(&earlier) == *key)
+            && self.all_of(tree, unit).any(|known| link_key(&known) == *key)
+            && !self.serving_link_keys(tree, unit).contains(key)
+    }
+
+    /// The keys of the relays that work for a unit. There are several only while replacements are rivals.
+    pub fn serving_link_keys(&self, tree: &Topology, unit: NodeId) -> Vec<[u8; 32]> {
+        let rivals = tree.serving_replacements(unit).skip(1).filter_map(|rival| rival.link_key());
+        self.unit_link_key(tree, unit).into_iter().chain(rivals).collect()
     }
 
     /// The X25519 key with which a unit answers handshakes.

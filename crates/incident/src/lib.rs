@@ -28,7 +28,7 @@ pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use channels::Channels;
 pub use deputy::DEPUTY_NAME;
 pub use id_set::IdSet;
-pub use keys::{Authority, Credentials, PublicKeys, RadioSignature, mark_test, sign_marked};
+pub use keys::{Authority, Credentials, PublicKeys, RadioSignature, is_signed, mark_test, sign_marked};
 pub use listings::{Amounts, Listing, Listings};
 pub use nets::{NetSettings, Role};
 pub use ranges::Ranges;

@@ -3,11 +3,13 @@
 //! An addition and a retirement stand for good. A unit's parent and its address are *registers*: a change to one names the
 //! changes that its post had seen, and takes their place. So only the present is kept, and two that are both left are in conflict.
 
-use ed25519_dalek::Signature;
+use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, Decode, Encode, layouts};
-use crate::{Credentials, DEPUTY_NAME, IdSet, Incident, NodeId, Topology, address, mark_test, name, sign_marked};
+use crate::{
+    Credentials, DEPUTY_NAME, IdSet, Incident, NodeId, Topology, address, is_signed, mark_test, name, sign_marked,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Act {
@@ -32,12 +34,18 @@ pub enum Act {
         key: [u8; 32],
         /// With the post's secret, it gives the relay's.
         salt: [u8; 8],
+        /// Whether the relay before it was stolen.
+        after_theft: bool,
     },
     /// A stolen relay's key. Of its signatures, only those that the post knew of stay valid.
     Distrust {
         key: [u8; 32],
         /// Their [digests](signature_digest), sorted.
         kept: Vec<[u8; 12]>,
+    },
+    /// A new relay's own word that it is the one that was started, and not the rivals that the change has seen.
+    Claim {
+        key: [u8; 32],
     },
 }
 
@@ -86,8 +94,9 @@ layouts! { Signed:
         1 = Move { parent: NodeId, formers: Vec<NodeId>, bound: u32 },
         2 = Address { 0: String },
         3 = Retire { 0: Box<Retirees> },
-        4 = Replace { key: [u8; 32], salt: [u8; 8] },
+        4 = Replace { key: [u8; 32], salt: [u8; 8], after_theft: bool },
         5 = Distrust { key: [u8; 32], kept: Vec<[u8; 12]> },
+        6 = Claim { key: [u8; 32] },
     }
 }
 
@@ -122,11 +131,22 @@ impl TreeChange {
     /// How many generations a change names. It takes the place of any that is older, seen or not.
     pub const GENERATIONS_NAMED: u32 = 4;
 
+    /// How many relays one claim can shut out.
+    pub(crate) const RIVALS_MAX: usize = 16;
+
     /// It comes after all that `tree` holds. One change makes a record of its own under each [mark](sign_marked).
     pub fn sign(tree: &Topology, unit: NodeId, act: Act, post: &Credentials, mark: &[u8]) -> Self {
         let seen = tree.seen_by(unit, &act);
         let unsigned = Self { unit, by: post.node, act, seen, signature: [0; 64].into() };
         Self { signature: sign_marked(&post.signing_key(), mark, &unsigned.signed_bytes()), ..unsigned }
+    }
+
+    /// By a unit's relay, over all its rivals in `tree`.
+    pub fn claim(tree: &Topology, unit: NodeId, relay: &SigningKey) -> Self {
+        let key = relay.verifying_key().to_bytes();
+        let seen = tree.rivals_of(unit, &key).map(|rival| rival.version()).take(Self::RIVALS_MAX).collect();
+        let unsigned = Self { unit, by: unit, act: Act::Claim { key }, seen, signature: [0; 64].into() };
+        Self { signature: relay.sign(&unsigned.signed_bytes()), ..unsigned }
     }
 
     fn signed_bytes(&self) -> Vec<u8> {
@@ -149,6 +169,10 @@ impl TreeChange {
 
     /// This is transitive, so what is left is the same in whatever order changes come.
     pub fn supersedes(&self, other: &Self) -> bool {
+        if self.claimant().is_some() {
+            let [ours, theirs] = [self, other].map(|claim| (claim.seen.len(), claim.id()));
+            return self.act == other.act && ours > theirs;
+        }
         self.unit == other.unit
             && self.act.rivals(&other.act)
             // An earlier relay's key must still check what it signed.
@@ -173,6 +197,16 @@ impl TreeChange {
     /// The key that it gives to its unit's relay.
     pub fn key(&self) -> Option<&[u8; 32]> {
         if let Act::Add { key, .. } | Act::Replace { key, .. } = &self.act { Some(key) } else { None }
+    }
+
+    /// For a claim, the key that makes it.
+    pub fn claimant(&self) -> Option<&[u8; 32]> {
+        if let Act::Claim { key } = &self.act { Some(key) } else { None }
+    }
+
+    /// Whether it says that one of its unit's relays was stolen.
+    pub fn tells_of_theft(&self) -> bool {
+        matches!(self.act, Act::Distrust { .. } | Act::Replace { after_theft: true, .. })
     }
 
     pub fn is_replacement(&self) -> bool {
@@ -229,6 +263,9 @@ impl TreeChange {
             Act::Address(address) => is_address(address),
             Act::Replace { .. } => !tree.is_post(self.unit),
             Act::Distrust { kept, .. } => !tree.is_post(self.unit) && kept.is_sorted(),
+            Act::Claim { .. } => {
+                !tree.is_post(self.unit) && self.by == self.unit && self.seen.len() <= Self::RIVALS_MAX
+            }
             Act::Retire(retirees) => {
                 let Retirees { units, devices, left, .. } = &**retirees;
                 let are_lower_units = |ids: &IdSet| {
@@ -245,6 +282,10 @@ impl TreeChange {
 
     pub fn is_genuine(&self, incident: &Incident) -> bool {
         let Incident { tree, keys, .. } = incident;
-        tree.is_post(self.by) && keys.is_by(tree, self.by, &self.signed_bytes(), &self.signature)
+        let bytes = self.signed_bytes();
+        match self.claimant() {
+            Some(key) => tree.replacement_with(self.unit, key).is_some() && is_signed(key, &bytes, &self.signature),
+            None => tree.is_post(self.by) && keys.is_by(tree, self.by, &bytes, &self.signature),
+        }
     }
 }

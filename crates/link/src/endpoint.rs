@@ -18,6 +18,7 @@ use crate::offers::Offer;
 use crate::packet::{Ask, Digest, Packet, ShortNumber, digest};
 use crate::radios::{Address, RadioId, Radios};
 use crate::retry::{Asking, HandshakeRetries};
+use crate::rivals::FirstStarts;
 use crate::session::{Frame, Grant, Session, Unreadable};
 use crate::terms::{Cause, Mismatch, Terms};
 use crate::{SECOND, Time};
@@ -89,6 +90,7 @@ pub struct Endpoint<T> {
     /// How many resets each address has earned since its last hello.
     unheeding: BTreeMap<Address, u32>,
     dismissals: Pieces,
+    first_starts: FirstStarts,
     net_key: Option<Box<NetKey>>,
 }
 
@@ -105,6 +107,7 @@ impl<T> Endpoint<T> {
             mismatch: None,
             unheeding: BTreeMap::new(),
             dismissals: Pieces::default(),
+            first_starts: FirstStarts::default(),
             net_key: None,
         }
     }
@@ -168,10 +171,11 @@ impl<T> Endpoint<T> {
     pub fn dial(&mut self, now: Time, unit: NodeId) -> Option<(Transmit, Time)> {
         let link = self.links.entry(unit).or_default();
         if link.dial.is_none() {
-            let dial = self.identity.dial(unit, link.ticket)?;
-            link.dial = Some(Box::new(Dialling { dial, began: now, terms_at: now + TERMS_AFTER }));
+            let keys = self.identity.directory.keys_to_dial(unit);
+            let dials = keys.into_iter().map(|key| self.identity.dial(key, link.ticket)).collect::<Option<_>>()?;
+            link.dial = Some(Box::new(Dialling { dials, began: now, terms_at: now + TERMS_AFTER }));
         }
-        let dial = &mut link.dial.as_mut()?.dial;
+        let dial = link.dial.as_mut()?.next()?;
         let bytes = Packet::Hello(dial.copies, &dial.hello).to_bytes();
         dial.copies = dial.copies.wrapping_add(1);
         let air_time = self.radios.air_time(link.address, bytes.len());
@@ -210,9 +214,23 @@ impl<T> Endpoint<T> {
     }
 
     /// On a unit's new relay, to go with a hello. A peer that has lost the news would go on taking the old relay for this one.
-    pub fn prove_new_key(&self, unit: NodeId) -> Option<Transmit> {
-        let proof = self.identity.directory.proof_of_new_key(self.identity.node)?;
+    /// It also says for how long this relay has run, so `now` must count from its first start.
+    pub fn prove_new_key(&self, now: Time, unit: NodeId) -> Option<Transmit> {
+        let proof = postcard::to_extend(&now, self.proof_of_new_key()?).ok()?;
         Some(Transmit { peer: unit, heard_at: None, bytes: Packet::NewKey(&proof).to_bytes() })
+    }
+
+    fn proof_of_new_key(&self) -> Option<Vec<u8>> {
+        self.identity.directory.proof_of_new_key(self.identity.node, &self.identity.public_key)
+    }
+
+    fn receive_new_key(&mut self, now: Time, proof: &[u8]) -> Incoming {
+        if let Some((unit, key, rest)) = self.identity.directory.read_proof(proof)
+            && let Ok(run_for) = postcard::from_bytes(rest)
+        {
+            self.first_starts.note(unit, key, now.saturating_sub(run_for));
+        }
+        Incoming::Summoned(proof.to_vec())
     }
 
     /// Tells a unit that has dismissed us what it must still know of us.
@@ -221,7 +239,8 @@ impl<T> Endpoint<T> {
     }
 
     fn send_pieces(&mut self, peer: NodeId, news: &[u8], packet: fn(&[u8]) -> Packet<'_>) -> Vec<Transmit> {
-        let (key, heard_at) = match (self.identity.directory.key_to_dial(peer), self.links.get(&peer)) {
+        let (key, heard_at) = match (self.identity.directory.keys_to_dial(peer).first().copied(), self.links.get(&peer))
+        {
             (None, Some(link)) => (link.key, link.address),
             (key, _) => (key, None),
         };
@@ -278,7 +297,7 @@ impl<T> Endpoint<T> {
             Packet::Terms(terms) => self.receive_terms(from, terms),
             Packet::Dismissal(sealed) => self.receive_piece(sealed, Incoming::Dismissed),
             Packet::Summons(sealed) => self.receive_piece(sealed, Incoming::Summoned),
-            Packet::NewKey(proof) => Incoming::Summoned(proof.to_vec()),
+            Packet::NewKey(proof) => self.receive_new_key(now, proof),
             Packet::Protest(sealed) => self.receive_piece(sealed, Incoming::Protest),
         };
         if matches!(incoming, Incoming::Frame { .. } | Incoming::Opened(_)) {
@@ -381,7 +400,7 @@ impl<T> Endpoint<T> {
         drop(offers);
         let Some((peer, welcome)) = known.or_else(|| self.offer(now, from, copies, hello)) else {
             // A dialler that is set up wrong asks for the terms by itself.
-            let (proof, terms) = (self.identity.directory.proof_of_new_key(self.identity.node), self.terms.to_bytes());
+            let (proof, terms) = (self.proof_of_new_key(), self.terms.to_bytes());
             let hint = proof.as_deref().map_or(Packet::Terms(&terms), Packet::NewKey);
             return Incoming::Refused(Refusal::Stranger, self.hint(from, hint, hello));
         };
@@ -398,6 +417,9 @@ impl<T> Endpoint<T> {
         let (peer, key) = (hello.peer, hello.key);
         let kbps = self.identity.directory.kbps_between([self.identity.node, peer]);
         let link = self.links.entry(peer).or_default();
+        if self.first_starts.keeps_out(now, peer, key, link) {
+            return None;
+        }
         link.doubt(now);
         link.key = Some(key);
         let offer = link.offers.add(hello.ticket, self.identity.draw_ticket(), |ticket| {
@@ -411,8 +433,9 @@ impl<T> Endpoint<T> {
 
     fn receive_welcome(&mut self, now: Time, from: Address, welcome: &[u8]) -> Incoming {
         for (&peer, link) in &mut self.links {
-            let Some(ticket) = link.dial.as_mut().and_then(|dial| dial.dial.accept(welcome)) else { continue };
-            let Dialling { dial, began, .. } = *link.dial.take().expect("it has just accepted");
+            let Some((place, ticket)) = link.dial.as_mut().and_then(|dial| dial.accept(welcome)) else { continue };
+            let Dialling { dials, began, .. } = *link.dial.take().expect("it has just accepted");
+            let dial = dials.into_vec().swap_remove(place);
             let kbps = self.identity.directory.kbps_between([self.identity.node, peer]);
             let session = Session::new(dial.into_keys(), self.radios.estimate_of(from, kbps), began, now)
                 .after(link.session.as_deref());

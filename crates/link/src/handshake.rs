@@ -57,6 +57,8 @@ impl CryptoResolver for Seeded {
 pub struct Identity {
     pub directory: Arc<dyn Directory>,
     pub node: NodeId,
+    /// The one that checks its signatures.
+    pub public_key: [u8; 32],
     secret: [u8; 32],
     certificate: Signature,
     prologue: Vec<u8>,
@@ -90,6 +92,7 @@ impl Identity {
             prologue: [&[WIRE_VERSION], fingerprint.as_slice()].concat(),
             directory,
             node: credentials.node,
+            public_key: credentials.signing_key().verifying_key().to_bytes(),
             secret: credentials.link_secret(),
             certificate: credentials.certificate,
             random: ChaCha20Rng::from_seed(seed),
@@ -109,9 +112,7 @@ impl Identity {
         self.random.random()
     }
 
-    /// `None` unless `unit` is a unit of this incident.
-    pub fn dial(&mut self, unit: NodeId, ticket: Option<Ticket>) -> Option<Dial> {
-        let key = self.directory.key_to_dial(unit)?;
+    pub fn dial(&mut self, key: [u8; 32], ticket: Option<Ticket>) -> Option<Dial> {
         let mut state = self.builder(PATTERN).ok()?.remote_public_key(&key).ok()?.build_initiator().ok()?;
         let mut claim = postcard::to_stdvec(&(self.node, self.certificate)).ok()?;
         claim.extend(ticket.iter().flatten());

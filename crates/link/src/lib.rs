@@ -22,6 +22,7 @@ mod packet;
 mod radios;
 mod received;
 mod retry;
+mod rivals;
 mod session;
 mod terms;
 

@@ -14,11 +14,24 @@ const SOUND_FOR: Time = SECOND;
 const DAMAGED_MAX: u8 = 3;
 
 pub struct Dialling {
-    pub dial: Dial,
+    /// One for each key that the unit may have. They take turns.
+    pub dials: Box<[Dial]>,
     /// When its hello first left.
     pub began: Time,
     /// When the unit is next asked for its terms.
     pub terms_at: Time,
+}
+
+impl Dialling {
+    pub fn next(&mut self) -> Option<&mut Dial> {
+        self.dials.rotate_left(self.dials.len().min(1));
+        self.dials.last_mut()
+    }
+
+    /// If this answers one of them, its place and the ticket.
+    pub fn accept(&mut self, welcome: &[u8]) -> Option<(usize, Option<Ticket>)> {
+        self.dials.iter_mut().enumerate().find_map(|(place, dial)| Some((place, dial.accept(welcome)?)))
+    }
 }
 
 pub struct Link<T> {

@@ -105,6 +105,10 @@ impl<'a> Statement<'a> {
         signature.holds(incident, &self.bytes())
     }
 
+    pub fn is_under(&self, key: &[u8; 32], signature: &Signature) -> bool {
+        echelon_incident::is_signed(key, &self.bytes(), signature)
+    }
+
     pub fn is_by_thief(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
         incident.tree.was_robbed(unit) && incident.keys.is_by_thief(&incident.tree, unit, &self.bytes(), signature)
     }

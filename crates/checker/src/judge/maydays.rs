@@ -276,14 +276,23 @@ impl Look<'_> {
         }
     }
 
+    /// Whether a true clearing can be why the reader dropped it. One that only a thief's can have reached must list it again.
+    fn may_have_closed(&self, dropped: Micros) -> bool {
+        let (truth, case) = (self.truth, self.case);
+        let all = truth.facts.maydays.clearings.iter().filter(|clearing| clearing.value == case.id);
+        let calls = all.map(|clearing| clearing.call).filter(|call| call.fate != Fate::Refused && call.sent <= dropped);
+        let may_have = |is_stolen| {
+            calls.clone().any(|it| it.is_stolen == is_stolen && truth.may_have_word(it, self.list.read.node, dropped))
+        };
+        dropped != NEVER && case.true_clearing_sent <= dropped && (!may_have(true) || may_have(false))
+    }
+
     fn judge_listed(&self, findings: &mut Findings) {
         let (truth, case, Read { node, sent, at, is_final }) = (self.truth, self.case, self.list.read);
         let faults = truth.facts.faults.of(node);
         let cleared_here = |call: &Call| call.node == node && call.done < sent && faults.lost_at(call.done) > at;
         let had_closed = self.before.is_some_and(|before| {
-            case.true_clearing_sent <= before.dropped
-                && before.dropped < sent
-                && !faults.started_within(before.shown, at)
+            self.may_have_closed(before.dropped) && before.dropped < sent && !faults.started_within(before.shown, at)
         });
         let is_reopened = had_closed || case.clearings.iter().any(cleared_here);
         let is_closed = is_reopened || (is_final && case.ends_open == Some(false));

@@ -1,4 +1,7 @@
 //! The relays that a unit has had. It keeps its id through them all, and gains a key with each.
+//!
+//! Two replacements are *rivals* if neither's post had seen the other. No post knows which of them people have started, so both work
+//! until one has served for a while. That one then signs a *claim*, which shuts the other out.
 
 use std::sync::Arc;
 
@@ -7,37 +10,91 @@ use ed25519_dalek::Signature;
 use super::Topology;
 use crate::{Act, NodeId, TreeChange, signature_digest};
 
+type Key = [u8; 32];
+
 impl Topology {
-    /// The change that gave a unit its present relay, unless that is its first.
+    fn replacements(&self, unit: NodeId) -> impl Iterator<Item = &Arc<TreeChange>> {
+        self.changes_of(unit).filter(|change| change.is_replacement())
+    }
+
+    pub fn replacement_with(&self, unit: NodeId, key: &Key) -> Option<&Arc<TreeChange>> {
+        self.replacements(unit).find(|change| change.key() == Some(key))
+    }
+
+    pub fn rivals_of(&self, unit: NodeId, key: &Key) -> impl Iterator<Item = &Arc<TreeChange>> {
+        let own = self.replacement_with(unit, key);
+        self.replacements(unit).filter(move |other| own.is_some_and(|own| are_rivals(own, other)))
+    }
+
+    /// The change that gave a unit its present relay, unless that is its first. Of rivals that all work, it is always the same one.
     pub fn last_replacement(&self, unit: NodeId) -> Option<&Arc<TreeChange>> {
-        let is_safe = |change: &TreeChange| change.key().is_some_and(|key| self.kept_of(unit, key).next().is_none());
-        self.changes_of(unit)
-            .filter(|change| change.is_replacement())
-            .max_by_key(|change| (is_safe(change), change.version()))
+        self.replacements(unit).max_by_key(|change| (self.may_serve(change), change.version()))
+    }
+
+    /// That one first, and then any rival that works too.
+    pub fn serving_replacements(&self, unit: NodeId) -> impl Iterator<Item = &Arc<TreeChange>> {
+        let last = self.last_replacement(unit);
+        let rivals = self.replacements(unit).filter(move |&change| Some(change) != last && self.may_serve(change));
+        last.into_iter().chain(rivals)
+    }
+
+    fn may_serve(&self, relay: &TreeChange) -> bool {
+        relay.key().is_some_and(|key| self.kept_of(relay.unit, key).next().is_none())
+            && self.replacements(relay.unit).all(|other| other.is_blind_to(relay) && !self.has_ousted(other, relay))
+    }
+
+    fn has_ousted(&self, winner: &TreeChange, loser: &TreeChange) -> bool {
+        are_rivals(winner, loser)
+            && self.claims_over(winner, loser)
+            && (winner.version() > loser.version() || !self.claims_over(loser, winner))
+    }
+
+    fn claims_over(&self, relay: &TreeChange, rival: &TreeChange) -> bool {
+        let mut claims = self.changes_of(relay.unit).filter(|claim| claim.claimant() == relay.key());
+        let holds = |claim: &TreeChange| relay.key().is_some_and(|key| self.is_kept(relay.unit, key, &claim.signature));
+        claims.any(|claim| claim.seen.contains(&rival.version()) && holds(claim))
     }
 
     /// The keys that changes have given to a unit, with its present relay's first.
-    pub(crate) fn keys_given(&self, unit: NodeId) -> impl Iterator<Item = &[u8; 32]> {
+    pub(crate) fn keys_given(&self, unit: NodeId) -> impl Iterator<Item = &Key> {
         let last = self.last_replacement(unit);
         let earlier = self.changes_of(unit).filter(move |&change| Some(change) != last);
         last.into_iter().chain(earlier).filter_map(|change| change.key())
     }
 
     /// For each post that has found this key stolen, the signatures that it knew of.
-    fn kept_of(&self, unit: NodeId, stolen: &[u8; 32]) -> impl Iterator<Item = &[[u8; 12]]> {
+    fn kept_of(&self, unit: NodeId, stolen: &Key) -> impl Iterator<Item = &[[u8; 12]]> {
         self.changes_of(unit).filter_map(move |change| match &change.act {
             Act::Distrust { key, kept } if key == stolen => Some(kept.as_slice()),
             _ => None,
         })
     }
 
-    /// Whether a signature counts that this key of the unit has made.
-    pub(crate) fn trusts(&self, unit: NodeId, key: &[u8; 32], signature: &Signature) -> bool {
+    fn is_kept(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
         let mut lists = self.kept_of(unit, key).peekable();
         lists.peek().is_none() || lists.any(|kept| kept.binary_search(&signature_digest(signature)).is_ok())
     }
 
-    pub fn was_robbed(&self, unit: NodeId) -> bool {
-        self.changes_of(unit).any(|change| matches!(change.act, Act::Distrust { .. }))
+    /// Whether a signature counts that this key of the unit has made. A post can't name a key that it has not seen. So when the relay
+    /// that it made after a theft shuts out a rival, that rival counts as the stolen one.
+    pub(crate) fn trusts(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
+        let mut after_thefts = self.replacements(unit).filter(|change| change.tells_of_theft());
+        let own = self.replacement_with(unit, key).filter(|_| self.kept_of(unit, key).next().is_none());
+        self.is_kept(unit, key, signature) && !own.is_some_and(|own| after_thefts.any(|it| self.has_ousted(it, own)))
     }
+
+    /// The keys that may be the one which this post has called stolen, until a claim says which relay is running.
+    pub fn suspects_of(&self, post: NodeId, unit: NodeId) -> impl Iterator<Item = &Key> {
+        let own = self.serving_replacements(unit).find(|change| change.by == post && change.tells_of_theft());
+        let others = self.serving_replacements(unit).filter(move |&other| own.is_some_and(|own| own != other));
+        others.filter_map(|change| change.key())
+    }
+
+    pub fn was_robbed(&self, unit: NodeId) -> bool {
+        self.changes_of(unit).any(|change| change.tells_of_theft())
+    }
+}
+
+fn are_rivals(one: &TreeChange, other: &TreeChange) -> bool {
+    one != other && one.is_blind_to(other) && other.is_blind_to(one)
 }

@@ -140,6 +140,19 @@ impl Lookup<'_> {
                 format!("gave {unit} the address {address}"),
                 format!("It is dialled at {}. Give its address again to settle this", tree.address(lost.unit)?),
             ),
+            Act::Replace { .. } if tree.serving_replacements(lost.unit).count() > 1 => {
+                let text = format!(
+                    "{unit} has been given two new relays, by changes that had not seen each other. Start only one. Either works, \
+                     and it then shuts the other out."
+                );
+                return Some(Doubt::new("change_lost", text).about([unit]));
+            }
+            Act::Replace { after_theft: true, .. } => (
+                format!("gave {unit} a new relay in place of a stolen one"),
+                "That relay is shut out, as the other is running. Make sure that the other is not the stolen one, and if it is, \
+                 replace it as stolen"
+                    .to_owned(),
+            ),
             Act::Replace { .. } => (
                 format!("gave {unit} a new relay"),
                 "That relay is shut out. Use the other one, or replace it again to settle this".to_owned(),

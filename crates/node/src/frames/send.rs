@@ -78,7 +78,7 @@ impl Framing<'_> {
         let air_time = known.map_or(air_time, |old| old.estimate().stretch(air_time));
         let next = self.now + period.max(2 * air_time);
         peer.hello = Some((next, sent.saturating_add(1)));
-        self.endpoint.prove_new_key(id).into_iter().for_each(|proof| self.transmit(proof));
+        self.endpoint.prove_new_key(self.now, id).into_iter().for_each(|proof| self.transmit(proof));
         self.transmit(hello);
         self.endpoint.ask_terms(self.now, id).into_iter().for_each(|question| self.transmit(question));
         Some(next)

@@ -22,14 +22,16 @@ impl Routing<'_> {
 
     pub(super) fn follow_tree(&mut self, Reshaping { before, change, is_fresh }: &Reshaping) {
         // No session says whose key it was opened with.
-        if change.is_replacement() {
+        let has_other_keys = change.is_replacement() || change.claimant().is_some();
+        if has_other_keys {
             self.shut_out(change.unit);
         }
         let side_before = self.route.interest.clone();
         self.retree();
         let (old, new) = (side_before.surroundings(before), self.route.interest.surroundings(&self.incident.tree));
         let issuers = [side_before.issuers(before), self.route.interest.issuers(&self.incident.tree)];
-        let is_of_chain = issuers[0] != issuers[1] || (change.key().is_some() && change.changes_any(&new.chain));
+        let is_of_chain =
+            issuers[0] != issuers[1] || ((has_other_keys || change.key().is_some()) && change.changes_any(&new.chain));
         let is_of_chain = is_of_chain || old.chain != new.chain;
         // A unit that has just been added has only those records that have overtaken it.
         // A deputy's may be orders, which were refused.

@@ -194,7 +194,9 @@ impl Replicating<'_> {
         let expired = is_said_expired && self.replica.takes_word_of_expiry(id);
         let (body, cancel) = (signed.body().cloned(), signed.cancel().cloned());
         let entry = Entry { body, cancel, expired, ..Entry::new(header, issued) };
-        if signing::is_genuine(self.incident, id, &entry, self.replica.commands().get(&id)) {
+        if signing::is_genuine(self.incident, id, &entry, self.replica.commands().get(&id))
+            && !self.is_by_suspect(id, &entry)
+        {
             if matches!(signed, Signed::Body(_) | Signed::Hearsay(_)) {
                 self.replica.drop_word_of_expiry(id);
             }

@@ -4,10 +4,12 @@
 //! have meant them before the theft. They stay with those who took them, who offer them in each comparison. The first unit to refuse
 //! one passes it to the posts, where it is an alarm until a post has cancelled that order. No disk keeps it, as it keeps coming.
 
-use std::collections::BTreeMap;
+mod rivals;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{CommandId, Entry, EventId, SECOND, Time};
-use echelon_incident::{Act, NodeId, TreeChange};
+use echelon_incident::{NodeId, TreeChange};
 
 use super::Replicating;
 use crate::change::Change;
@@ -29,17 +31,21 @@ enum Subject {
     Mayday(EventId),
 }
 
-/// On a post, each with when it last came.
 #[derive(Default)]
-pub struct Forgeries(BTreeMap<Subject, (Time, Forgery)>);
+pub struct Forgeries {
+    /// On a post, each with when it last came.
+    held: BTreeMap<Subject, (Time, Forgery)>,
+    /// On a relay that has a rival, since when it has been the one that is served.
+    served_since: Option<Time>,
+}
 
 impl Forgeries {
     pub fn all(&self) -> impl Iterator<Item = &Forgery> {
-        self.0.values().map(|(_, forgery)| forgery)
+        self.held.values().map(|(_, forgery)| forgery)
     }
 
     pub fn of(&self, id: CommandId) -> Option<&Forgery> {
-        self.0.get(&Subject::Command(id)).map(|(_, forgery)| forgery)
+        self.held.get(&Subject::Command(id)).map(|(_, forgery)| forgery)
     }
 }
 
@@ -62,7 +68,7 @@ impl Replicating<'_> {
             let has_room = |outbox: &Outbox| outbox.count_messages(|it| matches!(it, Message::Forgery(_))) < QUEUED_MAX;
             self.peers.post(self.now, way, Class::Roster, Message::Forgery(forgery.clone().into()), has_room);
         }
-        let held = &mut self.state.forgeries.0;
+        let held = &mut self.state.forgeries.held;
         if tree.is_post(self.me) && (held.len() < HELD_MAX || held.contains_key(&subject)) {
             held.insert(subject, (self.now, forgery));
             self.changes.push_back(Change::Link);
@@ -86,7 +92,7 @@ impl Replicating<'_> {
 
     /// At every tick.
     pub(super) fn review_forgeries(&mut self) {
-        let mut held = std::mem::take(&mut self.state.forgeries.0);
+        let mut held = std::mem::take(&mut self.state.forgeries.held);
         let is_open = |subject| matches!(subject, Subject::Mayday(id) if self.replica.maydays.open().contains_key(&id));
         let is_over = |&subject: &Subject, (at, _): &mut (Time, _)| {
             let is_cleared =
@@ -95,12 +101,13 @@ impl Replicating<'_> {
         };
         let has_any_ended = held.extract_if(.., is_over).count() > 0;
         self.changes.extend(has_any_ended.then_some(Change::Link));
-        self.state.forgeries.0 = held;
+        self.state.forgeries.held = held;
+        self.state.forgeries.served_since = self.review_rivals(self.state.forgeries.served_since);
         self.undo_stolen_clearings();
     }
 
     pub(super) fn note_theft(&mut self, change: &TreeChange) {
-        if matches!(change.act, Act::Distrust { .. }) {
+        if self.replica.tree().was_robbed(change.unit) {
             self.state.has_weighed_thefts = false;
             self.undo_stolen_clearings();
         }
@@ -111,8 +118,8 @@ impl Replicating<'_> {
         if std::mem::replace(&mut self.state.has_weighed_thefts, true) {
             return;
         }
-        let thefts = self.replica.tree().changes().iter().filter(|it| matches!(it.change.act, Act::Distrust { .. }));
-        for unit in Vec::<NodeId>::from_iter(thefts.map(|it| it.change.unit)) {
+        let thefts = self.replica.tree().changes().iter().filter(|it| it.change.tells_of_theft());
+        for unit in BTreeSet::<NodeId>::from_iter(thefts.map(|it| it.change.unit)) {
             let clearings = self.saver.clearings_by(&self.replica.maydays, unit);
             self.state.has_weighed_thefts &= clearings.is_ok();
             for (id, clearing) in clearings.unwrap_or_default() {
@@ -128,6 +135,11 @@ impl Replicating<'_> {
     fn reopen(&mut self, id: EventId, forgery: Forgery) {
         let Ok(event) = self.saver.critical(id) else { return self.state.has_weighed_thefts = false };
         self.void_clearing(id);
+        // A node keeps one clearing of a mayday, but another unit's is still in that unit's notice.
+        self.clear_by_notices();
+        if self.replica.maydays.is_cleared(id) == Some(true) {
+            return;
+        }
         if let Some(event) = event.filter(is_mayday) {
             self.raise_mayday(id, Call { event, witness: None }, None);
             self.save_mayday_row(crate::disk::Row::Mayday(id));

@@ -33,20 +33,22 @@ impl Drafting<'_> {
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let address = new.address.as_deref().map(read_address).transpose()?.map(Act::Address);
-        let stolen = self.incident.keys.unit(tree, unit).filter(|_| new.stolen);
-        let distrust = stolen
-            .map(|key| self.signed_by(unit).map(|kept| Act::Distrust { key: key.to_bytes(), kept }))
-            .transpose()?;
+        let kept = new.stolen.then(|| self.signed_by(unit)).transpose()?;
+        let present = self.incident.keys.unit(tree, unit).expect("a serving unit has a key").to_bytes();
+        let stolen = tree.rivals_of(unit, &present).filter_map(|rival| rival.key()).chain([&present]);
+        let distrust = stolen.filter_map(|&key| Some(Act::Distrust { key, kept: kept.clone()? }));
         // A post that has lost its disk must not give out the stolen key again.
         let salt = fingerprint(&(self.incarnation, self.now, tree.changes_of(unit).count())).to_be_bytes();
-        let acts = address.into_iter().chain(distrust).chain([self.credentials.for_new_relay(unit, salt).0]);
+        let acts =
+            address.into_iter().chain(distrust).chain([self.credentials.for_new_relay(unit, salt, new.stolen).0]);
         let changes = Vec::from_iter(acts.map(|act| self.draft_tree_change(draft, unit, act)));
         self.replaced_by(&tree.with_changes(changes.clone()), changes.last().expect("the new key comes last"))
     }
 
     /// The digests of all the unit's signatures that this post holds.
     fn signed_by(&self, unit: NodeId) -> Outcome<Vec<[u8; 12]>> {
-        let mut all = BTreeSet::new();
+        let claims = self.incident.tree.changes_of(unit).filter(|change| change.claimant().is_some());
+        let mut all = BTreeSet::from_iter(claims.map(|claim| signature_digest(&claim.signature)));
         for (id, entry) in self.replica.commands() {
             let body = entry.body.as_ref().filter(|_| id.issuer() == unit).map(|body| &body.signature);
             let cancel = entry.cancel.as_ref().filter(|cancel| cancel.by == unit).map(|cancel| &cancel.signature);
@@ -70,8 +72,9 @@ impl Drafting<'_> {
 
     /// The reply to a replacement that this post has signed. Whoever repeats the request must not get a key that has died since.
     pub(super) fn replaced_by(&self, tree: &Topology, change: &Arc<TreeChange>) -> Outcome<UnitAdded> {
-        let (unit, is_last) = (change.unit, tree.last_replacement(change.unit) == Some(change));
-        let (&Act::Replace { salt, .. }, true, Some(parent)) = (&change.act, is_last, tree.parent(unit)) else {
+        let (unit, is_last) = (change.unit, tree.serving_replacements(change.unit).any(|it| it == change));
+        let (&Act::Replace { salt, after_theft, .. }, true, Some(parent)) = (&change.act, is_last, tree.parent(unit))
+        else {
             let name = self.name(unit);
             return Err(conflict(format!(
                 "{name} got a relay by this request, but has had another since; nothing was changed"
@@ -81,7 +84,7 @@ impl Drafting<'_> {
             unit: self.name(unit),
             tier: tree.tier(unit).name().to_owned(),
             parent: self.name(parent),
-            key: self.credentials.for_new_relay(unit, salt).1.to_start_in(tree).to_text(),
+            key: self.credentials.for_new_relay(unit, salt, after_theft).1.to_start_in(tree).to_text(),
             doubts: Vec::new(),
         })
     }

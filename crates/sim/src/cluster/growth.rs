@@ -1,8 +1,9 @@
 //! What a test does on the ground when the tree changes. Asking a post for the change is up to the test.
 
+use echelon_api::Request;
 use echelon_incident::{Settings, Tree};
 use echelon_radio::LinkConditions;
-use echelon_scenario::{Action, Addition, Chart, Groundwork, StartDisk, UnitShape};
+use echelon_scenario::{Action, Addition, CallId, Chart, Groundwork, StartDisk, TreeAction, UnitShape};
 
 use super::Cluster;
 
@@ -49,6 +50,18 @@ impl Cluster {
         self.kill(node);
         self.apply(Action::NewKey { node: self.slot(node), key: key.to_owned() });
         self.start(node, StartDisk::Empty);
+    }
+
+    /// As [`kill`](Self::kill), but the relay runs on in a thief's hands, with the same address and links as any new one.
+    pub fn steal(&mut self, unit: &str) {
+        self.apply(Action::Tree(TreeAction::Steal { node: self.slot(unit) }));
+    }
+
+    /// As [`begin_call`](Self::begin_call), on the relay that was stolen from a unit.
+    pub fn call_thief(&mut self, unit: &str, request: Request) -> CallId {
+        let id = CallId(self.next_id());
+        self.apply(Action::Tree(TreeAction::CallStolen { id, node: self.slot(unit), request }));
+        id
     }
 
     /// A moved unit gets its links at its new parent, and keeps its old uplink until it [settles](Self::settle).

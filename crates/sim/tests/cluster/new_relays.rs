@@ -1,5 +1,7 @@
 //! A unit gets a new relay, in place of one that is burnt or stolen.
 
+mod rivals;
+
 use echelon_api::*;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -196,15 +198,24 @@ fn a_post_that_took_a_thiefs_cancellation_before_the_news_has_the_alarm_and_can_
 }
 
 #[test]
-#[should_panic(expected = "bug 1031")]
-fn open_whichever_relay_is_started_works_when_both_posts_have_made_one() {
-    for started in 0..2 {
-        let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
-        cluster.partition([&["ic"], &["ic2"]]);
-        let keys = ["ic", "ic2"].map(|post| key_from(&mut cluster, post, new_relay(CREW, false, None)));
-        cluster.heal();
-        cluster.start_new(CREW, &keys[started]);
-        cluster.run_for(MINUTE);
-        assert!(reaches_command(&mut cluster, DEVICE), "bug 1031");
+fn a_mayday_that_a_thief_cleared_first_stays_closed_if_a_true_clearing_has_come_since() {
+    for clearer in std::iter::once(CREW) {
+        let mut cluster = Cluster::ready("1x1x2x2", 1);
+        let call = NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, Some("trapped")) };
+        let mayday = cluster.at(DEVICE).emit(call);
+        cluster.run_for(20 * SECOND);
+        cluster.cut(STRIKE);
+        let ridge = cluster.cut(clearer);
+        for node in [STRIKE, clearer] {
+            let clear = Request::ClearMayday { id: mayday.clone(), clearing: Clearing::default(), key: None };
+            cluster.call(node, clear).unwrap();
+        }
+        cluster.run_for(10 * SECOND);
+        cluster.mend(ridge);
+        cluster.run_for(30 * SECOND);
+        cluster.cut(CREW);
+        let key = key_from(&mut cluster, "ic", new_relay(STRIKE, true, None));
+        cluster.start_new(STRIKE, &key);
+        assert!(!cluster.run_until(MINUTE, |cluster| open_maydays(cluster, "d1-s1-c2-u1") > 0), "{clearer}");
     }
 }

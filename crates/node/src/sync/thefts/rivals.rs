@@ -1,0 +1,39 @@
+//! Settles which relay a unit has, when two posts have each made it one.
+
+use std::sync::Arc;
+
+use echelon_crdt::{CommandId, Entry, SECOND, Time};
+use echelon_incident::TreeChange;
+
+use super::Replicating;
+use crate::period::Timer;
+use crate::signing::Statement;
+
+/// For how long its neighbours must have served a relay, and not its rival. A link that has ended seems alive for half of this.
+const CLAIM_AFTER: Timer = Timer::new(20 * SECOND, 16);
+
+impl Replicating<'_> {
+    /// At every tick. Takes and gives back since when this relay has been served while it had a rival.
+    pub(super) fn review_rivals(&mut self, since: Option<Time>) -> Option<Time> {
+        let (tree, key) = (&self.incident.tree, self.signing_key.verifying_key().to_bytes());
+        let serving = || tree.serving_replacements(self.me);
+        let has_rival = serving().count() > 1 && serving().any(|change| change.key() == Some(&key));
+        let is_served = || self.peers.values().any(|peer| peer.is_dialled && peer.is_alive);
+        let since = (has_rival && is_served()).then(|| since.unwrap_or(self.now))?;
+        if self.now - since >= CLAIM_AFTER.at(self.replica.path_period) {
+            let claim = Arc::new(TreeChange::claim(tree, self.me, self.signing_key));
+            self.merge_tree_change(&claim, Some(self.now), None);
+        }
+        Some(since)
+    }
+
+    /// Whether it is signed by a relay that may be the one which this post has called stolen. It comes again after the claim.
+    pub(in crate::sync) fn is_by_suspect(&self, id: CommandId, entry: &Entry) -> bool {
+        let body =
+            entry.body.iter().map(|it| (Statement::of_command(id, &entry.header, it), id.issuer(), it.signature));
+        let cancel = entry.cancel.iter().map(|it| (Statement::Cancel(id, &entry.header), it.by, it.signature));
+        body.chain(cancel).any(|(statement, unit, signature)| {
+            self.incident.tree.suspects_of(self.me, unit).any(|key| statement.is_under(key, &signature))
+        })
+    }
+}
