@@ -43,6 +43,7 @@ pub enum Reply {
     Unit(crate::Unit),
     UnitRetired(crate::UnitRetired),
     Units(crate::Units),
+    Record(crate::RecordPage),
 }
 
 fn is_false(flag: &bool) -> bool {

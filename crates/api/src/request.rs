@@ -69,6 +69,8 @@ pub enum Request {
     RetireUnit { name: String, retirement: Retirement, key: Option<String> },
     /// `GET /v1/units`
     Units,
+    /// `GET /v1/record/lines`
+    Record(crate::RecordQuery),
 }
 
 pub type Capabilities = BTreeMap<String, i64>;

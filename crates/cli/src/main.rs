@@ -20,7 +20,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::session::NamedNode;
-use crate::verbs::{device, enrol, events, maydays, orders, picture, units};
+use crate::verbs::{device, enrol, events, maydays, orders, picture, record, units};
 
 macro_rules! examples {
     ($($line:literal),*) => { concat!("Examples:", $("\n  echelon ", $line),*) };
@@ -93,6 +93,9 @@ enum Command {
     /// List the events that a node holds, oldest first
     #[command(after_help = examples!("events --class critical --follow", "events --follow --after now", "events --node d1 --origin d1-s1-c1-u1"))]
     Events(events::EventsArgs),
+    /// Print who was told what and when, as CSV, from a command post, a division or a device
+    #[command(after_help = examples!("record --device d1-s1-c1-u1", "record --node d1 --unit d1-s1 --from 2027-08-14T15:00Z --json"))]
+    Record(record::RecordArgs),
     /// Call for help from a device
     #[command(after_help = examples!("mayday \"Trapped at the saddle\" --node d1-s1-c1-u1"))]
     Mayday(maydays::MaydayArgs),
@@ -232,6 +235,7 @@ impl Command {
             Self::Positions(args) => picture::positions(args),
             Self::Emit(args) => events::emit(args),
             Self::Events(args) => events::events(args),
+            Self::Record(args) => record::record(args),
             Self::Inbox(args) => device::inbox(args),
             Self::Reply(args) => device::reply(args),
             Self::Move(args) => device::move_to(args),

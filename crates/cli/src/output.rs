@@ -56,6 +56,16 @@ pub fn json_text(json: &str) -> Result<()> {
     Ok(writeln!(io::stdout(), "{}", harmless_json(json))?)
 }
 
+/// Lines of CSV, or of JSON. They keep their ends, and a cell of CSV its tabs.
+pub fn file_text(text: &str, is_json: bool) -> Result<()> {
+    let spell = |c: char| match c {
+        '\t' | '\r' | '\n' => c.into(),
+        _ if is_json => harmless_json(&c.to_string()).into_owned(),
+        _ => harmless(&c.to_string()).into_owned(),
+    };
+    Ok(io::stdout().write_all(escape(text, spell).as_bytes())?)
+}
+
 /// Compact JSON has such characters only inside strings, where an escape means the same.
 fn harmless_json(json: &str) -> Cow<'_, str> {
     escape(json, |c| format!("\\u{:04x}", u32::from(c)))

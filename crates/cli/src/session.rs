@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use echelon_api::{ErrorCode, Reply, Request, Status};
+use echelon_api::{ErrorCode, RecordQuery, Reply, Request, Status};
 use echelon_daemon::folder::{DIR_DEFAULT, IncidentDir, NodeFolder};
 use echelon_daemon::{CallError, Client, Doubt};
 use echelon_incident::name;
@@ -159,6 +159,18 @@ impl Session {
             return output::lines(doubts);
         }
         output::json_text(&self.run(takes_stale(&request), self.client.json_within(PATIENCE, request))?)
+    }
+
+    /// Hands it on in pieces that end with a line.
+    pub fn download_record(&self, query: &RecordQuery, mut take: impl FnMut(&str) -> Result<()>) -> Result<()> {
+        let (mut download, mut rest) = (self.run(false, self.client.record(PATIENCE, query))?, Vec::new());
+        let cut_short = |error| anyhow!("the record has been cut short, so read it again; {error}");
+        while let Some(piece) = self.runtime.block_on(download.piece()).map_err(cut_short)? {
+            rest.extend_from_slice(&piece);
+            let end = rest.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+            take(str::from_utf8(rest.drain(..end).as_slice())?)?;
+        }
+        Ok(())
     }
 
     /// Adds advice to an error.

@@ -3,15 +3,31 @@
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::time::UNIX_EPOCH;
 
 use echelon_node::Micros;
 use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+const READINGS_APART_MAX: Micros = 10_000;
+
 pub fn now() -> Micros {
     let time = time::clock_gettime(ClockId::Boottime);
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+}
+
+/// [`now`], and the wall clock at that moment in microseconds since 1970.
+pub fn with_wall_clock() -> (Micros, i64) {
+    loop {
+        let (before, wall) = (now(), UNIX_EPOCH.elapsed());
+        // A pause between the two readings would look like a jump.
+        if now() - before < READINGS_APART_MAX {
+            let unix_us =
+                wall.map_or_else(|early| -(early.duration().as_micros() as i64), |late| late.as_micros() as i64);
+            return (before, unix_us);
+        }
+    }
 }
 
 /// A timerfd, because tokio's own timers round up to whole milliseconds and stand still while the machine sleeps.

@@ -20,7 +20,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tracing::{info, warn};
 
 use crate::boot::Opened;
-use crate::clock::{Timer, now};
+use crate::clock::{Timer, now, with_wall_clock};
 use crate::folder::AddressBook;
 use crate::handle::{Message, Responder};
 use crate::monitor::{self, MismatchLog, Monitor};
@@ -182,6 +182,8 @@ impl Driver {
     }
 
     fn carry_out(&mut self, node: &mut Node, storage: &Storage) {
+        let (at, unix_us) = with_wall_clock();
+        node.set_wall_clock(at, unix_us);
         while let Some(output) = node.poll_output(now()) {
             match output {
                 Output::Send { peer, heard_at, bytes } => {

@@ -27,6 +27,8 @@ const SPINS_MAX: u32 = 10_000;
 const EVENTS_PER_RETREE: u64 = 16;
 /// How often a busy node's invariants are checked. Most faults in them last, and a check takes as long as many events.
 const CHECK_PERIOD: Micros = 2 * SECOND;
+/// What a true wall clock says as a run begins: 2027-08-14 at 00:00 UTC.
+const WALL_ORIGIN_S: i64 = 1_818_201_600;
 const FIRST_ADDRESS: u32 = Ipv4Addr::LOCALHOST.to_bits();
 
 /// No socket is opened: the address is only the name by which a node knows a sender.
@@ -60,6 +62,8 @@ pub(crate) enum Event {
     DiskUnreadable(f64),
     DiskOnlyReserve(bool),
     DiskStalled(bool),
+    /// The wall clock's whole error, in seconds.
+    Clock(i64),
     NewKey(Box<Credentials>),
     /// As a kill, but the process lives on in a thief's hands.
     Steal,
@@ -109,6 +113,7 @@ pub(crate) struct Station {
     disk_full: bool,
     has_only_reserve: bool,
     disk_stalled: bool,
+    wall_error_s: i64,
     read_errors: ReadErrors,
     /// Those of a node that the incident did not begin with.
     credentials: Option<Box<Credentials>>,
@@ -148,6 +153,7 @@ impl Station {
             disk_full: false,
             has_only_reserve: false,
             disk_stalled: false,
+            wall_error_s: 0,
             read_errors: ReadErrors::new(generator(seed, "read errors", slot.0.into())),
             credentials: None,
             snapshots: BTreeMap::new(),
@@ -176,6 +182,7 @@ impl Station {
             (Event::Start(_), Some(_)) => panic!("it was started while it ran"),
             (Event::Kill, _) => self.kill(now, effects),
             (Event::Snapshot(id), _) => drop(self.snapshots.insert(id, self.disk.copy())),
+            (Event::Clock(error_s), _) => self.wall_error_s = error_s,
             (Event::DiskFull(full), _) => self.disk_full = full,
             (Event::DiskOnlyReserve(only), _) => self.has_only_reserve = only,
             (Event::DiskStalled(stalled), _) => {
@@ -311,6 +318,9 @@ impl Station {
     fn drain(&mut self, now: Micros, provision: &Provision, effects: &mut Effects) {
         let process = self.process.as_mut().expect("only a running node has output");
         let clock = process.clock(now);
+        let unix_us =
+            WALL_ORIGIN_S.saturating_add(self.wall_error_s).saturating_mul(1_000_000).saturating_add_unsigned(now);
+        as_node(self.slot, || process.node.set_wall_clock(clock, unix_us));
         let mut outputs = 0;
         while let Some(output) = as_node(self.slot, || process.node.poll_output(clock)) {
             outputs += 1;

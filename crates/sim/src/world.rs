@@ -175,8 +175,8 @@ impl World {
                 (node, Event::ForThief(Box::new(Event::Call(id, Box::new(request)))))
             }
             Action::Phase(Phase::Check) => return self.window = self.window.min(CHECK_WINDOW_MAX),
-            // A node is never told the wall clock, so there is none to set.
-            Action::Clock { .. } | Action::Phase(_) => return,
+            Action::Clock { node, offset_s } => (node, Event::Clock(offset_s)),
+            Action::Phase(_) => return,
         };
         self.schedule(at, node, event);
     }

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use echelon_api::{ApiError, ErrorCode, NewEvent, Reply, Request};
+use echelon_api::{ApiError, ErrorCode, NewEvent, RecordQuery, Reply, Request};
 use http_body_util::{BodyExt, Full};
 use hyper::Method;
+use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -119,16 +120,26 @@ impl Client {
         Ok(json)
     }
 
+    /// `GET /v1/record`. `patience` is for each piece of it.
+    pub async fn record(&self, patience: Duration, query: &RecordQuery) -> Result<Download, CallError> {
+        let body = within(patience, self.begin(Call::new(Method::GET, routes::RECORD).query(query))).await?;
+        Ok(Download { body, patience })
+    }
+
     async fn fetch(&self, call: Call) -> Result<Bytes, CallError> {
+        Ok(self.begin(call).await?.collect().await.map_err(outcome_unknown)?.to_bytes())
+    }
+
+    /// The body of a success, yet to be read.
+    async fn begin(&self, call: Call) -> Result<Incoming, CallError> {
         let response = self.pool.request(self.http_request(call)?).await.map_err(|error| match error.is_connect() {
             true => CallError::Unreachable(root_cause(&error)),
             false => outcome_unknown(error),
         })?;
-        let succeeded = response.status().is_success();
-        let body = response.into_body().collect().await.map_err(outcome_unknown)?.to_bytes();
-        if succeeded {
-            return Ok(body);
+        if response.status().is_success() {
+            return Ok(response.into_body());
         }
+        let body = response.into_body().collect().await.map_err(outcome_unknown)?.to_bytes();
         match serde_json::from_slice::<ErrorBody>(&body).map_err(outcome_unknown)?.error {
             error if error.code == ErrorCode::OutcomeUnknown => {
                 Err(CallError::OutcomeUnknown(Doubt::Unconfirmed(error)))
@@ -151,6 +162,20 @@ impl Client {
             let message = format!("the token, key or id can't be sent over HTTP: {error}");
             CallError::Refused(ApiError::new(ErrorCode::BadRequest, message))
         })
+    }
+}
+
+/// A reply that may be too long to hold.
+pub struct Download {
+    body: Incoming,
+    patience: Duration,
+}
+
+impl Download {
+    /// `None` at its end.
+    pub async fn piece(&mut self) -> Result<Option<Bytes>, CallError> {
+        let frame = within(self.patience, async { self.body.frame().await.transpose().map_err(outcome_unknown) });
+        Ok(frame.await?.and_then(|frame| frame.into_data().ok()))
     }
 }
 

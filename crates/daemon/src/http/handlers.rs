@@ -5,7 +5,8 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
-use echelon_api::{ErrorCode, Reply, Request};
+use echelon_api::{ErrorCode, RecordQuery, Reply, Request};
+use hyper::header::CONTENT_DISPOSITION;
 use hyper::{StatusCode, Uri};
 use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
 
@@ -15,7 +16,7 @@ use super::extract::{LastEventId, Query};
 use super::reply::{self, ErrorBody, JSON};
 use super::socket::Socket;
 use super::stream::StreamQuery;
-use super::{metrics, openapi, routes, stream};
+use super::{metrics, openapi, record, routes, stream};
 use crate::handle::Handle;
 
 /// A reply with more rows than this is serialised off the node's thread.
@@ -64,6 +65,16 @@ pub async fn stream(
     let body = stream::open(api.node.clone(), query, last_id, account, Some(socket));
     // By default nginx would hold each entry back until its buffer is full.
     ([("x-accel-buffering", "no")], reply::new(StatusCode::OK, "text/event-stream", Body::new(body))).into_response()
+}
+
+pub async fn record(
+    Extension(Caller { api, account, .. }): Extension<Caller>,
+    Query(query): Query<RecordQuery>,
+) -> Result<Response, ErrorBody> {
+    let (content_type, extension) = record::file_type(query.format.unwrap_or_default());
+    let body = Body::new(record::open(api.node.clone(), query, account).await?);
+    let name = [(CONTENT_DISPOSITION, format!("attachment; filename=record.{extension}"))];
+    Ok((name, reply::new(StatusCode::OK, content_type, body)).into_response())
 }
 
 pub async fn metrics(Extension(Caller { api, account, .. }): Extension<Caller>) -> Result<Response, ErrorBody> {

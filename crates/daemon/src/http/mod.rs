@@ -8,6 +8,7 @@ mod handlers;
 mod lenient;
 mod metrics;
 mod openapi;
+mod record;
 mod reply;
 mod routes;
 pub mod server;

@@ -18,6 +18,7 @@ use super::{extract, reply};
 
 pub const METRICS: &str = "/metrics";
 pub const OPENAPI: &str = "/openapi.json";
+pub const RECORD: &str = "/v1/record";
 
 pub type ReadReply = fn(&[u8]) -> serde_json::Result<Reply>;
 
@@ -68,6 +69,12 @@ pub fn all() -> impl Iterator<Item = Route> {
             ("Stream", "Server-sent events: entries, and notices of what changed"),
             handlers::stream,
             Success::Text("text/event-stream"),
+        ),
+        Route::new(
+            (Method::GET, RECORD),
+            ("RecordFile", "Who was told what and when, as CSV or JSON Lines"),
+            handlers::record,
+            Success::Text("text/csv"),
         ),
         Route::new(
             (Method::GET, METRICS),
@@ -181,4 +188,6 @@ routes! {
     GET "/v1/whereabouts": Whereabouts { 0: query } => OK Whereabouts;
     /// The most pressing commands, each with its age and the counts of its roll call
     GET "/v1/tallies": Tallies { 0: query } => OK Tallies;
+    /// A page of the record
+    GET "/v1/record/lines": Record { 0: query } => OK Record;
 }

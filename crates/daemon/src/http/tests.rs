@@ -108,6 +108,7 @@ async fn every_request_survives_the_trip() {
         {"inbox": {"after": "7"}},
         {"answer": {"id": id, "answer": {"reply": "unable"}}},
         {"revisions": {}},
+        {"record": {"device": id, "from": "2027-08-14T08:30+02:00", "after": "7"}},
         {"enrol": {"device": {"device": id, "replace": true}, "key": "k"}},
         {"revoke": {"revocation": {"device": id}}},
         {"maydays": {"unit": "d1", "after": "7", "wait": 2.0}},

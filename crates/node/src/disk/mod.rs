@@ -17,6 +17,7 @@ mod maydays;
 mod open_revocation;
 mod priority;
 mod rebuilding;
+pub mod record;
 mod salvage;
 mod saver;
 mod saving;

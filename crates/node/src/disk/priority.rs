@@ -23,15 +23,16 @@ fn is_of_telemetry(reply: &Reply) -> bool {
 }
 
 impl Write {
-    /// Whether it is worth the room that a store keeps for a full disk. Only telemetry is not, and the rows that go with
-    /// any batch.
+    /// Whether it is worth the room that a store keeps for a full disk. Only telemetry and the record are not, and the rows
+    /// that go with any batch.
     pub fn is_vital(&self) -> bool {
         use Table::*;
         if let Self::Delete { key } = self {
             // No one is enrolled until it is gone.
             return key.first() == Some(&(OpenRevocations as u8));
         }
-        self.puts_in([History, Tracks, Summaries, Format, Meta, Catalogue, Starts, ReplyOrder]) == Some(false)
+        self.puts_in([History, Tracks, Summaries, Format, Meta, Catalogue, Starts, ReplyOrder, Record, RecordIndex])
+            == Some(false)
             && !self.reply().is_some_and(|reply| is_of_telemetry(&reply))
     }
 

@@ -79,6 +79,7 @@ pub fn mend_salvaged(
     mending.writes.extend(mark_plain_events(disk, format)?);
     // Readers' cursors are places in the old numbering. With their starts unknown, they read from the oldest again.
     mending.keep(Table::Starts, |_, (): ()| false)?;
+    mending.writes.extend(super::record::mend_salvaged(disk, mending.ledger.counts.inbox)?);
 
     meta.ledger = mending.ledger;
     mending.writes.extend([put(Table::Format.key(&[]), &format), put(Table::Meta.key(&[]), &meta)]);

@@ -9,6 +9,7 @@ use echelon_incident::{NodeId, Tier};
 use super::batch::Batch;
 use super::catalogue::Accepted;
 use super::layouts::Stored;
+use super::record::Recorder;
 use super::schema::{Counts, InboxLine, Logged, Meta, Row, Table, critical_key, get};
 use super::shown::HeldReply;
 use super::unsaved::UnsavedCriticals;
@@ -55,6 +56,8 @@ pub struct Saver {
     /// Replies that show rows in `dirty`.
     pub(super) replies: Vec<HeldReply>,
     pub(super) out: Option<Batch>,
+    /// `None` on the tiers that keep no record.
+    pub recorder: Option<Box<Recorder>>,
 }
 
 impl Saver {
@@ -81,6 +84,7 @@ impl Saver {
             lines: VecDeque::new(),
             replies: Vec::new(),
             out: None,
+            recorder: None,
         }
     }
 

@@ -31,7 +31,7 @@ const CHUNK_TEXT_BYTES_MAX: usize = 16 << 10;
 /// How many chunks a batch drops, unless it adds much itself. A device has one for each event.
 const TRIMMED_CHUNKS: usize = 32;
 /// Room in a batch for the meta record and the like.
-const OTHER_WRITES: usize = 4;
+const OTHER_WRITES: usize = 6;
 
 /// A page of events takes a chunk whole, so a chunk ends early if it has much text.
 fn chunks_of(history: &[Logged]) -> impl Iterator<Item = &[Logged]> {
@@ -96,6 +96,7 @@ impl Saving<'_> {
         let mut batch = Batch { criticals, ..Batch::default() };
         let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap) } else { Vec::new() };
         writes.append(&mut self.write_lines(&mut batch));
+        let mut record = if is_full { self.write_record(&draft) } else { Vec::new() };
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
@@ -104,6 +105,7 @@ impl Saving<'_> {
             ledger.incarnation = self.incarnation;
         }
         if is_full {
+            writes.append(&mut record);
             let mut meta = self.saver.meta.clone();
             (meta.clock, meta.ledger) = (self.now, *ledger);
             meta.unsettled = *unsettled;
@@ -201,6 +203,7 @@ impl Saving<'_> {
     pub fn finish_batch(&mut self, result: Result<(), ApiError>) -> Vec<Effect> {
         let mut effects = if result.is_err() || self.is_overtaken() { self.show_lines_of_batch() } else { Vec::new() };
         let mut batch = self.saver.out.take().expect("a batch is out");
+        self.saver.recorder.iter_mut().for_each(|recorder| recorder.finish_batch(result.is_ok()));
         self.outputs.extend(batch.replies.drain(..).map(|held| held.release(self.now)));
         self.saver.is_failing = result.is_err();
         self.saver.has_refused_vital = result.is_err() && batch.is_vital;

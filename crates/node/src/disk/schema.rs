@@ -73,6 +73,9 @@ pub enum Table {
     Replies = b'D',
     /// Those hashes in order of use, so that the oldest can go.
     ReplyOrder = b'd',
+    /// The log of who was told what, and then its head.
+    Record = b'E',
+    RecordIndex = b'e',
 }
 
 impl Table {

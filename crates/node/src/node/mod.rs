@@ -139,6 +139,12 @@ impl Node {
         self.reply(replies);
     }
 
+    /// Tells the time in microseconds since 1970, after each input and before `poll_output`. Only the record has a use for it.
+    pub fn set_wall_clock(&mut self, now: Micros, unix_us: i64) {
+        let now = now as Time + self.clock_offset;
+        self.saver.recorder.iter_mut().for_each(|recorder| recorder.set_wall_clock(now, unix_us));
+    }
+
     /// Drops a held read whose client has gone.
     pub fn forget_request(&mut self, id: RequestId) {
         self.views.forget(id);
@@ -187,6 +193,7 @@ impl Node {
             self.pass_on_changes();
         }
         self.show_unsaved_lines();
+        self.saver.recorder.iter_mut().for_each(|recorder| recorder.after_batch());
         self.replicator().after_batch();
         self.pass_on_changes();
     }
@@ -242,6 +249,7 @@ impl Node {
         self.saver().tick();
         self.writer().tick();
         self.presence().tick();
+        self.saver().note_contacts();
         self.recovery().tick();
         self.pass_on_changes();
         self.replicator().tick();
@@ -249,11 +257,12 @@ impl Node {
         self.pass_on_changes();
     }
 
-    /// Frames, presence and the saver follow no changes. What a part does about one change may give rise to others,
+    /// Frames and presence follow no changes. What a part does about one change may give rise to others,
     /// which come after it.
     fn pass_on_changes(&mut self) {
         while let Some(change) = self.changes.pop_front() {
             self.share_tree();
+            self.saver.recorder.iter_mut().for_each(|recorder| recorder.note_change(self.now, &change));
             self.router().note(&change);
             self.recovery().note(&change);
             self.replicator().note(&change);

@@ -99,8 +99,10 @@ pub fn read_back(
             true
         })?;
     }
-    let (clock, is_of_release_0_2) = (meta.clock, get::<u32>(&*disk, &Table::Format.key(&[]))? == Some(1));
+    let format = get::<u32>(&*disk, &Table::Format.key(&[]))?;
+    let (clock, is_of_release_0_2) = (meta.clock, format == Some(1));
     let mut saver = Saver::new(disk, incarnation, meta, tier);
+    saver.open_record(me, tier, format.is_none())?;
     if saver.meta.ledger.counts != with_meta {
         // An event has been saved since, which proves them as well as their receipts would have.
         unproved.drain(..).for_each(|id| saver.mark(clock, Row::Receipts(id)));

@@ -44,6 +44,11 @@ impl Replica {
         had_any || !self.silences.is_empty()
     }
 
+    /// The devices that are present, and the other units that are in reach.
+    pub fn in_contact(&self) -> IdSet {
+        IdSet::union([&self.present, &self.reach]).minus(&IdSet::of(self.me.0))
+    }
+
     /// The silent ones that may have been heard at this time or later.
     pub fn fell_silent_since(&self, time: Time) -> IdSet {
         IdSet::union(self.silences.iter().filter(|(at, _)| *at >= time).map(|(_, nodes)| nodes))

@@ -6,6 +6,7 @@ use echelon_incident::NodeId;
 use super::Replicating;
 use crate::change::Change;
 use crate::disk::Row;
+use crate::disk::record::Fact;
 use crate::peer::{Class, Key, Source};
 use crate::replica::{Interest, Replica};
 
@@ -74,6 +75,9 @@ impl Replicating<'_> {
         let (key, class) = (Key::Answer(id, device), self.class_of_receipts_up(id).min(Class::Roster));
         self.changes.push_back(Change::Receipts { rung: Receipts::ACCEPTED });
         self.saver.mark(self.now, Row::Receipts(id));
+        if let Some(is_unable) = self.replica.receipts.get(&id).and_then(|all| all.answer(device)) {
+            self.saver.note(self.now, device, || Fact::Answer { id, is_unable, text: String::new() });
+        }
         if source.is_none() || class == Class::Urgent {
             self.guard(key, source);
         }

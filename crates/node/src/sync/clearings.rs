@@ -14,6 +14,7 @@ use super::spread::Way;
 use crate::DiskError;
 use crate::change::Change;
 use crate::disk::Row;
+use crate::disk::record::Fact;
 use crate::peer::{Class, Key, Peer, Source};
 use crate::replica::{Interest, Replica, clearing_in, parse_clearing};
 use crate::signing::{Statement, seal_in};
@@ -189,6 +190,7 @@ impl Replicating<'_> {
         }
         let was_open = self.replica.maydays.open().contains_key(&id);
         self.close_mayday(id, &clearing);
+        self.saver.note(self.now, id.device(), || Fact::of_clearing(id, &clearing));
         self.replica.maydays.add_clearing(id, clearing);
         self.guard(Key::Clearing(id), source);
         self.compare_with_other_parts(source);

@@ -8,6 +8,7 @@ use super::spread::Way;
 use crate::change::Change;
 use crate::change::Forgotten;
 use crate::disk::Row;
+use crate::disk::record::Fact;
 use crate::peer::{Class, Cue, Key, Part, Source};
 use crate::replica::{LastMove, Published, clearing_in};
 
@@ -50,6 +51,8 @@ impl Replicating<'_> {
         }
         self.changes.push_back(Change::Card);
         self.saver.mark(self.now, Row::Card(device));
+        let stays = visits.iter().rev().map(|visit| visit.crew).chain([self.replica.crew_of(device)]);
+        stays.skip_while(|&crew| crew == from).for_each(|to| self.saver.note(self.now, device, || Fact::Moved { to }));
         self.list_visits(device, &visits);
         if moves {
             self.note_late_arrival(device, from, &visits);
@@ -170,6 +173,7 @@ impl Replicating<'_> {
             return;
         }
         self.command_changed(id);
+        self.saver.note_command(self.now, self.replica, id, before.as_ref());
         if let Some(body) = &entry.body {
             self.ask_name(entry.header.target, source);
             body.action.destination().into_iter().for_each(|crew| self.ask_for_unit(crew, source));
@@ -178,6 +182,8 @@ impl Replicating<'_> {
             self.receive_clearing(mayday, clearing, source);
         }
         if before.is_none() {
+            let own = self.saver.units_recorder().filter(|_| id.issuer() == self.me && source.is_some());
+            own.into_iter().for_each(|recorder| recorder.note_old_disk(self.now));
             self.spread_as_gap(id, source);
             self.spread_roll_call(id);
         }
@@ -242,6 +248,7 @@ impl Replicating<'_> {
         }
         self.replica.receipts.entry(id).or_default().add(rung, &new);
         self.changes.push_back(Change::Receipts { rung });
+        self.saver.note_receipts(self.now, self.replica, id, rung, &new);
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);
         if Receipts::is_of_crews(rung) {

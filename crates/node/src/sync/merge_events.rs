@@ -7,8 +7,10 @@ use super::onward::Links;
 use super::parked::News;
 use crate::change::Change;
 use crate::change::Forgotten;
+use crate::disk::record::Fact;
 use crate::disk::{Logged, Row};
 use crate::peer::{Class, Key, Source};
+use crate::replica::is_mayday;
 use crate::telemetry::{Received, Update, Worst};
 
 /// Past this many gaps in a track's whole events, the oldest are no longer filled in.
@@ -186,6 +188,10 @@ impl Replicating<'_> {
     pub(crate) fn merge_critical(&mut self, id: EventId, sample: Sample, source: Source) {
         if !self.keep_critical(id, sample.clone(), source) {
             return;
+        }
+        // One that was cleared before it came is never raised here.
+        if is_mayday(&sample) && !self.replica.maydays.open().contains_key(&id) {
+            self.saver.note(self.now, id.device(), || Fact::Mayday(id, sample.text().to_owned()));
         }
         self.clear_by_event(id, &sample, source);
         let is_old = sample.at.is_some_and(|at| self.now - at > URGENT_FOR);

@@ -14,6 +14,7 @@ mod overview;
 mod page;
 mod picture;
 mod posts;
+mod record;
 mod revisions;
 mod roll_call;
 mod roll_reply;
@@ -143,6 +144,7 @@ impl Serving<'_> {
             Request::Status => Ok(Reply::Status(self.view.status()).into()),
             Request::Bans => Ok(Reply::Bans(self.view.bans()).into()),
             Request::Units => Ok(Reply::Units(self.view.units()).into()),
+            Request::Record(query) => self.view.record(query).map(Reply::Record).map(Read::from),
             Request::Roster(query) => self.view.roster(query),
             Request::Positions(query) => self.view.positions(query),
             Request::Summary(query) => self.view.summary(query).map(Reply::Summary).map(Read::from),

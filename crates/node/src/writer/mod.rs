@@ -92,6 +92,8 @@ impl Writing<'_> {
                 if line.kind.is_order() {
                     self.sync.saver.save_soon(self.sync.now + late_entries::PROVED_WITHIN);
                 }
+                let recorder = self.sync.saver.recorder.iter_mut();
+                recorder.for_each(|recorder| recorder.note_shown(self.sync.now, self.sync.me, &line));
                 self.own.enter(&line);
             }
         }

@@ -126,6 +126,7 @@ impl Own {
             | Maydays(_)
             | Summaries(_)
             | Whereabouts(_)
+            | Record(_)
             | Tallies(_) => false,
         }
     }

@@ -1,0 +1,172 @@
+//! What goes into the record, and into which batch.
+
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time};
+use echelon_incident::{NodeId, Tier};
+
+use super::Recorder;
+use super::facts::{Fact, GapCause, Wording};
+use crate::change::Change;
+use crate::disk::{Effect, InboxLine, LineKind, OwnWrites, Saver, Saving};
+use crate::replica::Replica;
+use crate::{DiskError, Write};
+
+type Facts = Vec<(Fact, IdSet)>;
+
+/// What `after` has that `before` lacked.
+fn news_of_command(replica: &Replica, id: CommandId, before: Option<&Entry>, after: &Entry) -> Facts {
+    let (target, mut facts) = (after.header.target, Facts::new());
+    let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
+    if before.is_none_or(|before| before.body.is_none())
+        && let Some(order) = Wording::of(id, after)
+    {
+        facts.push((Fact::Order(order.clone()), IdSet::of(target.0)));
+        facts.extend(Receipts::LISTS.map(|list| (Fact::Listed(order.clone(), list), rung(list))));
+    }
+    if let Some(cancel) = after.cancel.as_ref().filter(|_| before.is_none_or(|before| before.cancel.is_none())) {
+        let concerned = IdSet::union(Receipts::MAY_HAVE.map(rung).into_iter().chain([IdSet::of(target.0)]));
+        facts.push((Fact::Cancelled { id, target, by: cancel.by }, concerned));
+    }
+    facts
+}
+
+/// What a unit's own writes will be noted as, once they take effect.
+fn news_of_writes(replica: &Replica, effects: &[Effect]) -> Facts {
+    let (mut facts, mut last_entry) = (Facts::new(), None);
+    for effect in effects {
+        match effect {
+            Effect::Command(id, entry) => {
+                facts.append(&mut news_of_command(replica, *id, replica.commands().get(id), entry));
+                last_entry = Some((id, entry));
+            }
+            Effect::Listed(id, devices) => {
+                let entry = last_entry.filter(|&(last, _)| last == id).map(|(_, entry)| entry);
+                facts.extend(Fact::of_rung(*id, Receipts::LISTED, entry).map(|fact| (fact, devices.clone())));
+            }
+            Effect::Clearing(id, clearing) => facts.push((Fact::of_clearing(*id, clearing), IdSet::of(id.device().0))),
+            Effect::Amendment(amendment) => facts.extend(Fact::of_amendment(amendment)),
+            Effect::TreeChange(change) => facts.extend(Fact::of_tree_change(change)),
+            _ => {}
+        }
+    }
+    facts
+}
+
+impl Saver {
+    /// At the start, before anything is merged.
+    pub fn open_record(&mut self, me: NodeId, tier: Tier, is_disk_empty: bool) -> Result<(), DiskError> {
+        let now = self.meta.clock;
+        let Some(mut recorder) = Recorder::new(tier, self.incarnation, now) else { return Ok(()) };
+        recorder.resume(&*self.disk, is_disk_empty, self.lines_shown())?;
+        let mut is_said = false;
+        self.scan_inbox(recorder.head.inbox, |line| {
+            if !std::mem::replace(&mut is_said, true) {
+                let gap = Fact::Gap { cause: GapCause::Undated, since: recorder.head.wall };
+                recorder.note(now, gap, &IdSet::default());
+            }
+            recorder.note_shown(now, me, &line);
+            true
+        })?;
+        self.recorder = Some(Box::new(recorder));
+        Ok(())
+    }
+
+    /// `None` except on a post or a division.
+    pub fn units_recorder(&mut self) -> Option<&mut Recorder> {
+        self.recorder.as_deref_mut().filter(|recorder| !recorder.is_of_device)
+    }
+
+    /// For what a unit has learned of one node.
+    pub fn note(&mut self, now: Time, node: NodeId, fact: impl FnOnce() -> Fact) {
+        if let Some(recorder) = self.units_recorder() {
+            recorder.note(now, fact(), &IdSet::of(node.0));
+        }
+    }
+
+    /// The replica has just joined a part of the command.
+    pub fn note_command(&mut self, now: Time, replica: &Replica, id: CommandId, before: Option<&Entry>) {
+        let Some(recorder) = self.units_recorder() else { return };
+        for (fact, nodes) in news_of_command(replica, id, before, &replica.commands()[&id]) {
+            recorder.note(now, fact, &nodes);
+        }
+    }
+
+    /// These are new on the rung.
+    pub fn note_receipts(&mut self, now: Time, replica: &Replica, id: CommandId, rung: u8, new: &IdSet) {
+        let Some(recorder) = self.units_recorder() else { return };
+        match Fact::of_rung(id, rung, replica.commands().get(&id)) {
+            // A first answer that comes behind a later one is no news.
+            Some(answer @ Fact::Answer { .. }) => {
+                let overtaken = replica.receipts[&id].later_answers().map(|(device, _)| device.0).collect();
+                recorder.note(now, answer, &new.minus(&overtaken));
+            }
+            Some(fact) => recorder.note(now, fact, new),
+            None => {}
+        }
+    }
+}
+
+impl Recorder {
+    pub fn note_shown(&mut self, now: Time, me: NodeId, line: &InboxLine) {
+        if !matches!(line.kind, LineKind::Void | LineKind::Twin) {
+            let order = Wording::new(line.id, &line.action, &line.text, None);
+            self.note(now, Fact::Shown { order, is_cancelled: !line.kind.is_order() }, &IdSet::of(me.0));
+        }
+    }
+
+    /// A neighbour has brought one of this node's own writes.
+    pub fn note_old_disk(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.is_disk_known_old, true) {
+            self.note(now, Fact::Gap { cause: GapCause::OldDisk, since: self.resumed_from }, &IdSet::default());
+        }
+    }
+
+    pub fn note_change(&mut self, now: Time, change: &Change) {
+        match change {
+            Change::Amendment(amendment) if !self.is_of_device => {
+                Fact::of_amendment(amendment).for_each(|(fact, nodes)| self.note(now, fact, &nodes));
+            }
+            Change::Tree(news) if !self.is_of_device && news.before.change(news.change.id()).is_none() => {
+                Fact::of_tree_change(&news.change).into_iter().for_each(|(fact, nodes)| self.note(now, fact, &nodes));
+            }
+            Change::DiskWasOld(_) => self.note_old_disk(now),
+            _ => {}
+        }
+    }
+}
+
+impl Saving<'_> {
+    /// At every tick.
+    pub fn note_contacts(&mut self) {
+        let Some(recorder) = self.saver.units_recorder() else { return };
+        let now_in_contact = self.replica.in_contact();
+        if now_in_contact != recorder.in_contact {
+            let before = std::mem::take(&mut recorder.in_contact);
+            recorder.note(self.now, Fact::Contact(false), &before.minus(&now_in_contact));
+            recorder.note(self.now, Fact::Contact(true), &now_in_contact.minus(&before));
+            recorder.in_contact = now_in_contact;
+        }
+    }
+
+    /// The record's part of a batch that has the rest of the replica. The index waits for one that no client waits for.
+    pub(in crate::disk) fn write_record(&mut self, draft: &OwnWrites) -> Vec<Write> {
+        let inbox = self.saver.lines_shown();
+        let is_awaited = !draft.acknowledgments.is_empty();
+        let Saver { recorder: Some(recorder), disk, has_held_back, is_failing, .. } = self.saver else {
+            return Vec::new();
+        };
+        let mut writes = Vec::new();
+        if *has_held_back {
+            recorder.hold_back();
+        } else {
+            let own = if recorder.is_of_device { Facts::new() } else { news_of_writes(self.replica, &draft.effects) };
+            writes = recorder.write(self.now, own, inbox);
+        }
+        if !(is_awaited || *has_held_back || *is_failing) {
+            writes.extend(
+                recorder.write_index(&**disk).inspect_err(|_| self.counters.disk_errors += 1).unwrap_or_default(),
+            );
+        }
+        writes.extend(recorder.write_head());
+        writes
+    }
+}

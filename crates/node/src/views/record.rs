@@ -1,0 +1,248 @@
+//! Pages of the record: its filters, and its entries as lines.
+
+use echelon_api::{ApiError, ErrorCode, RecordLine, RecordPage, RecordQuery, Recorded};
+use echelon_crdt::{IdSet, Receipts};
+use echelon_incident::NodeId;
+use jiff::Timestamp;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
+
+use super::{View, page_bytes};
+use crate::client::{Outcome, bad_request};
+use crate::coding::{hex, parse_hex};
+use crate::disk::record::{Fact, Filter, GapCause, Noted, Record, Subject, WallMs};
+
+/// About a millisecond's work.
+const PAGE_LINES: usize = 2_000;
+/// About what a line takes as JSON, without its text.
+const LINE_BYTES: usize = 200;
+const DAY_MS: WallMs = 86_400_000;
+
+/// A date alone stands for the start of its day, plus `into_day`.
+pub fn parse_time(name: &str, text: &str, into_day: WallMs) -> Outcome<WallMs> {
+    let parse = || {
+        let pieces = Pieces::parse(text.trim())?;
+        if pieces.time_zone_annotation().is_some() {
+            return text.trim().parse().map(Timestamp::as_millisecond);
+        }
+        let offset = pieces.to_numeric_offset().unwrap_or(Offset::UTC);
+        let time = offset.to_timestamp(pieces.date().to_datetime(pieces.time().unwrap_or_default()))?;
+        Ok(time.as_millisecond() + if pieces.time().is_none() { into_day } else { 0 })
+    };
+    parse().map_err(|error: jiff::Error| {
+        bad_request(format!(
+            "{name} is {text:?}, which is no time ({error}); give one like 2027-08-14, 2027-08-14T15:30Z or 2027-08-14T08:30-07:00"
+        ))
+    })
+}
+
+pub fn time_text(wall: WallMs) -> String {
+    let nearest = if wall < 0 { Timestamp::MIN } else { Timestamp::MAX };
+    format!("{:.3}", Timestamp::from_millisecond(wall).unwrap_or(nearest))
+}
+
+/// Its `kind` and its text.
+fn describe_gap(cause: GapCause, since: WallMs) -> (&'static str, String) {
+    let since = if since == WallMs::MIN { "its first start".to_owned() } else { time_text(since) };
+    let again = "What it fetches again has the time of that.";
+    match cause {
+        GapCause::EmptyDisk => (
+            "empty_disk",
+            format!("The node started on an empty disk. If it has run before, that record is lost. {again}"),
+        ),
+        GapCause::Upgrade => ("upgrade", "The record begins here. The release that ran before kept none.".to_owned()),
+        GapCause::Restart => (
+            "restart",
+            format!(
+                "The node started. It has no lines since {since}: it was off for some of that time, or this disk is an older copy."
+            ),
+        ),
+        GapCause::OldDisk => (
+            "old_disk",
+            format!("This disk has proved to be an older copy. The lines from {since} to this start are lost. {again}"),
+        ),
+        GapCause::FullDisk => ("full_disk", format!("The disk was full or failing. Lines since {since} are lost.")),
+        GapCause::Damage => {
+            ("damage", "The disk was damaged. Any of the lines before this one may be lost.".to_owned())
+        }
+        GapCause::Undated => (
+            "undated",
+            format!(
+                "The entries that follow with an ms of 0 were saved after {since}, before the node stopped. It can't tell if it showed them then."
+            ),
+        ),
+        GapCause::Archived => ("archived", "The lines up to here have been moved to an archive.".to_owned()),
+    }
+}
+
+fn what(fact: &Fact, is_of_unit: bool) -> Recorded {
+    match *fact {
+        Fact::Order(_) => Recorded::Order,
+        Fact::Listed(_, Receipts::LISTED) => Recorded::Targeted,
+        Fact::Listed(..) => Recorded::MaybeTargeted,
+        Fact::Receipt(_, Receipts::APPLIED) => Recorded::Received,
+        Fact::Receipt(_, Receipts::ENDED) => Recorded::CancellationReceived,
+        Fact::Receipt(_, Receipts::OVERRULED) => Recorded::Overruled,
+        Fact::Receipt(_, Receipts::LATE) => Recorded::NotTargeted,
+        Fact::Receipt(..) => Recorded::ShownUnsaved,
+        Fact::Answer { is_unable: true, .. } => Recorded::Unable,
+        Fact::Answer { .. } => Recorded::Accepted,
+        Fact::Cancelled { .. } => Recorded::Cancelled,
+        Fact::Shown { is_cancelled: true, .. } => Recorded::CancellationShown,
+        Fact::Shown { .. } => Recorded::Shown,
+        Fact::Mayday(..) => Recorded::Mayday,
+        Fact::Cleared { .. } => Recorded::Cleared,
+        Fact::Moved { .. } => Recorded::Moved,
+        Fact::Enrolled => Recorded::Enrolled,
+        Fact::Revoked => Recorded::Revoked,
+        Fact::UnitAdded { .. } => Recorded::UnitAdded,
+        Fact::UnitMoved { .. } => Recorded::UnitMoved,
+        Fact::UnitAddress { .. } => Recorded::UnitAddress,
+        Fact::Retired { .. } if is_of_unit => Recorded::UnitRetired,
+        Fact::Retired { .. } => Recorded::Released,
+        Fact::RelayReplaced { .. } => Recorded::RelayReplaced,
+        Fact::RelayDistrusted { .. } => Recorded::RelayDistrusted,
+        Fact::Contact(true) => Recorded::Contact,
+        Fact::Contact(false) => Recorded::ContactLost,
+        Fact::Clock(_) => Recorded::Clock,
+        Fact::Gap { .. } => Recorded::Gap,
+    }
+}
+
+impl View<'_> {
+    pub(super) fn record(&self, query: &RecordQuery) -> Outcome<RecordPage> {
+        let record = self.saver.record().ok_or_else(|| {
+            let message =
+                format!("{} keeps no record; ask its division, a command post or a device", self.name(self.me));
+            ApiError::new(ErrorCode::WrongTier, message)
+        })?;
+        let filter = self.record_filter(record, query)?;
+        let (first, first_node) = match (&query.after, filter.subject) {
+            (Some(cursor), _) => self.parse_record_cursor(cursor)?,
+            (None, Some(subject)) => (record.first_about(subject)?, 0),
+            (None, None) => (0, 0),
+        };
+        let (mut lines, mut next_node) = (Vec::new(), 0);
+        let mut room = page_bytes(self.incident.tree.tier(self.me)).min(PAGE_LINES * LINE_BYTES);
+        let next = record.search(&filter, first, &mut |entry| {
+            let Some(line) = self.common_part(&entry) else { return true };
+            let done = IdSet::from(0..if entry.number == first { first_node } else { 0 });
+            let nodes = match entry.fact {
+                Fact::Cancelled { target, .. } => IdSet::of(target.0),
+                ref fact if fact.is_caveat() => IdSet::of(self.me.0),
+                _ => entry.nodes.minus(&done),
+            };
+            for node in nodes.iter().map(NodeId) {
+                if room == 0 {
+                    next_node = node.0;
+                    return false;
+                }
+                room = room.saturating_sub(LINE_BYTES + line.text.as_ref().map_or(0, String::len));
+                let is_unit = self.incident.tree.is_unit(node);
+                let mut line = RecordLine { what: what(&entry.fact, is_unit), ..line.clone() };
+                *if is_unit { &mut line.unit } else { &mut line.device } = Some(self.name(node));
+                lines.push(line);
+            }
+            true
+        })?;
+        Ok(RecordPage { lines, next: next.map(|number| format!("{}.{number}.{next_node}", hex(self.incarnation))) })
+    }
+
+    /// Entries that were shown unsaved have lost their numbers after a restart.
+    fn parse_record_cursor(&self, cursor: &str) -> Outcome<(u64, u32)> {
+        let parse = || {
+            let [start, number, node] = Vec::from_iter(cursor.split('.')).try_into().ok()?;
+            Some((parse_hex(start)?, (number.parse().ok()?, node.parse().ok()?)))
+        };
+        match parse() {
+            Some((start, place)) if start == self.incarnation => Ok(place),
+            Some(_) => {
+                Err(ApiError::new(ErrorCode::Conflict, "this node has restarted since that page; read from the first"))
+            }
+            None => Err(bad_request(format!("after is {cursor:?}; give the `next` of an earlier page"))),
+        }
+    }
+
+    fn record_filter(&self, record: Record, query: &RecordQuery) -> Outcome<Filter> {
+        let from = query.from.as_ref().map_or(Ok(WallMs::MIN), |text| parse_time("from", text, 0))?;
+        let to = query.to.as_ref().map_or(Ok(WallMs::MAX), |text| parse_time("to", text, DAY_MS))?;
+        if from > to {
+            return Err(bad_request(format!("from, {}, is after to, {}", time_text(from), time_text(to))));
+        }
+        let parse_subject = |id: &String| {
+            let subject = self.parse_mayday_name(id).map(Subject::Mayday);
+            let subject = subject.or_else(|| self.parse_command_id(id).map(Subject::Order));
+            subject.ok_or_else(|| bad_request(format!("{id:?} is not the id of an order or a mayday")))
+        };
+        let of_unit = query.unit.as_ref().map(|name| self.ever_in(record, name)).transpose()?;
+        let of_device = query.device.as_ref().map(|name| self.radios_named(name)).transpose()?;
+        let nodes = [of_unit, of_device].into_iter().flatten().reduce(|one, other| one.intersection(&other));
+        Ok(Filter { nodes, subject: query.id.as_ref().map(parse_subject).transpose()?, times: from..to })
+    }
+
+    fn radios_named(&self, name: &str) -> Outcome<IdSet> {
+        let (tree, latest) = (&self.incident.tree, self.find(name)?);
+        if tree.is_unit(latest) {
+            return Err(bad_request(format!("{} is a unit; give it as the unit, not the device", self.name(latest))));
+        }
+        let name = self.name(latest);
+        let radios = self.replica.amendments.named(&name).chain(tree.find(&name)).chain([latest]);
+        Ok(radios.filter(|&radio| tree.is_device(radio)).map(|radio| radio.0).collect())
+    }
+
+    /// An investigator must not lose a device's lines because it has since been moved.
+    fn ever_in(&self, record: Record, name: &str) -> Outcome<IdSet> {
+        let (tree, unit) = (&self.incident.tree, self.find(name)?);
+        if !tree.is_unit(unit) {
+            return Err(bad_request(format!("{} is a device; give it as the device, not the unit", self.name(unit))));
+        }
+        let moved = tree.changes().iter().filter(|held| held.change.is_move()).map(|held| held.change.unit);
+        let former = moved.filter(|&other| !tree.contains(unit, other) && tree.has_ever_commanded(unit, other));
+        let tops = Vec::from_iter(former.chain([tree.place(unit)]));
+        let units = IdSet::union(tops.iter().map(|&top| tree.units_in(top)));
+        let at_home =
+            |&top: &NodeId| [tree.listed_in(top), tree.spares_in(top).intersection(self.replica.amendments.enrolled())];
+        Ok(IdSet::union(tops.iter().flat_map(at_home).chain([
+            record.visitors(&units)?,
+            self.replica.placed_in(unit),
+            units,
+        ])))
+    }
+
+    /// What all of an entry's lines share. `None` for one that this node can't have written.
+    fn common_part(&self, Noted { start, ms, wall, fact, nodes, .. }: &Noted) -> Option<RecordLine> {
+        let tree = &self.incident.tree;
+        let target = if let Fact::Cancelled { target, .. } = *fact { Some(target) } else { None };
+        if !tree.are_nodes(nodes) || ![fact.by(), fact.to(), target].into_iter().flatten().all(|node| tree.has(node)) {
+            return None;
+        }
+        let id = match fact.subject() {
+            Some(Subject::Order(id)) => Some(tree.has(id.issuer()).then(|| self.command_name(id))?),
+            Some(Subject::Mayday(id)) => Some(tree.has(id.device()).then(|| self.mayday_name(id))?),
+            None => None,
+        };
+        let (kind, text) = match (fact, fact.wording()) {
+            (&Fact::Gap { cause, since }, _) => Some(describe_gap(cause, since)).unzip(),
+            (&Fact::Clock(by), _) => {
+                let way = if by < 0 { "back" } else { "forward" };
+                (None, Some(format!("The wall clock has jumped {way} by {} s.", (by.unsigned_abs() + 500) / 1_000)))
+            }
+            (_, order) => {
+                (order.map(|order| order.kind()), fact.text().filter(|text| !text.is_empty()).map(str::to_owned))
+            }
+        };
+        Some(RecordLine {
+            time: time_text(*wall),
+            id,
+            text,
+            by: fact.by().map(|node| self.name(node)),
+            kind: kind.map(str::to_owned),
+            to: fact.to().map(|node| self.name(node)),
+            expires_s: fact.wording().and_then(|order| order.expires_s),
+            // A spreadsheet would take some strings of hex digits for numbers.
+            start: format!("s{}", hex(*start)),
+            ms: *ms,
+            ..RecordLine::default()
+        })
+    }
+}
