@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # An order that some radios still obeyed vanished at the sweep
 
@@ -53,4 +53,8 @@ One test required a lost radio that had applied 641 orders to keep only 64 in me
 
 ## A second reading
 We took this rest for a limit, and a second reader, a model, did not accept that. If an issuer loses its disk, it forgets which radios never confirmed a cancellation that it has swept, and no longer says `may_still_obey`.
-The names are on one disk only because they are not sent. They could go with the sweep. That is not built.
+The names are on one disk only because they are not sent. The reader thought that they could go with the sweep. But the sweep of a stream that has nothing left stays on each disk, and is never sent to an emptied issuer.
+
+So before a sweep the issuer marks each such radio in the receipts of one cancellation that it keeps, and keeps that one until the radio confirms it or is revoked. Receipts come back after a lost disk, and the doubt names
+those who are marked. Only the count is lost. The marked cancellation is one of the 64, unless more radios than that need one each.
+`an_issuer_that_loses_its_disk_still_names_a_radio_whose_cancellations_it_had_swept` covers it.

@@ -82,7 +82,24 @@ fn may_lack_age(truth: &Truth, order: &Order, device: NodeId, at: Micros) -> boo
         || truth.facts.faults.degraded_among(is_on_the_way).touches(order.sent, at)
         || !truth.path(device, order.issuer).covers(order.sent, at)
         || units.any(|&unit| truth.facts.faults.of(unit).started_within(order.sent, at))
-        || placement.crews_at(at).iter().any(|&crew| was_carried_to(truth, order, crew, at))
+        || placement
+            .crews_at(at)
+            .iter()
+            .any(|&crew| was_carried_to(truth, order, crew, at) || was_carried_round(truth, order, crew, at))
+}
+
+/// Whether a crew's uplink has been down since the issue, and a device that had the command has had a link to that crew.
+fn was_carried_round(truth: &Truth, order: &Order, crew: NodeId, at: Micros) -> bool {
+    let faults = &truth.facts.faults;
+    let has_brought_it = |other: NodeId| {
+        let mut entries = truth.facts.inboxes[other.0 as usize].appearances.iter();
+        let entry = entries.find(|entry| entry.id == order.id && entry.earliest <= at);
+        let was_unseen =
+            truth.facts.inboxes[other.0 as usize].doubted.contains_key(&(order.id, "maybe_unseen".to_owned()));
+        !was_unseen && entry.is_some_and(|entry| faults.one_way(other, crew).touches(entry.earliest, at))
+    };
+    truth.tree_at(at).parent(crew).is_some_and(|team| !faults.two_way(crew, team).covers(order.sent, at))
+        && truth.devices().any(has_brought_it)
 }
 
 /// Whether a device that had the command has come to a crew's team, which is outside the target and so was not sent it.

@@ -179,3 +179,15 @@ fn an_order_may_be_unseen_if_a_radio_that_had_it_has_joined_a_team_that_was_not_
         );
     }
 }
+
+#[test]
+fn an_order_may_be_unseen_if_a_radio_that_had_it_has_carried_it_round_a_crews_broken_uplink() {
+    for (is_broken, is_wrong) in [(true, false), (false, true)] {
+        let mut history = doubting("o3", "maybe_unseen");
+        if is_broken {
+            history.cut_both_ways(&["d2-s1-c1"], &["d2-s1"], s(49)..s(56));
+        }
+        let examples = &history.report().promises[&OnceInOrder].examples;
+        assert_eq!(examples.iter().any(|it| it.contains("no restart to cause it")), is_wrong);
+    }
+}

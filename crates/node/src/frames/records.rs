@@ -139,8 +139,10 @@ impl Records<'_> {
                 };
                 Item::TreeSaved { id, nodes: Some(nodes).filter(|nodes| !nodes.is_empty())? }
             }
-            Key::Dates(stream, is_question) => dates_item(replica, now, stream.command(0), is_question),
-            Key::LaterDates(first) => dates_item(replica, now, first, false),
+            Key::Dates(stream, is_question) => {
+                dates_item(replica, now, stream.command(0), is_question, exchange.interest.is_device())
+            }
+            Key::LaterDates(first) => dates_item(replica, now, first, false, exchange.interest.is_device()),
             Key::Gap(stream) => exchange.gap_item(replica, stream)?,
             Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
             Key::Critical(_) | Key::Mayday(_) | Key::Clearing(_) | Key::Holdings(..) | Key::Start(_) => return None,

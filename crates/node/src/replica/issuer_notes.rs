@@ -1,9 +1,11 @@
-//! What a unit saves about radios for the sake of its own commands' roll calls. None of it is replicated.
+//! What a unit saves about radios for the sake of its own commands' roll calls. Only the mark of arrears is replicated.
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::CommandId;
+use echelon_crdt::{CommandId, IdSet, Receipts};
 use echelon_incident::NodeId;
+
+use super::Replica;
 
 #[derive(Default)]
 pub struct IssuerNotes {
@@ -11,4 +13,19 @@ pub struct IssuerNotes {
     pub newest_at_retirement: BTreeMap<NodeId, Option<CommandId>>,
     /// How many cancellations each radio had yet to confirm when they were swept.
     pub unconfirmed: BTreeMap<NodeId, u32>,
+}
+
+impl Replica {
+    /// The radios that this command marks for swept cancellations, and that it still awaits.
+    pub fn in_arrears_on(&self, id: CommandId) -> IdSet {
+        let rung = |rung| self.receipts.get(&id)?.rung(rung);
+        let Some(marked) = rung(Receipts::IN_ARREARS) else { return IdSet::default() };
+        let gone = self.amendments.retired().minus(&self.leaving());
+        marked.minus(&gone).minus(&rung(Receipts::ENDED).cloned().unwrap_or_default())
+    }
+
+    /// The same for all of this unit's commands.
+    pub fn in_arrears(&self) -> IdSet {
+        IdSet::union(self.own_commands().map(|(&id, _)| self.in_arrears_on(id)))
+    }
 }

@@ -37,13 +37,18 @@ fn key_of(id: CommandId) -> Key {
     }
 }
 
+/// A device shows the cancellation of an order that it lacks, unless the order is younger than its start.
+fn is_worth_dating(entry: &Entry, is_to_device: bool) -> bool {
+    !entry.is_dead() || (entry.cancel.is_some() && is_to_device)
+}
+
 /// For the block that begins at `first`.
-pub fn dates_item(replica: &Replica, now: Time, first: CommandId, is_question: bool) -> Item {
+pub fn dates_item(replica: &Replica, now: Time, first: CommandId, is_question: bool, is_to_device: bool) -> Item {
     let stream = first.stream;
     let block = first..stream.command(first.number.saturating_add(BLOCK));
     // A captured device must not be able to age a command, so devices only ask.
     let is_believed = !replica.is_of_device();
-    let open = replica.commands().range(block).filter(|(_, entry)| is_believed && !entry.is_dead());
+    let open = replica.commands().range(block).filter(|(_, entry)| is_believed && is_worth_dating(entry, is_to_device));
     let (mut ages, mut least_ages, mut last) = (Vec::new(), Vec::new(), 0);
     for (id, entry, at) in open.filter_map(|(&id, entry)| Some((id, entry, entry.issued.known()?))) {
         ages.push((id.number - std::mem::replace(&mut last, id.number), Age::at_least(now - at)));
@@ -75,15 +80,19 @@ impl Replicating<'_> {
     /// A frame that has waited out a pause can be dated only loosely. The next can do better. Likewise a
     /// command that a device has handed on has no age, and its dated copy is seldom far behind.
     pub(super) fn ask_for_closer_date(&mut self, id: CommandId, from: NodeId) {
+        let straddles_start = |entry: &Entry| entry.issued.earliest().is_some_and(|at| at <= self.started_at);
+        let matters = |entry: &Entry| {
+            entry.standing().is_some() || (self.is_device && entry.cancel.is_some() && straddles_start(entry))
+        };
         if self
             .replica
             .commands()
             .get(&id)
-            .is_some_and(|entry| entry.standing().is_some() && may_be_dated_soon(entry, self.started_at, self.now))
+            .is_some_and(|entry| matters(entry) && may_be_dated_soon(entry, self.started_at, self.now))
         {
             let way = if self.incident.tree.is_device(from) { self.way_to(id.issuer()) } else { Some(from) };
             way.into_iter().for_each(|way| self.peers.queue(way, Class::Roster, Key::Dates(id.stream, true)));
-            self.state.dates_due_at.insert(id, self.now + CLOSER_DATE_WAIT.at(self.replica.path_period));
+            self.state.dates_due_at.entry(id).or_insert(self.now + CLOSER_DATE_WAIT.at(self.replica.path_period));
         }
     }
 
@@ -105,7 +114,11 @@ impl Replicating<'_> {
     ) {
         self.peers.exchange_mut(from).into_iter().for_each(|exchange| exchange.resync.dates_have_come(stream));
         if is_question && !self.is_device {
-            let held = self.replica.commands().range(stream.commands()).filter(|(_, entry)| !entry.is_dead());
+            let held = self
+                .replica
+                .commands()
+                .range(stream.commands())
+                .filter(|(_, entry)| is_worth_dating(entry, self.incident.tree.is_device(from)));
             let keys: BTreeSet<Key> = held.map(|(&id, _)| key_of(id)).chain([Key::Dates(stream, false)]).collect();
             keys.into_iter().for_each(|key| self.answer_source(Some(from), key, true));
         }

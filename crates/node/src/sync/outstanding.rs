@@ -1,5 +1,6 @@
 //! A cancelled command is not swept while a device may still obey it. So its roll call goes on naming that device, and the
 //! device gets the cancellation itself when it returns. Past the bound on guesses, the issuer keeps only a count for each radio.
+//! That is on one disk, so it also marks the radio in the receipts of one command, which it keeps until the radio confirms.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,24 +53,51 @@ impl Replicating<'_> {
         }
         let rank = |(&id, entry): (&CommandId, &Entry)| {
             let is_evacuation = entry.body.as_ref()?.action == Action::Evacuate;
-            Some(Reverse((!entry.expired, is_evacuation, self.may_be_obeyed(id, entry)?, id)))
+            let is_marked = !self.replica.in_arrears_on(id).is_empty();
+            let evidence = self.may_be_obeyed(id, entry).or(is_marked.then_some(Evidence::Guess))?;
+            Some(Reverse((is_marked, !entry.expired, is_evacuation, evidence, id)))
         };
         let cancelled = self.replica.own_commands().filter(|(_, entry)| entry.cancel.is_some());
         let ranked: BTreeSet<_> = cancelled.filter_map(rank).collect();
         let (shown, guessed): (Vec<_>, Vec<_>) =
             ranked.into_iter().partition(|Reverse((.., evidence, _))| *evidence != Evidence::Guess);
         let all = &mut self.state.outstanding.last_at;
-        let kept = shown.into_iter().chain(guessed.into_iter().take(GUESSED_MAX));
+        let marked = guessed.iter().take_while(|Reverse((is_marked, ..))| *is_marked).count();
+        let kept = shown.into_iter().chain(guessed.into_iter().take(GUESSED_MAX.max(marked)));
         all.extend(kept.map(|Reverse((.., id))| (id, self.now)));
         all.retain(|id, _| self.replica.commands().contains_key(id));
     }
 
     /// For a command that is about to be swept. One that has an expiry has ended by then, wherever it is.
-    pub(super) fn count_unconfirmed(&mut self, id: CommandId) {
+    fn left_unconfirmed(&self, id: CommandId) -> IdSet {
         let is_cancelled = |entry: &&Entry| entry.cancel.is_some() && entry.header.expires_s.is_none();
         let entry = self.replica.commands().get(&id).filter(is_cancelled);
-        let Some(entry) = entry.filter(|entry| self.may_be_obeyed(id, entry).is_some()) else { return };
-        for radio in self.yet_to_confirm(id, entry).iter().map(NodeId) {
+        let entry = entry.filter(|entry| self.may_be_obeyed(id, entry).is_some());
+        entry.map(|entry| self.yet_to_confirm(id, entry)).unwrap_or_default()
+    }
+
+    /// For a command that is due to be swept. It stays itself if no other that is kept awaits one of its radios.
+    pub(super) fn mark_arrears(&mut self, id: CommandId) {
+        let mut radios = self.left_unconfirmed(id);
+        if radios.is_empty() {
+            return;
+        }
+        radios = radios.minus(&self.replica.in_arrears());
+        let kept = self.state.outstanding.last_at.iter().filter(|&(_, &at)| at == self.now);
+        for bearer in Vec::from_iter(kept.rev().map(|(&id, _)| id).chain([id])) {
+            if radios.is_empty() {
+                break;
+            }
+            let awaited = self.yet_to_confirm(bearer, &self.replica.commands()[&bearer]).intersection(&radios);
+            self.merge_receipts(bearer, Receipts::IN_ARREARS, &awaited, None);
+            self.state.outstanding.last_at.insert(bearer, self.now);
+            radios = radios.minus(&awaited);
+        }
+    }
+
+    /// For a command that is about to be swept.
+    pub(super) fn count_unconfirmed(&mut self, id: CommandId) {
+        for radio in self.left_unconfirmed(id).iter().map(NodeId) {
             let count = self.replica.notes.unconfirmed.entry(radio).or_default();
             *count = count.saturating_add(1);
             self.saver.mark(self.now, Row::Unconfirmed(radio));

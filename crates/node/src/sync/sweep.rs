@@ -3,6 +3,7 @@
 //! A command is swept an hour after it ends, and a cancelled one that has an expiry only an hour after that. A stream's
 //! first command names the streams before it, so it stays while the order of two commands that do runs through it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use echelon_crdt::{CommandId, Entry, IdSet, SECOND, StreamId, Sweep, Time};
@@ -35,15 +36,22 @@ fn widened(last: &IdSet, over: &IdSet) -> Option<IdSet> {
 }
 
 impl Replicating<'_> {
-    pub(super) fn sweep_own_commands(&mut self) {
-        self.review_outstanding();
+    fn sweepable(&self) -> BTreeMap<StreamId, IdSet> {
         // A command with an expiry stays until then, even if cancelled. So a device that finds one swept without
         // having seen it end knows what to show: if it had no expiry, it was cancelled.
         let ended_at = |id, entry: &Entry| {
             entry.expires_at().or(self.replica.cancelled_at(id)).max(self.state.outstanding.last_at(id))
         };
         let is_long_over = |id, entry: &Entry| ended_at(id, entry).is_some_and(|at| self.now - at > KEPT_FOR);
-        for (stream, over) in self.state.issuing(self.replica, self.me, self.incarnation).sweepable(is_long_over) {
+        self.state.issuing(self.replica, self.me, self.incarnation).sweepable(is_long_over)
+    }
+
+    pub(super) fn sweep_own_commands(&mut self) {
+        self.review_outstanding();
+        for (stream, over) in self.sweepable() {
+            over.iter().for_each(|number| self.mark_arrears(stream.command(number)));
+        }
+        for (stream, over) in self.sweepable() {
             self.recall_sweep(stream);
             let last = self.replica.sweeps().get(&stream).map(|last| last.numbers.clone()).unwrap_or_default();
             let Some(numbers) = widened(&last, &over) else { continue };

@@ -96,8 +96,11 @@ impl View<'_> {
     /// A list of commands no longer has the cancellations that were swept unconfirmed. The issuer's own list names every such radio.
     pub(super) fn doubts_of_commands(&self, node: NodeId) -> Vec<Doubt> {
         let is_listed = |radio| node == self.me || self.incident.tree.contains(node, self.replica.crew_of(radio));
-        let counts = self.replica.notes.unconfirmed.iter().filter(|&(&radio, _)| is_listed(radio));
-        let counts = Vec::from_iter(counts.map(|(&radio, count)| (self.name(radio), count)));
+        let (counted, mut radios) = (&self.replica.notes.unconfirmed, self.replica.in_arrears());
+        counted.keys().for_each(|radio| _ = radios.insert(radio.0));
+        let count = |radio| counted.get(&radio).map_or("an unknown number".to_owned(), u32::to_string);
+        let radios = radios.iter().map(NodeId).filter(|&radio| is_listed(radio));
+        let counts = Vec::from_iter(radios.map(|radio| (self.name(radio), count(radio))));
         if counts.is_empty() {
             return Vec::new();
         }

@@ -28,6 +28,12 @@ impl Drafting<'_> {
                 && !self.own.cancellations.contains(&id)
                 && let Some(kind) = self.line_for_cancellation(id, is_to_confirm)
             {
+                // The first frame on a link that has been idle can't be dated, and the next can.
+                if kind == LineKind::CancelledAlone
+                    && self.replicator.awaits_closer_date(id, entry, self.started_at, self.now)
+                {
+                    continue;
+                }
                 // No receipt goes out until its holder can be told which order it was.
                 let Some((action, text)) = self.words_of(id) else { continue };
                 self.draft_words(draft, InboxLine { kind, id, at: replica.issued_by(id, self.now), action, text });

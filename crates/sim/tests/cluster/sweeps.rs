@@ -210,6 +210,22 @@ fn an_issuer_names_a_radio_whose_cancellations_it_has_swept_until_that_catches_u
 }
 
 #[test]
+fn an_issuer_that_loses_its_disk_still_names_a_radio_whose_cancellations_it_had_swept() {
+    let named = |cluster: &mut Cluster| match cluster.call("ic", Request::Commands(Default::default())) {
+        Ok(Reply::Commands(list)) => Vec::from_iter(list.doubts.into_iter().map(|doubt| (doubt.code, doubt.names))),
+        other => panic!("{other:?}"),
+    };
+    let (mut cluster, _) = lost_with_unconfirmed_orders(15 * MINUTE, 75);
+    cluster.restart("ic", StartDisk::Empty);
+    for wait in [2 * MINUTE, 2 * HOUR] {
+        cluster.run_for(wait);
+        assert_eq!(named(&mut cluster), [("may_still_obey".to_owned(), vec![DEVICE.to_owned()])]);
+    }
+    cluster.heal();
+    assert!(cluster.run_until(3 * MINUTE, |cluster| named(cluster).is_empty()));
+}
+
+#[test]
 fn an_issuer_names_a_lost_radio_in_the_roll_call_of_every_order_that_it_may_have_and_keeps_no_others() {
     let mut cluster = Cluster::ready("1x1x1x1", 6);
     let mut ids = deliver(&mut cluster, "ic", (0..65).map(|_| evacuation("ic")));

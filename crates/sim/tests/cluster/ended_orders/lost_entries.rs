@@ -198,3 +198,20 @@ fn a_radio_that_stops_unheard_with_an_unsaved_order_shows_the_cancellation_that_
     let cut_off = |cluster: &mut Cluster| cluster.restart(CREW, StartDisk::Kept);
     assert_eq!(after_a_lost_entry(evacuation(DEVICE), false, cut_off), [EntryType::Cancelled]);
 }
+
+/// The first frame after a silence may have been made at any time since, so it can't date the order.
+#[test]
+fn a_radio_that_was_only_cut_off_confirms_unseen_what_was_given_and_cancelled_meanwhile() {
+    for seed in 1..=12 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_until_ready();
+        cluster.cut(DEVICE);
+        cluster.run_for(2 * SECOND);
+        let id = cluster.at("ic").evacuate(CREW);
+        cluster.call("ic", cancel(&id)).unwrap();
+        cluster.run_for(seed * 3 * SECOND);
+        cluster.heal();
+        assert_eq!(when_confirmed(&mut cluster, &id), [], "{seed}");
+    }
+}
