@@ -1,7 +1,7 @@
 //! What the roster says of each node. Every node holds all of it, as any device may walk into its division, but
 //! reads only a small part. So it is kept in compressed blocks, each unpacked when it is first needed.
 
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -116,6 +116,12 @@ impl Listings {
     pub(crate) fn get(&self, node: NodeId) -> Option<Listing<'_>> {
         let block = self.blocks.get(node.0 as usize / BLOCK_NODES)?;
         block.unpacked.get_or_init(|| block.unpack()).get(node.0 as usize % BLOCK_NODES)
+    }
+
+    /// It unpacks no block for nearly any node that has a name.
+    pub(crate) fn is_nameless(&self, node: NodeId) -> bool {
+        static NAMELESS: LazyLock<Tag> = LazyLock::new(|| tag(""));
+        self.tags.get(node.0 as usize) == Some(&*NAMELESS) && self.get(node).is_some_and(|it| it.name.is_empty())
     }
 
     pub(crate) fn find(&self, name: &str) -> Option<NodeId> {

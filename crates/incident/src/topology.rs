@@ -11,6 +11,7 @@
 //! numbered consecutively, but nothing outside this module may depend on that.
 
 mod changes;
+mod hosting;
 mod ids;
 mod overlay;
 mod pool;
@@ -201,9 +202,13 @@ impl Topology {
     /// The next unit under the same parent, round the ring. An only child has none, and the top's is the deputy.
     ///
     /// A retired unit is no one's next. One that is moved keeps its old place until it has saved the move, as its links do.
+    /// A hosted unit is in no ring. Whoever stands by for its host does so for it, unless it is a crew.
     pub fn ring_next(&self, unit: NodeId) -> Option<NodeId> {
         if self.is_post(unit) {
             return self.deputy().filter(|&deputy| deputy != unit);
+        }
+        if self.is_hosted(unit) {
+            return self.ring_next(self.host_of(unit)).filter(|_| !self.is_crew(unit));
         }
         let parent = self.parent_on_ground(unit).filter(|_| self.is_unit(unit))?;
         let mut ring = self.child_set(parent);
@@ -211,7 +216,8 @@ impl Topology {
             if from == parent { _ = ring.insert(moved.0) } else { ring.remove(moved.0) }
         }
         let ring = ring.minus(self.retired());
-        let next = ring.iter().find(|&other| other > unit.0).or_else(|| ring.iter().next());
+        let named = || ring.iter().filter(|&other| !self.is_hosted(NodeId(other)));
+        let next = named().find(|&other| other > unit.0).or_else(|| named().next());
         next.map(NodeId).filter(|&next| next != unit)
     }
 
@@ -223,7 +229,8 @@ impl Topology {
     /// The units that a unit dials besides its parent. In a ring of two each is the other's next, and the first dials.
     pub fn spare_neighbours(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + use<> {
         let ring = self.ring_next(unit).filter(|&next| unit < next || self.ring_next(next) != Some(unit));
-        ring.filter(|_| !self.is_post(unit)).into_iter().chain(self.standby(unit))
+        let is_hosted = self.is_hosted(unit);
+        ring.filter(|_| !self.is_post(unit)).into_iter().chain(self.standby(unit)).filter(move |_| !is_hosted)
     }
 }
 
@@ -302,7 +309,9 @@ impl Topology {
 
 // What it is called.
 impl Topology {
+    /// A hosted unit has its host's.
     pub fn listing(&self, node: NodeId) -> Option<Listing<'_>> {
+        let node = self.host_of(node);
         if self.is_added(node) {
             let name = self.changes_of(node).find_map(|change| change.name())?;
             return Some(Listing { name, kind: "", capabilities: Default::default() });
@@ -312,7 +321,7 @@ impl Topology {
 
     /// An enrolled device has only its code here.
     pub fn name(&self, node: NodeId) -> String {
-        self.listing(node).map_or_else(|| self.code(node), |listing| listing.name.to_owned())
+        self.listing(node).map_or_else(|| self.code(self.host_of(node)), |listing| listing.name.to_owned())
     }
 
     /// A founder or the deputy, by its name.

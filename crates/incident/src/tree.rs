@@ -75,7 +75,7 @@ impl Tree {
             let depth = *tier as usize;
             for unit in tree.tier_starts[depth]..tree.tier_starts[depth + 1] {
                 tree.first_child.push(next);
-                next += fan_out(*tier).max(1);
+                next += fan_out(*tier);
                 if *tier != Tier::Crew {
                     tree.parents.resize(next as usize, unit);
                 }
@@ -227,14 +227,15 @@ impl Tree {
         ring.into_iter().chain(self.standby(unit))
     }
 
+    /// A hosted unit has its host's.
     pub fn name(&self, node: NodeId) -> String {
-        self.listing(node).map_or_else(|| self.code(node), |listing| listing.name.to_owned())
+        self.listing(self.host_of(node)).map_or_else(|| self.code(node), |listing| listing.name.to_owned())
     }
 
     /// A roster's names are found whatever their case and spacing. Its codes are not: `d2` could be another's name.
     pub fn find(&self, name: &str) -> Option<NodeId> {
         match self.listings() {
-            Some(listings) => listings.find(name),
+            Some(listings) => listings.find(name).filter(|&node| !self.is_hosted(node)),
             None => self.find_code(name).filter(|&node| !self.is_spare(node)),
         }
     }

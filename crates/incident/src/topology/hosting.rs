@@ -1,0 +1,71 @@
+//! Units that exist only to fill a tier, as between a division and a dozer that works directly for it.
+//!
+//! Such a unit is *hosted*: it has an empty name, and runs in the process of the nearest named unit above it, its *host*. It goes by
+//! the host's name, is dialled at its address and opens links with its key. So it follows the host through any move, new address or
+//! new relay, and no record says so. No one holds a key that signs for it.
+
+use super::Topology;
+use crate::{Act, Credentials, NodeId, Tier, Tree};
+
+impl Tree {
+    pub fn is_hosted(&self, node: NodeId) -> bool {
+        self.is_unit(node) && self.listings().is_some_and(|listings| listings.is_nameless(node))
+    }
+
+    /// The node whose process runs this one.
+    pub fn host_of(&self, node: NodeId) -> NodeId {
+        if self.is_hosted(node) { self.parent(node).map_or(node, |parent| self.host_of(parent)) } else { node }
+    }
+}
+
+impl Topology {
+    pub fn is_hosted(&self, node: NodeId) -> bool {
+        match self.is_added(node) {
+            true => self.changes_of(node).find_map(|change| change.name()) == Some(""),
+            false => self.founding.is_hosted(node),
+        }
+    }
+
+    /// The node whose process runs this one.
+    pub fn host_of(&self, node: NodeId) -> NodeId {
+        self.up_to_host(node).last().unwrap_or(node)
+    }
+
+    /// The node itself, and each unit above it as far as its host.
+    pub fn up_to_host(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        std::iter::successors(Some(node), |&node| self.is_hosted(node).then(|| self.parent(node))?)
+    }
+
+    /// The units that a node's process runs beside its own, from the top down.
+    pub fn hosted_by(&self, host: NodeId) -> Vec<NodeId> {
+        let children = self.children(host).filter(|&child| self.is_hosted(child) && !self.is_deputy(host));
+        children.flat_map(|child| [vec![child], self.hosted_by(child)].concat()).collect()
+    }
+
+    /// Its children as people know them.
+    pub fn named_children(&self, unit: NodeId) -> Vec<NodeId> {
+        let named = |child| if self.is_hosted(child) { self.named_children(child) } else { vec![child] };
+        self.children(unit).flat_map(named).collect()
+    }
+
+    /// Whether a unit had no device when it was made.
+    pub fn began_empty(&self, unit: NodeId) -> bool {
+        self.is_added(unit) || (self.founding.is_unit(unit) && self.founding.ids_below(unit, Tier::Device).is_empty())
+    }
+}
+
+impl Act {
+    /// No signature holds under its key.
+    pub fn add_hosted(parent: NodeId) -> Self {
+        Self::Add { parent, name: String::new(), key: [0; 32], address: None }
+    }
+}
+
+impl Credentials {
+    /// On a host, those of one of its hosted units.
+    pub fn for_hosted(&self, tree: &Topology, unit: NodeId) -> Self {
+        let mut credentials = self.clone();
+        credentials.node = unit;
+        credentials.to_start_in(tree)
+    }
+}
