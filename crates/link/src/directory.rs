@@ -3,9 +3,18 @@
 use echelon_incident::{Incident, NodeId, TreeChange};
 use ed25519_dalek::Signature;
 
+/// Between a host and its hosted units.
+const KBPS_IN_A_PROCESS: f64 = 10_000.0;
+
 pub trait Directory: Send + Sync {
     /// None unless it is a unit, as only those are dialled. Several if it is unknown which of its relays was started.
     fn keys_to_dial(&self, unit: NodeId) -> Vec<[u8; 32]>;
+
+    /// Whether it is an added unit of which no news has come.
+    fn lacks_key(&self, unit: NodeId) -> bool;
+
+    /// Whether packets to it go in an [`Envelope`](crate::Envelope).
+    fn is_hosted(&self, unit: NodeId) -> bool;
 
     /// Whether the certificate shows the key to be that node's.
     fn certifies(&self, node: NodeId, key: &[u8; 32], certificate: &Signature) -> bool;
@@ -16,20 +25,33 @@ pub trait Directory: Send + Sync {
     /// The unit and the link key of a genuine proof, and what follows it.
     fn read_proof<'a>(&self, bytes: &'a [u8]) -> Option<(NodeId, [u8; 32], &'a [u8])>;
 
+    /// For an added unit, what tells a dialler its first key.
+    fn proof_of_addition(&self, unit: NodeId) -> Option<Vec<u8>>;
+
     /// The rate of a link that has one of its own, in place of its radio's.
     fn kbps_between(&self, ends: [NodeId; 2]) -> Option<f64>;
 }
 
 impl Directory for Incident {
     fn keys_to_dial(&self, unit: NodeId) -> Vec<[u8; 32]> {
-        self.keys.serving_link_keys(&self.tree, unit)
+        self.keys.serving_link_keys(&self.tree, self.tree.host_of(unit))
+    }
+
+    fn lacks_key(&self, unit: NodeId) -> bool {
+        self.tree.is_added(unit) && self.tree.changes_of(unit).all(|change| change.key().is_none())
+    }
+
+    fn is_hosted(&self, unit: NodeId) -> bool {
+        self.tree.is_hosted(unit)
     }
 
     fn certifies(&self, node: NodeId, key: &[u8; 32], certificate: &Signature) -> bool {
+        let node = self.tree.host_of(node);
         !self.keys.is_replaced(&self.tree, node, key) && self.keys.certifies(&self.tree, node, key, certificate)
     }
 
     fn proof_of_new_key(&self, unit: NodeId, own_key: &[u8; 32]) -> Option<Vec<u8>> {
+        let unit = self.tree.host_of(unit);
         let own = self.tree.serving_replacements(unit).find(|change| change.key() == Some(own_key));
         postcard::to_stdvec(&**own.or(self.tree.last_replacement(unit))?).ok()
     }
@@ -40,7 +62,15 @@ impl Directory for Incident {
         (is_known || change.is_genuine(self)).then_some((change.unit, change.link_key()?, rest))
     }
 
+    fn proof_of_addition(&self, unit: NodeId) -> Option<Vec<u8>> {
+        let addition = self.tree.changes_of(unit).find(|change| change.name().is_some());
+        postcard::to_stdvec(&**addition?).ok()
+    }
+
     fn kbps_between(&self, ends: [NodeId; 2]) -> Option<f64> {
+        if self.tree.host_of(ends[0]) == self.tree.host_of(ends[1]) {
+            return Some(KBPS_IN_A_PROCESS);
+        }
         ends.iter().all(|&end| self.tree.is_post(end)).then_some(self.settings.posts_kbps)
     }
 }

@@ -15,7 +15,7 @@ use crate::handshake::Identity;
 use crate::link::{Dialling, Link};
 use crate::marks::{Mark, Marks, mark_of};
 use crate::offers::Offer;
-use crate::packet::{Ask, Digest, Packet, ShortNumber, digest};
+use crate::packet::{Ask, Digest, Envelope, Packet, ShortNumber, digest};
 use crate::radios::{Address, RadioId, Radios};
 use crate::retry::{Asking, HandshakeRetries};
 use crate::rivals::FirstStarts;
@@ -29,6 +29,8 @@ const TERMS_PERIOD: Time = 20 * SECOND;
 /// A peer of an older wire can't read our resets, and so never dials. After so many, every fourth gives way to our terms.
 const RESETS_UNHEEDED: u32 = 32;
 const UNHEEDING_MAX: usize = 64;
+/// With this, a request for a key is as long as the smallest radio allows.
+const KEY_WANTED_PADDING: [u8; 207] = [0; 207];
 
 #[derive(Debug, Clone)]
 pub struct Transmit {
@@ -134,7 +136,9 @@ impl<T> Endpoint<T> {
 
     /// `None` unless there is a session with it.
     pub fn grant(&self, peer: NodeId) -> Option<Grant> {
-        self.links.get(&peer)?.on_air().map(|(session, channel)| session.grant(channel))
+        let grant = self.links.get(&peer)?.on_air().map(|(session, channel)| session.grant(channel))?;
+        let envelope = if self.identity.directory.is_hosted(peer) { Envelope::BYTES } else { 0 };
+        Some(Grant { room_bytes: grant.room_bytes - envelope, ..grant })
     }
 
     /// The caller keeps to the [`Grant`]. Unless `ask` is `Never`, the token comes back in a [`Fate`](crate::Fate).
@@ -163,12 +167,22 @@ impl<T> Endpoint<T> {
         self.retries.forget(peer);
     }
 
+    pub fn address_of(&self, peer: NodeId) -> Option<Address> {
+        self.links.get(&peer)?.address
+    }
+
     pub fn transmit(&self, peer: NodeId, bytes: Vec<u8>) -> Transmit {
-        Transmit { peer, heard_at: self.links.get(&peer).and_then(|link| link.address), bytes }
+        Transmit { peer, heard_at: self.address_of(peer), bytes }
     }
 
     /// The hello for a unit, and its air time. Call again until the dial is answered. Any session stays until then.
+    /// While the unit's key is unknown, it asks for that instead.
     pub fn dial(&mut self, now: Time, unit: NodeId) -> Option<(Transmit, Time)> {
+        if self.identity.directory.lacks_key(unit) {
+            let bytes = Packet::KeyWanted(&KEY_WANTED_PADDING).to_bytes();
+            let air_time = self.radios.air_time(None, bytes.len());
+            return Some((Transmit { peer: unit, heard_at: None, bytes }, air_time));
+        }
         let link = self.links.entry(unit).or_default();
         if link.dial.is_none() {
             let keys = self.identity.directory.keys_to_dial(unit);
@@ -208,6 +222,11 @@ impl<T> Endpoint<T> {
         Some(Transmit { peer, heard_at: Some(from), bytes: Packet::Dismissal(&sealed).to_bytes() })
     }
 
+    /// Tells a device that was last heard at this address what it needs to dial us. It is signed, and so needs no seal.
+    pub fn summon_at(&self, device: NodeId, address: Address, news: &[u8]) -> Transmit {
+        Transmit { peer: device, heard_at: Some(address), bytes: Packet::NewKey(news).to_bytes() }
+    }
+
     /// Tells a unit, or a device that has dialled us before, what it needs to dial us. Only that node can read it.
     pub fn summon(&mut self, peer: NodeId, news: &[u8]) -> Vec<Transmit> {
         self.send_pieces(peer, news, |sealed| Packet::Summons(sealed))
@@ -216,7 +235,8 @@ impl<T> Endpoint<T> {
     /// On a unit's new relay, to go with a hello. A peer that has lost the news would go on taking the old relay for this one.
     /// It also says for how long this relay has run, so `now` must count from its first start.
     pub fn prove_new_key(&self, now: Time, unit: NodeId) -> Option<Transmit> {
-        let proof = postcard::to_extend(&now, self.proof_of_new_key()?).ok()?;
+        let proof = self.proof_of_new_key().filter(|_| !self.identity.directory.is_hosted(self.identity.node))?;
+        let proof = postcard::to_extend(&now, proof).ok()?;
         Some(Transmit { peer: unit, heard_at: None, bytes: Packet::NewKey(&proof).to_bytes() })
     }
 
@@ -298,6 +318,7 @@ impl<T> Endpoint<T> {
             Packet::Dismissal(sealed) => self.receive_piece(sealed, Incoming::Dismissed),
             Packet::Summons(sealed) => self.receive_piece(sealed, Incoming::Summoned),
             Packet::NewKey(proof) => self.receive_new_key(now, proof),
+            Packet::KeyWanted(_) => self.answer_with_key(from, bytes).map_or(Incoming::Ignored, Incoming::Answer),
             Packet::Protest(sealed) => self.receive_piece(sealed, Incoming::Protest),
         };
         if matches!(incoming, Incoming::Frame { .. } | Incoming::Opened(_)) {
@@ -310,6 +331,14 @@ impl<T> Endpoint<T> {
     fn hint(&self, to: Address, packet: Packet, sent: &[u8]) -> Option<Transmit> {
         let bytes = packet.to_bytes();
         (bytes.len() <= sent.len()).then_some(Transmit { peer: self.identity.node, heard_at: Some(to), bytes })
+    }
+
+    /// On a net no one else can be made to receive the answer, so it may be of any length.
+    fn answer_with_key(&self, to: Address, sent: &[u8]) -> Option<Transmit> {
+        let me = self.identity.node;
+        let proof = self.proof_of_new_key().or_else(|| self.identity.directory.proof_of_addition(me))?;
+        let answer = self.summon_at(me, to, &proof);
+        (answer.bytes.len() <= sent.len() || to.station().is_some()).then_some(answer)
     }
 
     /// Frames carry no session id. The address nearly always tells; if not, every key is tried.

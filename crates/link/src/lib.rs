@@ -33,7 +33,7 @@ pub use endpoint::{Endpoint, Incoming, Refusal, Transmit};
 pub use estimate::Estimate;
 pub use hails::Reach;
 pub use outgoing::Fate;
-pub use packet::Ask;
+pub use packet::{Ask, Envelope};
 pub use radios::{Address, RadioId};
 pub use session::{Frame, Grant, Session};
 pub use terms::{Cause, Mismatch};

@@ -21,9 +21,27 @@ const BECKON: u8 = 0xc3;
 const DISMISSAL: u8 = 0xc4;
 const HAIL: u8 = 0xc5;
 const INVITATION: u8 = 0xc6;
+const ENVELOPE: u8 = 0xcb;
+const KEY_WANTED: u8 = 0xcc;
 const NEW_KEY: u8 = 0xcd;
 const PROTEST: u8 = 0xce;
 const SUMMONS: u8 = 0xcf;
+
+/// A hosted unit is dialled at its host's address, so a packet to it begins with its id.
+pub struct Envelope;
+
+impl Envelope {
+    pub const BYTES: usize = 5;
+
+    pub fn around(unit: NodeId, packet: &[u8]) -> Vec<u8> {
+        [&[ENVELOPE][..], &unit.0.to_be_bytes(), packet].concat()
+    }
+
+    pub fn open(bytes: &[u8]) -> Option<(NodeId, &[u8])> {
+        let (&unit, packet) = bytes.strip_prefix(&[ENVELOPE])?.split_first_chunk()?;
+        Some((NodeId(u32::from_be_bytes(unit)), packet))
+    }
+}
 
 /// Enough to tell a few things apart. It is no defence against a forger.
 pub type Digest = [u8; 4];
@@ -81,6 +99,8 @@ pub enum Packet<'a> {
     /// In answer to a hello that may have been meant for an earlier relay. It is signed, and so needs no seal.
     /// Its digest goes first, to tell it from noise.
     NewKey(&'a [u8]),
+    /// "I would dial you, but lack your key." It is padded, so that the answer is no longer.
+    KeyWanted(&'a [u8]),
 }
 
 impl<'a> Packet<'a> {
@@ -109,6 +129,7 @@ impl<'a> Packet<'a> {
             DISMISSAL => Self::Dismissal(rest),
             SUMMONS => Self::Summons(rest),
             NEW_KEY => Self::NewKey(rest.split_first_chunk().filter(|(check, proof)| **check == digest(proof))?.1),
+            KEY_WANTED => Self::KeyWanted(Some(rest).filter(|rest| rest.first_chunk() == Some(&[0; 4]))?),
             PROTEST => Self::Protest(rest),
             _ => return None,
         })
@@ -137,6 +158,7 @@ impl<'a> Packet<'a> {
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),
             Self::Summons(sealed) => join(&[SUMMONS], sealed),
             Self::NewKey(proof) => [&[NEW_KEY][..], &digest(proof), proof].concat(),
+            Self::KeyWanted(padding) => join(&[KEY_WANTED], padding),
             Self::Protest(sealed) => join(&[PROTEST], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
             Self::Hail(ref reach) => join(&[HAIL], &reach.to_bytes()),

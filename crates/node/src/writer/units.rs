@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use echelon_api::{ApiError, Doubt, ErrorCode, NewUnit, Reply, Request, Unit, UnitAdded, UnitChange, UnitRetired};
-use echelon_crdt::{IdSet, fingerprint};
+use echelon_crdt::{IdSet, Receipts, fingerprint};
 use echelon_incident::{Act, DEPUTY_NAME, NodeId, Retirees, Tier, TreeChange, address, name};
 
 use super::enrol::{conflict, tidy};
@@ -203,6 +203,7 @@ impl Drafting<'_> {
             return Err(bad_request(format!("{} is a command post, which can't be retired", self.name(unit))));
         }
         let (mut units, mut devices) = (tree.units_in(unit), self.replica.members(unit));
+        devices = devices.minus(&self.reassigned_out_of(unit, &devices));
         if gone && tree.is_retired(unit) {
             (units, devices) = (units.intersection(tree.retired()), IdSet::default());
         }
@@ -221,6 +222,30 @@ impl Drafting<'_> {
             self.draft_tree_change(draft, unit, tree.act_to_retire(units, devices, gone));
         }
         Ok(reply)
+    }
+
+    /// A receipt can overtake the card that says where its device has gone. If the order has not moved it after all, it stays on the
+    /// roster and needs a crew.
+    fn reassigned_out_of(&self, unit: NodeId, members: &IdSet) -> IdSet {
+        let (replica, mut gone) = (self.replica, IdSet::default());
+        for (&id, entry) in replica.commands().iter() {
+            let to = entry.body.as_ref().and_then(|body| body.action.destination());
+            if to.is_none_or(|to| self.incident.tree.contains(unit, to)) {
+                continue;
+            }
+            for device in members.iter().map(NodeId) {
+                let has = |rung| replica.has_receipt(id, rung, device);
+                let is_ahead_of_card = || {
+                    let (card, order) = (replica.card(device), replica.move_for(id, entry, device));
+                    order.is_some_and(|order| order.version >= card.crew.version && !card.is_decided_by(id, &order))
+                };
+                let has_it = [Receipts::APPLIED, Receipts::SHOWN, Receipts::MOVED].into_iter().any(has);
+                if has_it && !has(Receipts::OVERRULED) && is_ahead_of_card() {
+                    gone.insert(device.0);
+                }
+            }
+        }
+        gone
     }
 
     fn retired(&self, unit: NodeId, Retirees { units, devices, .. }: &Retirees) -> UnitRetired {

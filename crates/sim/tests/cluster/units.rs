@@ -1,10 +1,11 @@
 //! Units are added, moved and retired while the incident runs.
 
 mod conflicts;
+mod lost_radios;
 mod moves;
 mod retirements;
 
-use echelon_api::{ErrorCode, Request, UnitChange};
+use echelon_api::{ErrorCode, Reply, Request, UnitChange};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::support::*;
@@ -132,15 +133,20 @@ fn a_change_that_is_made_again_is_answered_and_adds_no_record() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1003")]
-fn open_a_device_that_loses_its_disk_on_its_way_to_an_added_crew_finds_it() {
-    let mut cluster = Cluster::changing("2x1x1x1", false, &[("d1", "1x1")], 1);
-    bring_in(&mut cluster, &["d1-s2", "d1-s2-c1", "d1-s2-c1-u1"]);
-    cluster.run_for(20 * SECOND);
-    cluster.walk(FAR, "d1-s2-c1");
-    cluster.restart(FAR, StartDisk::Empty);
-    let id = cluster.at("ic").evacuate("ic");
-    cluster.expect("bug 1003", |cluster| !cluster.at(FAR).entries_for(&id).is_empty());
+fn a_retirement_spares_a_radio_whose_receipt_of_a_reassignment_has_overtaken_its_move() {
+    let mut overtaken = 0;
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("1x1x2x2", seed);
+        let id = cluster.at("ic").issue(reassignment(DEVICE, "d1-s1-c2"));
+        assert!(cluster.run_until(MINUTE, |cluster| cluster.at("ic").roll_call(&id).pending.is_empty()));
+        overtaken += u32::from(names_in(&mut cluster, "ic", CREW).len() == 2);
+        let Ok(Reply::UnitRetired(taken)) = cluster.call("ic", retirement(CREW, false)) else { panic!() };
+        assert_eq!(taken.devices, [MATE], "seed {seed}");
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.at("ic").status().doubts, []);
+        cluster.expect_service(DEVICE);
+    }
+    assert!(overtaken > 0);
 }
 
 #[test]
