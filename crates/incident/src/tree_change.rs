@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, Decode, Encode, layouts};
 use crate::{
-    Credentials, DEPUTY_NAME, IdSet, Incident, NodeId, Topology, address, is_signed, mark_test, name, sign_marked,
+    Credentials, DEPUTY_NAME, IdSet, Incident, NodeId, Tier, Topology, address, is_signed, mark_test, name, sign_marked,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub enum Act {
         formers: Vec<NodeId>,
         /// How many of those it may still believe itself to be under. The last is the one that it is known to have saved.
         bound: u32,
+        /// For a team, each of its crews with each division that it may believe itself to be in.
+        crews: Vec<(NodeId, NodeId)>,
     },
     Address(String),
     Retire(Box<Retirees>),
@@ -91,7 +93,7 @@ layouts! { Signed:
     struct Version { generation: u32, tag: [u8; 4] }
     enum Act {
         0 = Add { parent: NodeId, name: String, key: [u8; 32], address: Option<String> },
-        1 = Move { parent: NodeId, formers: Vec<NodeId>, bound: u32 },
+        1 = Move { parent: NodeId, formers: Vec<NodeId>, bound: u32, crews: Vec<(NodeId, NodeId)> },
         2 = Address { 0: String },
         3 = Retire { 0: Box<Retirees> },
         4 = Replace { key: [u8; 32], salt: [u8; 8], after_theft: bool },
@@ -228,6 +230,15 @@ impl TreeChange {
         parent.into_iter().chain(formers.iter().copied())
     }
 
+    /// Those that go with a team that it moves, each with a former division.
+    pub fn crews(&self) -> &[(NodeId, NodeId)] {
+        if let Act::Move { crews, .. } = &self.act { crews } else { &[] }
+    }
+
+    pub fn takes_along(&self, crew: NodeId) -> bool {
+        self.crews().iter().any(|&(one, _)| one == crew)
+    }
+
     /// Whether it changes any of these units.
     pub fn changes_any(&self, units: &IdSet) -> bool {
         units.contains(self.unit.0) || self.retirees().is_some_and(|retirees| retirees.units.meets(units))
@@ -236,7 +247,7 @@ impl TreeChange {
     /// The nodes that are to say when they have saved it.
     pub fn awaited(&self) -> IdSet {
         match &self.act {
-            Act::Move { .. } => IdSet::of(self.unit.0),
+            Act::Move { crews, .. } => crews.iter().map(|(crew, _)| crew.0).chain([self.unit.0]).collect(),
             Act::Retire(retirees) if !retirees.gone => IdSet::union([&retirees.units, &retirees.devices]),
             _ => IdSet::default(),
         }
@@ -259,7 +270,12 @@ impl TreeChange {
             Act::Add { name, address, .. } => {
                 tree.is_added(self.unit) && name::check(name).is_ok() && address.iter().all(is_address)
             }
-            Act::Move { formers, bound, .. } => (1..=formers.len()).contains(&(*bound as usize)),
+            Act::Move { formers, bound, crews, .. } => {
+                let is_a = |tier, unit| tree.is_unit(unit) && tree.tier(unit) == tier;
+                (1..=formers.len()).contains(&(*bound as usize))
+                    && (crews.is_empty() || is_a(Tier::Strike, self.unit))
+                    && crews.iter().all(|&(crew, division)| is_a(Tier::Crew, crew) && is_a(Tier::Division, division))
+            }
             Act::Address(address) => is_address(address),
             Act::Replace { .. } => !tree.is_post(self.unit),
             Act::Distrust { kept, .. } => !tree.is_post(self.unit) && kept.is_sorted(),

@@ -16,8 +16,8 @@ pub struct UnitList {
     pub parents: Arc<BTreeMap<NodeId, Option<NodeId>>>,
     /// The units of which it said that a change had lost to another.
     pub alarms: Vec<NodeId>,
-    /// A unit that it showed as having yet to save a move.
-    pub in_transit: Option<NodeId>,
+    /// The units that it showed as having yet to save a move.
+    pub in_transit: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -38,7 +38,8 @@ impl UnitLists {
         let same = self.0.last().map(|last| &last.parents).filter(|last| ***last == parents).cloned();
         let (parents, alarms) =
             (same.unwrap_or_else(|| parents.into()), alarms.filter_map(|name| tree.find(name)).collect());
-        let in_transit = list.units.iter().find(|row| !row.also_under.is_empty()).and_then(|row| tree.find(&row.name));
+        let in_transit = list.units.iter().filter(|row| !row.also_under.is_empty());
+        let in_transit = in_transit.filter_map(|row| tree.find(&row.name)).collect();
         self.0.push(UnitList { read, stale: list.stale, parents, alarms, in_transit });
     }
 }

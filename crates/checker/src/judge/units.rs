@@ -42,7 +42,7 @@ fn judge_final(truth: &Truth, list: &UnitList, findings: &mut Findings) {
     findings
         .check_settled(Promise::CaughtUp, !list.stale, || format!("{} was still catching up, by its units", shown()));
     // A move that has lost is never saved.
-    let in_transit = list.in_transit.filter(|&unit| !may_have_lost_a_move(truth, unit, list));
+    let in_transit = list.in_transit.iter().copied().find(|&unit| !may_have_lost_a_move(truth, unit, list));
     findings.check_settled(Promise::Converged, in_transit.is_none(), || {
         format!("{} still had {} under two parents", shown(), truth.name(in_transit.unwrap_or_default()))
     });
@@ -97,13 +97,15 @@ fn may_have_lost_a_relay(truth: &Truth, unit: NodeId, list: &UnitList) -> bool {
         .any(|(place, &one)| calls[place + 1..].iter().any(|&later| may_not_have_seen(truth, one, later)))
 }
 
-/// Whether, by a read, the unit had been moved twice, or had been moved and it or that parent retired.
+/// Whether, by a read, the unit had been moved twice, or had been moved and it or that parent retired, by posts that may not
+/// have seen each other's change.
 fn may_have_lost_a_move(truth: &Truth, unit: NodeId, list: &UnitList) -> bool {
     let (chains, is_made) = (truth.chains(), |call: Call| call.sent <= list.read.at);
     let moves = || chains.transfers(unit).iter().filter(|moved| is_made(moved.call));
     moves().enumerate().any(|(place, moved)| {
-        moves().skip(place + 1).any(|later| may_not_have_seen(truth, moved.call, later.call))
-            || [unit, moved.to].iter().any(|&node| chains.retirement(node).is_some_and(is_made))
+        let retirements = [unit, moved.to].into_iter().filter_map(|node| chains.retirement(node));
+        let mut rivals = moves().skip(place + 1).map(|later| later.call).chain(retirements.filter(|&it| is_made(it)));
+        rivals.any(|rival| may_not_have_seen(truth, moved.call, rival) || may_not_have_seen(truth, rival, moved.call))
     })
 }
 

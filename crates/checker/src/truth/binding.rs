@@ -24,8 +24,8 @@ impl Truth<'_> {
         let both_chains = |moved: &Transfer| {
             // One that the unit never saves has lost to another.
             let heard = if moved.saved == NEVER { NEVER } else { self.heard_of(moved.call, order.issuer) };
-            let (old, new) = ((moved.call.sent, moved.unsaved_until), (heard, moved.saved.saturating_add(1)));
-            vec![(moved.from, Spans::of(old.0, old.1)), (moved.to, Spans::of(new.0, new.1))]
+            let old = Spans::of(moved.call.sent, self.unsaved_until(moved, device));
+            vec![(moved.from, old), (moved.to, Spans::of(heard, moved.saved.saturating_add(1)))]
         };
         let life = Spans::of(life.first().unwrap_or(NEVER), self.may_know_retired(device));
         self.bound(order, device, Certainty::Surely, &both_chains).and(&life)
@@ -33,7 +33,16 @@ impl Truth<'_> {
 
     pub fn maybe_bound(&self, order: &Order, device: NodeId) -> Spans {
         let life = self.chains().life(device, Certainty::Maybe);
-        self.bound(order, device, Certainty::Maybe, &|_| Vec::new()).and(&life)
+        let both_chains = |moved: &Transfer| {
+            let when = Spans::of(moved.saved, self.done_for(order, moved, device).saturating_add(1));
+            vec![(moved.from, when.clone()), (moved.to, when)]
+        };
+        self.bound(order, device, Certainty::Maybe, &both_chains).and(&life)
+    }
+
+    /// By when a move was over, as far as this command and this device go.
+    fn done_for(&self, order: &Order, moved: &Transfer, device: NodeId) -> Micros {
+        if order.issue.command.kind == CommandKind::Evacuate { self.saved_for(moved, device) } else { moved.saved }
     }
 
     /// The same for a node that has news of the device and news of the tree from different times.
@@ -46,7 +55,8 @@ impl Truth<'_> {
     pub fn may_take(&self, order: &Order, device: NodeId) -> Spans {
         let bound = self.maybe_bound(order, device);
         let units = self.placements.of(device).units.iter();
-        let moves = units.flat_map(|&unit| self.chains().transfers(unit).iter().map(move |moved| (unit, moved.saved)));
+        let moves = units.flat_map(|&unit| self.chains().transfers(unit));
+        let moves = moves.map(|moved| (moved.unit, self.done_for(order, moved, device)));
         let had_bound = |unit, at| {
             bound.contains(at) || self.chains().under(unit, self.reach(order), Certainty::Maybe).contains(at)
         };
@@ -95,15 +105,17 @@ impl Truth<'_> {
     }
 
     pub(super) fn date_retirements(&self) -> FxHashMap<NodeId, Micros> {
-        let date = |device| {
-            let call = self.chains().retirement(device)?;
-            let (mut early, mut late) = (call.sent, self.facts.faults.of(device).gone.unwrap_or(self.facts.now));
-            while early < late {
-                let middle = early.midpoint(late);
-                if self.may_have_word(call, device, middle) { late = middle } else { early = middle + 1 }
-            }
-            Some((device, early))
-        };
+        let date = |device| Some((device, self.first_word(self.chains().retirement(device)?, device)));
         self.devices().filter_map(date).collect()
+    }
+
+    /// The earliest time at which a node can have what a call saved. Or else when it was switched off, or the history ends.
+    pub(super) fn first_word(&self, call: Call, node: NodeId) -> Micros {
+        let (mut early, mut late) = (call.sent, self.facts.faults.of(node).gone.unwrap_or(self.facts.now));
+        while early < late {
+            let middle = early.midpoint(late);
+            if self.may_have_word(call, node, middle) { late = middle } else { early = middle + 1 }
+        }
+        early
     }
 }

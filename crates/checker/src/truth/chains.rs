@@ -16,6 +16,7 @@ use crate::spans::{NEVER, Spans};
 /// A call that may have moved a unit.
 pub struct Transfer {
     pub call: Call,
+    pub unit: NodeId,
     pub from: NodeId,
     pub to: NodeId,
     /// The unit had surely not saved it before the first time, and had by the second. That may be [`NEVER`].
@@ -43,7 +44,7 @@ fn transfer(facts: &Facts, call: Call, unit: NodeId, to: NodeId) -> Transfer {
     let statuses = facts.pictures.statuses.iter().filter(|status| status.read.node == unit && status.read.at <= saved);
     let unsaved = statuses.filter(|status| status.read.sent >= call.sent).take_while(|status| status.parent == from);
     let unsaved_until = unsaved.last().map_or(call.sent, |status| status.read.sent + 1);
-    Transfer { call, from: from.expect("a post does not move"), to, unsaved_until, saved }
+    Transfer { call, unit, from: from.expect("a post does not move"), to, unsaved_until, saved }
 }
 
 impl<'a> Chains<'a> {

@@ -12,6 +12,7 @@ pub mod placement;
 mod posts;
 pub mod register;
 mod seeming;
+mod stragglers;
 pub mod turns;
 
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub struct Truth<'a> {
     /// By unit: the commands whose target is it, a unit below it, or a device that was ever in it.
     inside: Vec<Vec<Id>>,
     retired_may_know: FxHashMap<NodeId, Micros>,
+    lags: stragglers::Lags,
 }
 
 impl<'a> Truth<'a> {
@@ -54,8 +56,9 @@ impl<'a> Truth<'a> {
         let placements = Placements::new(facts, &orders);
         let inside = vec![Vec::new(); tree.unit_count() as usize];
         let (backlogs, degraded, network) = (Backlogs::default(), facts.faults.degraded(), Network::new(facts));
-        let retired_may_know = FxHashMap::default();
-        let mut truth = Self { facts, tree, orders, placements, backlogs, degraded, network, inside, retired_may_know };
+        let (retired_may_know, lags) = Default::default();
+        let mut truth =
+            Self { facts, tree, orders, placements, backlogs, degraded, network, inside, retired_may_know, lags };
         for order in truth.orders.iter() {
             for unit in truth.units_above(order.target) {
                 truth.inside[unit.0 as usize].push(order.id);
@@ -63,6 +66,7 @@ impl<'a> Truth<'a> {
         }
         truth.retired_may_know = truth.date_retirements();
         truth.backlogs = backlog::backlogs(&truth);
+        truth.lags = truth.date_lags();
         truth
     }
 

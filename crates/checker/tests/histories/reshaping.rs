@@ -117,6 +117,19 @@ fn a_moved_team_stays_pending_on_its_old_chain_until_it_has_saved_the_move() {
 }
 
 #[test]
+fn a_crew_stays_pending_on_the_old_chain_until_it_can_have_heard_of_its_teams_move() {
+    let is_caught = |cut_until| {
+        let mut history = with_moved_team();
+        let others = ["d1-s1", "d1-s2", "d2-s1", "d2-s2", "d1-s1-c2", "d1-s1-c2-u1", "d1-s1-c2-u2", MOVER];
+        history.cut_both_ways(&["d1-s1-c1", HIDDEN, "d1-s1-c1-u2"], &others, s(200)..cut_until);
+        alter!(history, "d1", s(201).., RollCall(roll) => give_up_on(roll, "old", HIDDEN));
+        let examples = &history.report().promises[&Promise::TrueAcknowledgments].examples;
+        examples.iter().any(|it| it.contains("did not await d1-s1-c1-u1"))
+    };
+    assert_eq!([CHECK + s(60), s(200) + 1].map(is_caught), [true, false]);
+}
+
+#[test]
 fn a_moved_team_is_pending_on_its_new_chain_once_that_has_heard_of_the_move() {
     let mut history = with_moved_team();
     alter!(history, "d2", ..s(170), RollCall(roll) => strike_off(roll, "new", HIDDEN));
@@ -128,7 +141,7 @@ fn a_moved_team_is_pending_on_its_new_chain_once_that_has_heard_of_the_move() {
 #[test]
 fn the_old_chain_binds_a_moved_team_no_more_once_it_has_saved_the_move() {
     let late_order = |at| {
-        let mut history = with_moved_team();
+        let mut history = with_moved_team().with_units("d1-s1-c1", s(201), CHECK, &[]);
         let order = echelon_api::InboxEntry { issuer: "d1".into(), ..entry(EntryType::Applied, "later") };
         history.issue(at, &order, "d1", 5);
         history.deliver(HIDDEN, at + s(1) / 10, order);

@@ -11,7 +11,7 @@ use crate::reshaping::{moving, with_moved_team, with_new_crew, with_retired};
 
 impl History {
     /// With a read at `at` of the units as they stood on the ground at `as_of`, and with alarms about these.
-    fn with_units(mut self, node: &str, at: Micros, as_of: Micros, alarms: &[&str]) -> Self {
+    pub fn with_units(mut self, node: &str, at: Micros, as_of: Micros, alarms: &[&str]) -> Self {
         let Entry::Header(header) = &self.0[0].entry else { unreachable!() };
         let mut chart = Chart::new(header.shape, header.deputy, &header.additions).unwrap();
         for record in self.0.iter().filter(|record| record.at_us <= as_of) {
@@ -57,6 +57,10 @@ fn a_change_shows_no_sooner_than_its_call_and_within_a_minute_of_a_path() {
 #[test]
 fn a_move_that_loses_is_an_alarm_and_no_other_is() {
     with_moved_team().with_units("ic", CHECK + 1, CHECK, &["d1-s1"]).breaks(&[Promise::Converged], "had no cause");
+    let retired = TreeChange::Retire { unit: "d2-s1-c2".into() };
+    let changes = vec![(s(110), moving("d2-s1-c2", "d2-s2")), (s(185), retired)];
+    let in_turn = History::of(Plot { changes, ..Plot::default() });
+    in_turn.with_units("ic", CHECK + 1, CHECK, &["d2-s1-c2"]).breaks(&[Promise::Converged], "had no cause");
     let contested = |alarms| {
         let changes = vec![(s(110), moving("d2-s1-c2", "d2-s2"))];
         let mut history = History::of(Plot { ic_dead: Some(s(26)..s(95)), changes, ..Plot::default() });

@@ -80,7 +80,9 @@ impl Topology {
     }
 
     pub fn act_to_move(&self, unit: NodeId, parent: NodeId) -> Act {
-        let mut formers = Vec::from_iter(self.parent(unit).into_iter().chain(self.also_under(unit)));
+        let others = self.also_under(unit).filter(|&other| self.tier(other).below() == Some(self.tier(unit)));
+        let mut formers = Vec::from_iter(self.parent(unit).into_iter().chain(others));
+        let crews = if self.tier(unit) == Tier::Strike { self.divisions_of_crews_in(unit) } else { Vec::new() };
         let (bound, on_ground) = (formers.len() as u32, self.parent_on_ground(unit));
         formers.sort_by_key(|&former| (Some(former) != self.parent(unit), Some(former) == on_ground));
         for former in self.parents_ever(unit) {
@@ -88,7 +90,15 @@ impl Topology {
                 formers.push(former);
             }
         }
-        Act::Move { parent, formers, bound }
+        Act::Move { parent, formers, bound, crews }
+    }
+
+    /// Each crew that may believe itself to be in a team, with each division whose evacuations bind it there.
+    fn divisions_of_crews_in(&self, team: NodeId) -> Vec<(NodeId, NodeId)> {
+        let pairs = |crew| self.children(self.top()).map(move |division| (crew, division));
+        let crews = self.children(team).chain(self.moving_out_of(team));
+        let on_the_ground = crews.filter(|&crew| !self.is_retired(crew) || self.leaving().contains(crew.0));
+        on_the_ground.flat_map(pairs).filter(|&(crew, division)| self.may_contain_by(division, team, crew)).collect()
     }
 
     pub fn act_to_retire(&self, units: IdSet, devices: IdSet, gone: bool) -> Act {
@@ -101,7 +111,8 @@ impl Topology {
 
 // Moves.
 impl Topology {
-    /// Until a unit has saved its move, the parents beside its own whose evacuations bind it.
+    /// Until a unit has saved its move, the parents beside its own whose evacuations bind it. For a crew, also the divisions
+    /// that its team has left, until the crew has saved that.
     pub fn also_under(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         among(&self.overlay.also_under, unit.0..unit.0.saturating_add(1))
     }
@@ -116,7 +127,8 @@ impl Topology {
         let has_moved = move |&unit: &NodeId| {
             self.parent(unit) != before.parent(unit) || self.also_under(unit).ne(before.also_under(unit))
         };
-        self.overlay.parents.iter().map(|&(unit, _)| unit).filter(has_moved)
+        let pairs = [&self.overlay.parents, &self.overlay.also_under, &before.overlay.also_under];
+        BTreeSet::from_iter(pairs.into_iter().flatten().map(|&(unit, _)| unit)).into_iter().filter(has_moved)
     }
 
     /// Whether any unit in a node's lineage has ever been moved.
@@ -141,6 +153,13 @@ impl Topology {
     pub fn may_contain(&self, unit: NodeId, node: NodeId) -> bool {
         let by_another = |moved| self.also_under(moved).any(|parent| self.may_contain(unit, parent));
         self.contains(unit, node) || (!self.overlay.also_under.is_empty() && self.lineage(node).any(by_another))
+    }
+
+    /// Whether `between` is in `unit` by any of the chains that bind this crew of it.
+    pub fn may_contain_by(&self, unit: NodeId, between: NodeId, crew: NodeId) -> bool {
+        let awaits = |change: &Arc<TreeChange>| change.takes_along(crew);
+        self.may_contain(unit, between)
+            || (self.also_under(crew).any(|other| other == unit) && self.changes_of(between).any(awaits))
     }
 
     /// The units that have been moved out of this one, and have yet to save that.

@@ -20,6 +20,13 @@ impl From<Arc<TreeChange>> for Held {
     }
 }
 
+impl Held {
+    /// Whether its own unit's relay has saved it.
+    pub fn is_saved(&self) -> bool {
+        self.saved_by.contains(self.change.unit.0)
+    }
+}
+
 /// Each list is sorted.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Overlay {
@@ -30,7 +37,7 @@ pub(super) struct Overlay {
     pub children: Vec<(NodeId, NodeId)>,
     /// Those units.
     pub placed: IdSet,
-    /// Each unit with any other parent whose evacuations bind it.
+    /// Each unit with any other parent whose evacuations bind it. A crew that is behind its team has other divisions too.
     pub also_under: Vec<(NodeId, NodeId)>,
     /// Each unit that has yet to save its move, with the parent that it last knew of.
     pub in_transit: Vec<(NodeId, NodeId)>,
@@ -91,6 +98,7 @@ impl Overlay {
                 (retired.contains(parent.0) && unaware().any(|(_, it)| it.units.contains(parent.0)))
                     || !(retired.contains(unit) || is_known(&held, deputy, parent))
             });
+            overlay.hold_back_crews(of_unit, &told);
         }
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
         overlay.children.sort_unstable();
@@ -112,7 +120,7 @@ impl Overlay {
         let Some(parent) = parent else { return };
         self.parents.push((unit, parent));
         self.placed.insert(unit.0);
-        if !winner.saved_by.is_empty() && placings().all(stands) {
+        if winner.is_saved() && placings().all(stands) {
             return;
         }
         for it in placings() {
@@ -121,8 +129,25 @@ impl Overlay {
             let may_have_lost = it.change.parents().take(1 + bound as usize).any(&is_closed);
             let others = it.change.parents().take(if may_have_lost { usize::MAX } else { 1 + bound as usize });
             self.also_under.extend(others.filter(|&other| other != parent).map(|other| (unit, other)));
-            if it == winner && stands(it) && it.saved_by.is_empty() {
+            if it == winner && stands(it) && !it.is_saved() {
                 self.in_transit.extend(it.change.parents().nth(bound as usize).map(|from| (unit, from)));
+            }
+        }
+    }
+
+    /// For the team that has just been placed. A crew may be cut off from it, and stays in each division that it may believe
+    /// itself to be in until it has saved every move of the team, or is known to have `gone`.
+    fn hold_back_crews(&mut self, held: &[Held], gone: &IdSet) {
+        let Some(&(team, parent)) = self.parents.last() else { return };
+        let given = || held.iter().filter(|it| it.change.is_move()).flat_map(|it| it.change.parents().take(1));
+        for it in held {
+            let is_behind = |crew: NodeId| !it.saved_by.contains(crew.0) && !gone.contains(crew.0);
+            for &(crew, former) in it.change.crews().iter().filter(|&&(crew, _)| is_behind(crew)) {
+                for division in given().chain([former]) {
+                    if division != parent && !self.also_under.contains(&(team, division)) {
+                        self.also_under.push((crew, division));
+                    }
+                }
             }
         }
     }

@@ -16,7 +16,8 @@ use super::Replica;
 use super::tree::is_evacuation;
 use crate::replica::repack::repack;
 
-type Contains = fn(&Topology, NodeId, NodeId) -> bool;
+/// Whether a unit has a node in it, as far as a crew there goes.
+type Contains = fn(&Topology, NodeId, NodeId, NodeId) -> bool;
 
 impl Replica {
     pub fn is_of_device(&self) -> bool {
@@ -47,15 +48,15 @@ impl Replica {
     }
 
     fn is_within(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
-        self.is_within_by(Topology::contains, id, entry, device, crew)
+        self.is_within_by(|tree, unit, node, _| tree.contains(unit, node), id, entry, device, crew)
     }
 
     fn is_within_by(&self, contains: Contains, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, target) = (self.tree(), entry.header.target);
         if self.amendments.current_radio(target) == device {
-            tree.is_unit(id.issuer()) && contains(tree, id.issuer(), crew)
+            tree.is_unit(id.issuer()) && contains(tree, id.issuer(), crew, crew)
         } else {
-            tree.is_unit(target) && contains(tree, target, crew) && contains(tree, id.issuer(), target)
+            tree.is_unit(target) && contains(tree, target, crew, crew) && contains(tree, id.issuer(), target, crew)
         }
     }
 
@@ -71,8 +72,10 @@ impl Replica {
     /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away,
     /// and a call sign that it has moved itself until that confirms it, as a failing disk may lose it after the move.
     pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
-        let contains = if is_evacuation(entry) { Topology::may_contain } else { Topology::contains };
-        let (tree, is_within) = (self.tree(), self.is_within_by(contains, id, entry, device, crew));
+        if is_evacuation(entry) {
+            return self.is_within_by(Topology::may_contain_by, id, entry, device, crew);
+        }
+        let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
         if !entry.is_reassignment() {
             return is_within;
         }

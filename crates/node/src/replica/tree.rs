@@ -54,7 +54,8 @@ impl Interest {
         let tree = replica.tree();
         tree.unsaved_moves().next().is_some() && is_evacuation(entry) && {
             let unit = replica.unit_of(replica.amendments.current_radio(entry.header.target));
-            tree.may_contain(id.issuer(), unit)
+            let is_behind = |(crew, _)| tree.may_contain_by(id.issuer(), unit, crew);
+            (tree.may_contain(id.issuer(), unit) || tree.unsaved_moves().any(is_behind))
                 && tree.moving_out_of(unit).chain([unit]).any(|unit| self.holds_commands_of(tree, unit))
         }
     }

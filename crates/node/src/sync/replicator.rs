@@ -174,6 +174,7 @@ impl Replicating<'_> {
         self.publish_summaries();
         self.review_names();
         self.review_early_cards();
+        self.confirm_tree_changes();
         self.review_possible_targets();
         self.review_unconfirmed();
         self.review_criticals();

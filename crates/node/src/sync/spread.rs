@@ -104,6 +104,8 @@ impl Replicating<'_> {
         let class_up = match is_issuer_below {
             // The deputy's targets are all beyond its upstream.
             true if self.carries_deputy() => Class::Orders,
+            // So may a unit be that has yet to save its move.
+            true if is_evacuation && self.replica.tree().moving_out_of(id.issuer()).next().is_some() => Class::Orders,
             true if is_for_us => Class::Archive,
             _ => Class::Roster,
         };

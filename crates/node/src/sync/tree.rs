@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, IdSet, SECOND, Time};
-use echelon_incident::{Held, NodeId, Topology, TreeChange, TreeChangeId};
+use echelon_crdt::{CommandId, IdSet, Receipts, SECOND, Time};
+use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId};
 
 use super::Replicating;
 use super::spread::Way;
@@ -170,14 +170,34 @@ impl Replicating<'_> {
         self.replica.tree_changed_at.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
     }
 
-    /// After a batch. Says that this node has saved its own move or retirement.
+    /// After a batch, and at every tick. Says that this node has saved its retirement, or its own or its team's move.
     pub(super) fn confirm_tree_changes(&mut self) {
         let (tree, me) = (self.replica.tree(), self.me);
+        let is_behind = tree.also_under(me).any(|other| tree.tier(other) < Tier::Strike) && tree.is_crew(me);
+        let all = if is_behind && self.has_given_old_orders() { tree.changes() } else { &[] };
+        let of_team = all.iter().map(|held| &held.change).filter(|change| change.takes_along(me));
         let has_taken_effect =
             |change: &&Arc<TreeChange>| change.parents().take(1).all(|parent| tree.is_placed(parent));
-        let own = tree.changes_of(me).filter(has_taken_effect).chain(tree.retirements_of(me)).map(|change| change.id());
+        let moves = tree.changes_of(me).chain(of_team).filter(has_taken_effect);
+        let own = moves.chain(tree.retirements_of(me)).map(|change| change.id());
         for id in Vec::from_iter(own.filter(|&id| self.saver.has_saved_row(Row::TreeChange(id)))) {
             self.merge_tree_saved(id, &IdSet::of(me.0), None);
         }
+    }
+
+    /// Whether each radio in touch with this crew has the evacuations that have been waiting for it in another division.
+    fn has_given_old_orders(&self) -> bool {
+        let replica = &*self.replica;
+        let in_touch = || self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&id, _)| id);
+        let radios = Vec::from_iter(in_touch().filter(|&id| replica.parent_of(id) == Some(self.me)));
+        let waits_for = |id: CommandId, radio: NodeId| {
+            let entry = &replica.commands()[&id];
+            replica.binds(id, entry, radio)
+                && !replica.plainly_binds(id, entry, radio)
+                && ![Receipts::APPLIED, Receipts::SHOWN].iter().any(|&rung| replica.has_receipt(id, rung, radio))
+        };
+        self.progress.ready
+            && self.peers.is_level_with_upstream()
+            && !replica.standing().any(|id| radios.iter().any(|&radio| waits_for(id, radio)))
     }
 }

@@ -1,6 +1,6 @@
 //! Does on the ground what people would when a post has changed the tree: brings radios, links them, and switches them off.
 
-use echelon_api::{Reply, Request};
+use echelon_api::{Reply, Request, Units};
 use echelon_checker::chart::{Groundwork, TreeChange};
 use echelon_checker::history::Entry;
 use echelon_incident::{Credentials, NodeId, Tier};
@@ -41,6 +41,7 @@ pub(super) enum Chore {
     Ask(Petition),
     Arrive { node: NodeId, key: String },
     Watch(NodeId),
+    WatchStraggler(NodeId),
     Relink { unit: NodeId, parent: NodeId },
     SwapRelay { unit: NodeId, stolen: bool, key: String },
     Dismiss(Farewell),
@@ -72,6 +73,7 @@ impl Conductor {
             Chore::Ask(petition) => self.petition(petition),
             Chore::Arrive { node, key } => self.bring(node, key),
             Chore::Watch(unit) => self.watch_transit(unit),
+            Chore::WatchStraggler(crew) => self.read(crew, Request::Units, Purpose::Straggler),
             Chore::Relink { unit, parent } => self.relink(unit, parent),
             Chore::SwapRelay { unit, stolen, key } => self.swap_relay(unit, stolen, key),
             Chore::Dismiss(farewell) => self.dismiss(farewell),
@@ -141,6 +143,20 @@ impl Conductor {
         self.stage <= Stage::Quiet
     }
 
+    /// The crew of a team that has saved a move is watched until it has saved that too.
+    pub(super) fn follow_straggler(&mut self, at: Micros, crew: NodeId, outcome: &Outcome) -> bool {
+        let tree = self.tree();
+        let is_in_place = |list: &Units, unit| {
+            let row = list.units.iter().find(|row| row.name == tree.name(unit));
+            row.is_none_or(|row| row.also_under.is_empty() && row.parent == tree.parent(unit).map(|it| tree.name(it)))
+        };
+        let has_saved = |list| tree.lineage(crew).all(|unit| is_in_place(list, unit));
+        if tree.exists(crew) && !matches!(outcome, Outcome::Reply(Reply::Units(list)) if has_saved(list)) {
+            self.plan_chore(at + SECOND, Chore::WatchStraggler(crew));
+        }
+        self.stage <= Stage::Quiet
+    }
+
     /// Its move has then lost, and it goes back.
     fn is_under_the_retired(&self, unit: NodeId) -> bool {
         let is_retired = |node: NodeId| self.contacts[node.0 as usize].is_retired;
@@ -151,6 +167,9 @@ impl Conductor {
         if self.tree().parent(unit) != Some(parent) {
             self.transit(unit).has_path_since = None;
             self.do_groundwork(Groundwork::Moved { unit: self.name(unit), parent: self.name(parent) });
+            for crew in self.tree().below(unit, Tier::Crew).into_iter().filter(|&crew| crew != unit) {
+                self.plan_chore(self.now + SECOND, Chore::WatchStraggler(crew));
+            }
             // It has one radio for the way up.
             if self.graph.is_child_on_net(unit) {
                 self.do_groundwork(Groundwork::Settled { unit: self.name(unit) });

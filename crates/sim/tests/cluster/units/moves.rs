@@ -63,6 +63,41 @@ fn a_team_that_is_moved_behind_a_ridge_is_awaited_by_both_chains() {
 }
 
 #[test]
+fn a_crew_that_is_cut_off_as_its_team_saves_a_move_is_still_evacuated_by_the_old_chain() {
+    for (seed, divisions) in [(1, &["d2"][..]), (2, &["d2", "d3"])] {
+        let mut cluster = Cluster::changing("3x2x2x1", false, &[], seed);
+        cluster.run_for(20 * SECOND);
+        let ridge = cluster.cut(CREW);
+        let mut orders = Vec::from(["d1", STRIKE, DEVICE].map(|target| cluster.at("d1").evacuate(target)));
+        for division in divisions {
+            cluster.call("ic", transfer(STRIKE, division)).unwrap();
+            await_saved_move(&mut cluster, STRIKE, division);
+            cluster.relink(STRIKE, division);
+            cluster.settle(STRIKE);
+            cluster.run_for(MINUTE);
+        }
+        let later = ["d1", "ic"].map(|issuer| cluster.at(issuer).evacuate("d1"));
+        orders.extend(later.clone());
+        cluster.run_for(30 * SECOND);
+        for id in &orders {
+            assert_eq!(["d1", "ic"].map(|node| cluster.at(node).roll_call(id).pending), [[DEVICE]; 2], "{id}");
+        }
+        cluster.restart(CREW, StartDisk::Kept);
+        cluster.mend(ridge);
+        for id in &orders {
+            cluster.expect_delivery(DEVICE, id);
+            cluster.expect("all have confirmed", |cluster| cluster.at("d1").roll_call(id).pending.is_empty());
+        }
+        cluster
+            .expect("it has saved the move", |it| units_at(it, "d1").units.iter().all(|it| it.also_under.is_empty()));
+        let last = cluster.at("ic").evacuate("d1");
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.at(DEVICE).entries_for(&last), []);
+        assert_eq!(later.map(|id| cluster.at("d1-s1-c2-u1").entries_for(&id)), [[]; 2], "that crew had saved it");
+    }
+}
+
+#[test]
 fn both_chains_evacuate_a_team_whose_relay_can_not_save_the_move() {
     for is_dead in [true, false] {
         let mut cluster = two_divisions();
