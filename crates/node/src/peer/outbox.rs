@@ -83,6 +83,23 @@ impl Outbox {
         release_if_empty(&mut self.receipts);
     }
 
+    /// Someone waits for this record, so it leaves the archive's class, and so do its pieces.
+    pub fn promote(&mut self, key: Key) {
+        let mut keys = vec![key];
+        for (class, _, serials) in self.cut.iter_mut().filter(|cut| (cut.0, cut.1) == (Class::Archive, key)) {
+            *class = Class::Roster;
+            keys.extend(serials.clone().map(Key::Message));
+        }
+        for key in keys.into_iter().filter(|key| key.classes().contains(&Class::Roster)) {
+            if let Some(carried) = self.keys.remove(&(Class::Archive, key)) {
+                self.counts[Class::Archive as usize] -= 1;
+                let was_queued = self.is_queued(Class::Roster, key);
+                self.mark(Class::Roster, key);
+                self.keys.insert((Class::Roster, key), carried.filter(|_| !was_queued));
+            }
+        }
+    }
+
     /// Through an outage, commands and receipts wait here until they are swept.
     pub fn repack(&mut self) {
         repack(&mut self.keys);
@@ -285,6 +302,8 @@ impl Outbox {
     }
 
     pub fn settle(&mut self, class: Class, key: Key, frame: u64, delivered: bool) {
+        // It may have been promoted on its way.
+        let class = if class == Class::Archive && !self.is_queued(class, key) { Class::Roster } else { class };
         match self.keys.get(&(class, key)).and_then(Option::as_deref) {
             Some(&(first, _)) if delivered && first <= frame => {
                 self.forget(key);

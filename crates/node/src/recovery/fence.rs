@@ -26,13 +26,16 @@ struct Held<T> {
 
 impl<T: PartialEq> Held<T> {
     /// What is no longer so is taken back at once. `owed` gives `None` while nothing new can be vouched for.
-    fn offer(&mut self, new: T, common: impl Fn(&T, &T) -> T, owed: impl Fn() -> Option<Vec<Key>>) {
+    /// Returns the records that it has just begun to wait for.
+    fn offer(&mut self, new: T, common: impl Fn(&T, &T) -> T, owed: impl Fn() -> Option<Vec<Key>>) -> &[Key] {
         for held in [&mut self.said].into_iter().chain(self.next.as_mut().map(|(next, _)| next)) {
             *held = common(held, &new);
         }
-        if self.next.is_none() && self.said != new {
-            self.next = owed().map(|owed| (new, owed));
+        if self.next.is_some() || self.said == new {
+            return &[];
         }
+        self.next = owed().map(|owed| (new, owed));
+        self.next.as_ref().map_or(&[], |(_, owed)| owed)
     }
 
     fn advance(&mut self, link: &Exchange) -> bool {
@@ -66,8 +69,9 @@ impl Exchange {
             are_all_queued.then(|| owed.chain(self.outbox.in_pieces()).filter(is_of_picture).collect())
         };
         let common = |held: &CaughtUp, new: &CaughtUp| CaughtUp { units: held.units.intersection(&new.units), ..*held };
-        self.fence.word.offer(word, Word::intersection, owed);
         self.fence.caught_up.offer(caught_up, common, owed);
+        // A whole picture is stale until the word comes.
+        self.fence.word.offer(word, Word::intersection, owed).iter().for_each(|&key| self.outbox.promote(key));
         self.advance_fence();
         let Fence { word, caught_up, returns, .. } = &self.fence;
         Word { challenge, caught_up: caught_up.said.clone(), returns: returns.count, late_copies, ..word.said.clone() }

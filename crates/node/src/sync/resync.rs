@@ -154,6 +154,7 @@ impl Replicating<'_> {
         self.ask_after_sweeps(id, &lacked);
         let (gifts, lacked): (Vec<Key>, Vec<Key>) = lacked.into_iter().partition(|&key| self.is_gift(key));
         if let Some(exchange) = self.peers.exchange_mut(id) {
+            gifts.iter().chain(&lacked).for_each(|&key| exchange.outbox.promote(key));
             exchange.resync.await_gifts(&gifts);
             exchange.resync.await_delivery(&lacked);
             if lacked.iter().any(|key| matches!(key, Key::TreeChange(_))) {

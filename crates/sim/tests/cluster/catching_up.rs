@@ -1,5 +1,7 @@
 //! A node that has lost its disk is not ready until it has what its neighbours hold, whatever interrupts it.
 
+mod bad_days;
+
 use crate::maydays::{critical, list};
 use crate::support::*;
 use echelon_api::{EntryType, ErrorCode, NewCommand, Request};
