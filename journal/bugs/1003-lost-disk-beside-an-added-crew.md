@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 1003: A radio with an empty disk can't find an added crew
 
@@ -6,16 +6,28 @@ Status: open
 The swarm with a deputy, additions, moves and retirements, at seed 198.
 
 ## How it showed
-A radio moved to a crew that had been added after its folder was made, and lost its disk before it had linked there. It was never heard again. It showed as absent, and stayed `pending`.
+A radio moved to a crew that had been added after its folder was made, and lost its disk. It was never heard again. It showed as absent, and stayed `pending`.
 
 ## Cause
-The radio has neither that crew's key nor its address, and devices are never dialled. A crew that has had a session with it since the crew's own start does summon it.
+The radio has neither that crew's key nor its address, and devices are never dialled. Only a crew that had had a session with it since the crew's own start summoned it. There were three other cases.
 
-## Fix
-None. `enrol --replace` gives the radio a key that brings the crew's addition. It also recovers once it hears any crew that its folder knows.
+| case | who knows where the other is | now |
+| --- | --- | --- |
+| on a net, or the crew has an address that the folder lists for another | the radio, which lacks only the key | it asks for the key, and the crew answers with its signed addition |
+| on links, and the crew heard it before a restart | the crew did, and forgot | the crew saves each radio's address, and sends its addition there |
+| on links, and no disk that is left has the other's present address | no one | a limit |
+
+## The proof of the limit
+A datagram needs an address. The radio's whole state is its folder, which was written before anyone chose the crew's address, so it is the same whichever address that is. The crew's state is likewise the same wherever
+the radio listens, as it has no packet from there. No third node is in the radio's range. So each sends the same packets whatever the other's address, and only a scan of all addresses and ports would be sure to hit it.
+No answer is wrong meanwhile: the radio is absent and `pending`, and its own `status` shows no link. It recovers once it hears any crew that its folder knows, or with the key that `enrol --replace` gives.
 
 ## What failed
-A second copy of the tree outside `data/` was weighed. It is lost with the same card, and would break the rule that a node writes only there.
+These were weighed, and not built. A second copy of the tree outside `data/` is lost with the same card. An IP broadcast needs the crew's port, and does not cross a router or a point-to-point link.
+A head that announces its key unasked would spend a shared channel's air for good, on behalf of a rare radio.
+
+## Cost
+A request for a key is padded to 208 B, so that on IP the answer is no longer than it. After a start, an added or re-addressed crew sends its changes every 5 s to each member that it once heard and has yet to hear again.
 
 ## Test
-`units::open_a_device_that_loses_its_disk_on_its_way_to_an_added_crew_finds_it`.
+The three of `units::lost_radios`. The first two failed before the fix, and the third pins the limit.

@@ -71,6 +71,7 @@ pub fn mend_salvaged(
     mending.keep(Table::Sweeps, |_, (stream, _): (StreamId, Arc<Sweep>)| tree.is_unit(stream.issuer))?;
     mending.keep(Table::Retirements, |_, (radio, _): (NodeId, Option<CommandId>)| tree.is_device(radio))?;
     mending.keep(Table::Unconfirmed, |_, (radio, _): (NodeId, u32)| tree.is_device(radio))?;
+    mending.keep(Table::HeardAt, |_, (radio, _): (NodeId, String)| tree.is_device(radio))?;
     mending.keep(Table::Summaries, |_, (unit, _): (NodeId, Totals)| tree.is_unit(unit))?;
     mending.keep(Table::Maydays, |_, row| is_sound_mayday(incident, &row))?;
     mending.keep(Table::Clearings, |_, (id, clearing)| is_sound_clearing(incident, id, &clearing))?;

@@ -47,6 +47,8 @@ pub enum Table {
     Retirements = b'r',
     /// On a unit, by radio: how many of its cancellations were swept unconfirmed.
     Unconfirmed = b'u',
+    /// On a crew that was added, or given a new relay or address, by radio: where it was last heard.
+    HeardAt = b'@',
     Summaries = b'S',
     Sweeps = b'W',
     Tracks = b'T',
@@ -183,6 +185,7 @@ pub enum Row {
     Silences,
     Retirement(NodeId),
     Unconfirmed(NodeId),
+    HeardAt(NodeId),
     /// Its value has no id.
     TreeChange(TreeChangeId),
 }
@@ -213,6 +216,7 @@ impl Row {
             Self::Catalogue => Table::Catalogue.key(&[]),
             Self::Silences => Table::Silences.key(&[]),
             Self::Retirement(radio) => Table::Retirements.key(&radio.0.to_be_bytes()),
+            Self::HeardAt(radio) => Table::HeardAt.key(&radio.0.to_be_bytes()),
             Self::Unconfirmed(radio) => Table::Unconfirmed.key(&radio.0.to_be_bytes()),
         }
     }

@@ -1,10 +1,13 @@
 //! The lower end opens a link, so it must know whom to dial, where, and under which key. One that was out of reach during a
 //! change, or has lost its disk since, may not. So a unit sends the signed changes that say so to a child that it does not hear.
+//! No one knows where to dial a device, so a crew saves where it last heard each one that may need this.
 
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, TreeChange};
+use echelon_link::{Address, RadioId};
 
 use super::Framing;
+use crate::disk::Row;
 use crate::period::Timer;
 
 const SUMMONS_PERIOD: Timer = Timer::new(5 * SECOND, 20);
@@ -13,11 +16,15 @@ impl Framing<'_> {
     /// At every tick. Each child has its own second.
     pub fn summon_silent_units(&mut self) {
         let (tree, me) = (&self.incident.tree, self.me);
-        if tree.changes().is_empty() || self.is_device || tree.is_crew(me) {
+        if tree.changes().is_empty() || self.is_device {
             return;
         }
         let (second, period) = (self.now / SECOND, SUMMONS_PERIOD.at(self.replica.path_period) / SECOND);
         let has_turn = |child: &u32| (second + Time::from(*child)) % period == 0;
+        if tree.is_crew(me) {
+            let members = self.own_particulars().next().map(|_| self.replica.members(me)).unwrap_or_default();
+            return members.iter().filter(has_turn).for_each(|device| _ = self.summon_from_disk(NodeId(device)));
+        }
         let deputy = tree.deputy().filter(|_| tree.is_top(me)).map(|deputy| deputy.0);
         for child in tree.child_set(me).iter().chain(deputy).filter(has_turn).map(NodeId) {
             let may_be_on = !tree.is_retired(child) || tree.leaving().contains(child.0);
@@ -28,6 +35,18 @@ impl Framing<'_> {
                 self.summon(child, moves.map(|change| &**change));
             }
         }
+    }
+
+    /// One that this start has had a session with is summoned when it resets that.
+    fn summon_from_disk(&mut self, device: NodeId) -> Option<()> {
+        self.endpoint.session(device).is_none().then_some(())?;
+        let (_, address): (NodeId, String) = self.saver.get(&Row::HeardAt(device).key()).ok()??;
+        let address = Address::udp(RadioId::FIRST, address.parse().ok()?);
+        for news in Vec::from_iter(self.own_particulars().flat_map(postcard::to_stdvec)) {
+            self.transmit(self.endpoint.summon_at(device, address, &news));
+        }
+        self.transmit(echelon_link::Transmit { heard_at: Some(address), ..self.endpoint.beckon(device) });
+        Some(())
     }
 
     pub(super) fn summon<'a>(&mut self, node: NodeId, moves: impl Iterator<Item = &'a TreeChange>) {

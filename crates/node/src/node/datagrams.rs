@@ -6,6 +6,7 @@ use echelon_link::{Address, Incoming, Mismatch, RadioId, Refusal};
 use super::Node;
 use crate::change::Change;
 use crate::coding::Malformed;
+use crate::disk::Row;
 use crate::frames::Items;
 use crate::sync::Origin;
 use crate::wire::{Item, Message};
@@ -70,6 +71,19 @@ impl Node {
         if let Ok(last) = self.router().open_exchange(id) {
             self.replicator().begin_session(id, last.as_deref());
             self.router().review_liveness(id);
+            self.note_address(id);
+        }
+    }
+
+    /// On a crew that a device could not dial from its folder alone.
+    fn note_address(&mut self, id: NodeId) {
+        let tree = &self.incident.tree;
+        let may_be_lost = tree.is_device(id) && tree.changes_of(self.me).any(|change| !change.is_move());
+        let address = self.endpoint.address_of(id).filter(|address| may_be_lost && address.station().is_none());
+        if let Some(address) = address.map(|address| address.to_string())
+            && self.replica.notes.heard_at.insert(id, address.clone()) != Some(address)
+        {
+            self.saver.mark(self.now, Row::HeardAt(id));
         }
     }
 

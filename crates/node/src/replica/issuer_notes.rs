@@ -1,4 +1,4 @@
-//! What a unit saves about radios for the sake of its own commands' roll calls. Only the mark of arrears is replicated.
+//! What a unit saves about radios, mostly for the sake of its own commands' roll calls. Only the mark of arrears is replicated.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,8 @@ pub struct IssuerNotes {
     pub newest_at_retirement: BTreeMap<NodeId, Option<CommandId>>,
     /// How many cancellations each radio had yet to confirm when they were swept.
     pub unconfirmed: BTreeMap<NodeId, u32>,
+    /// Where this start has heard the radios that the next may have to summon.
+    pub heard_at: BTreeMap<NodeId, String>,
 }
 
 impl Replica {
