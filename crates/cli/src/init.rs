@@ -102,7 +102,8 @@ fn read_roster(file: &Path, catalogue: &Catalogue, port: u16, has_nets: bool, is
     let Roster { tree, addresses, doubts, .. } = &roster;
     doubts.iter().try_for_each(output::line)?;
     let is_local = addresses.values().all(|address| address.ip().is_loopback());
-    let unplaced = tree.units().filter(|unit| !is_local && !addresses.contains_key(unit)).map(|unit| tree.name(unit));
+    let is_unplaced = |unit: &NodeId| !is_local && !addresses.contains_key(unit) && !tree.is_hosted(*unit);
+    let unplaced = tree.units().filter(is_unplaced).map(|unit| tree.name(unit));
     let notes: [(&str, &[String]); 4] = [
         ("New capabilities", &roster.catalogue.capabilities[catalogue.capabilities.len()..]),
         ("Columns left out (to count one, give --capability NAME)", &roster.unused_columns),
@@ -147,7 +148,8 @@ pub fn run(args: InitArgs) -> Result<()> {
     settings.net.iter().try_for_each(|net| net.check_room(&tree))?;
     let dir = IncidentDir::init_at(&args.dir, tree, &addresses, settings, args.base_port)?;
     let (tree, path, ic) = (&dir.incident().founding, args.dir.to_string_lossy(), dir.node(NodeId::IC));
-    let (units, devices) = (tree.unit_count() + u32::from(args.deputy.is_some()), tree.device_count());
+    let named = tree.units().filter(|&unit| !tree.is_hosted(unit)).count();
+    let (units, devices) = (named + usize::from(args.deputy.is_some()), tree.device_count());
     let plural = if devices == 1 { "" } else { "s" };
     output::line(format_args!("Made {path} with {units} units and {devices} device{plural}."))?;
     let start_ic = output::command(&["node", &ic.path().to_string_lossy()])?;

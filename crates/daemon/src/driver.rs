@@ -1,8 +1,10 @@
 //! Feeds a node its datagrams, calls, commits and time, and carries out what it asks.
 
+mod hosting;
 mod modems;
 mod radio;
 mod socket;
+mod switch;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -14,8 +16,11 @@ use echelon_api::{Reply, Request};
 use echelon_incident::{Incident, NodeId, Topology};
 use echelon_node::{Address, Disk, DiskError, Node, Output, RadioId, RequestId};
 use echelon_store::StoreError;
+pub use hosting::Hosting;
 pub use modems::{ModemAddress, ModemAddresses, Modems};
 pub use radio::{Radio, is_not_up};
+pub use switch::Switch;
+use switch::To;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tracing::{info, warn};
 
@@ -30,7 +35,9 @@ use crate::writer::{Losses, News, Storage};
 const MONITORS_REQUEST: RequestId = RequestId::MAX;
 
 pub struct Driver {
-    radio: Radio,
+    switch: Switch,
+    /// On a node that may have to host units.
+    pub hosting: Option<Hosting>,
     modems: Modems,
     /// Told where the radio listens, if it begins to only later, or the disk begins to take writes.
     announce: Box<dyn Fn(SocketAddr)>,
@@ -50,7 +57,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        radio: Radio,
+        switch: Switch,
         modems: Modems,
         announce: Box<dyn Fn(SocketAddr)>,
         incident: Arc<Incident>,
@@ -58,7 +65,8 @@ impl Driver {
         messages: UnboundedReceiver<Message>,
     ) -> io::Result<Self> {
         Ok(Self {
-            radio,
+            switch,
+            hosting: None,
             modems,
             announce,
             incident,
@@ -87,18 +95,21 @@ impl Driver {
             if self.monitor.wants_status(now()) {
                 node.handle_request(now(), MONITORS_REQUEST, Request::Status);
             }
-            if self.radio.retry(now()) {
-                (self.announce)(self.radio.address());
+            if self.switch.retry(now()) {
+                self.switch.address().into_iter().for_each(&self.announce);
             }
             self.carry_out(&mut node, &storage);
             self.modems.flush(now());
+            if let Some(hosting) = &mut self.hosting {
+                hosting.follow(node.tree(), &self.switch, &self.addresses)?;
+            }
             let timeout = node.poll_timeout();
             tokio::select! {
                 () = poll_fn(|context| {
                     let mut log_mismatch = |node: &mut Node| {
                         node.take_mismatch().into_iter().for_each(|found| self.mismatches.log(now(), &self.incident, found));
                     };
-                    let links = self.radio.poll_receive(context, &mut buffer, |from, bytes| {
+                    let links = self.switch.poll_receive(context, &mut buffer, |from, bytes| {
                         node.handle_datagram(now(), Address::udp(RadioId::FIRST, from), bytes);
                         log_mismatch(&mut node);
                     });
@@ -139,7 +150,7 @@ impl Driver {
             self.modems.roles().for_each(|role| node.attach_radio(role));
         }
         self.count_losses(&storage);
-        (self.announce)(self.radio.address());
+        self.switch.address().into_iter().for_each(&self.announce);
         (storage, former)
     }
 
@@ -187,7 +198,7 @@ impl Driver {
         while let Some(output) = node.poll_output(now()) {
             match output {
                 Output::Send { peer, heard_at, bytes } => {
-                    self.send(node.tree(), peer, heard_at.map(Address::socket), &bytes)
+                    self.send(node.tree(), peer, heard_at.map(Address::socket), bytes)
                 }
                 Output::Frame { role, bytes } => self.modems.queue(role, bytes),
                 Output::Persist(batch) => {
@@ -217,15 +228,9 @@ impl Driver {
     }
 
     /// A datagram that can't leave is, to the node, one more that the radio lost.
-    fn send(&mut self, tree: &Topology, peer: NodeId, heard_at: Option<SocketAddr>, bytes: &[u8]) {
-        let sent = match (heard_at, self.addresses.to_dial(tree, peer)) {
-            (Some(address), _) => self.radio.answer(address, bytes),
-            (None, Some(address)) => self.radio.dial(address, bytes),
-            (None, None) => {
-                Err(io::Error::other("no command post has said where it is, and it has no address in addresses.txt"))
-            }
-        };
-        if let Err(error) = sent {
+    fn send(&mut self, tree: &Topology, peer: NodeId, heard_at: Option<SocketAddr>, bytes: Vec<u8>) {
+        let to = heard_at.map(To::Answer).or_else(|| self.addresses.to_dial(tree, peer).map(To::Dial));
+        if let Err(error) = self.switch.send(tree, peer, to, bytes) {
             self.unsent += 1;
             if self.unsent.is_power_of_two() {
                 let unit = tree.is_unit(peer).then(|| tree.name(peer));

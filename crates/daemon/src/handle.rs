@@ -1,11 +1,15 @@
 //! How the HTTP side calls the node.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use echelon_api::{ApiError, ErrorCode, Reply, Request};
+use echelon_api::{ApiError, ErrorCode, Reply, Request, Status};
 use echelon_node::RequestId;
 use tokio::sync::{mpsc, oneshot};
+
+/// A hosted unit that takes longer is still opening its store, and so has no links.
+const HOSTED_WAIT: Duration = Duration::from_millis(250);
 
 pub type Responder = oneshot::Sender<Result<Reply, ApiError>>;
 
@@ -21,12 +25,20 @@ pub struct Handle {
     next_id: Arc<AtomicU64>,
     /// The calls that were refused as busy before they reached the node, and so are in no count of its own.
     turned_away: Arc<AtomicU64>,
+    hosted: Arc<Mutex<Vec<Self>>>,
 }
 
 impl Handle {
     pub fn new() -> (Self, mpsc::UnboundedReceiver<Message>) {
         let (messages, receiver) = mpsc::unbounded_channel();
-        (Self { messages, next_id: Arc::default(), turned_away: Arc::default() }, receiver)
+        (Self { messages, next_id: Arc::default(), turned_away: Arc::default(), hosted: Arc::default() }, receiver)
+    }
+
+    /// For a unit that this node hosts. Its links and the state of its disk are shown as this node's.
+    pub fn add_hosted(&self) -> mpsc::UnboundedReceiver<Message> {
+        let (handle, receiver) = Self::new();
+        self.hosted.lock().expect("nothing panics under this lock").push(handle);
+        receiver
     }
 
     pub fn count_busy(&self) {
@@ -35,16 +47,36 @@ impl Handle {
 
     /// Dropping the future makes the node forget a read. A write goes ahead.
     pub async fn call(&self, request: Request) -> Result<Reply, ApiError> {
+        let mut reply = self.ask(request).await;
+        if let Ok(Reply::Status(status)) = &mut reply {
+            self.complete(status).await;
+        }
+        reply
+    }
+
+    async fn complete(&self, status: &mut Status) {
+        let busy = self.turned_away.load(Ordering::Relaxed);
+        *status.counters.entry("requests_busy".to_owned()).or_default() += busy;
+        let hosted = self.hosted.lock().expect("nothing panics under this lock").clone();
+        for unit in hosted {
+            if let Ok(Ok(Reply::Status(part))) = tokio::time::timeout(HOSTED_WAIT, unit.ask(Request::Status)).await {
+                status.links.extend(part.links);
+                status.cannot_save |= part.cannot_save;
+                let is_new = |doubt: &_| !status.doubts.contains(doubt);
+                let of_store = part.doubts.into_iter().find(|doubt| doubt.code == "store_unread").filter(is_new);
+                status.doubts.extend(of_store);
+            }
+        }
+    }
+
+    async fn ask(&self, request: Request) -> Result<Reply, ApiError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let mut guard = ForgetOnDrop { handle: self, id: Some(id) };
         let (responder, response) = oneshot::channel();
         // A failure to send drops the responder, which is reported below.
         let _ = self.messages.send(Message::Call(id, Box::new(request), responder));
-        let mut reply = response.await;
+        let reply = response.await;
         guard.id = None;
-        if let Ok(Ok(Reply::Status(status))) = &mut reply {
-            *status.counters.entry("requests_busy".to_owned()).or_default() += self.turned_away.load(Ordering::Relaxed);
-        }
         reply.unwrap_or_else(|_| Err(ApiError::new(ErrorCode::Busy, "the node is restarting; try again")))
     }
 }

@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::boot::Boot;
-use crate::driver::{Driver, ModemAddress, Modems, Radio, is_not_up};
+use crate::driver::{Driver, Hosting, ModemAddress, Modems, Radio, Switch, is_not_up};
 use crate::folder::{AddressBook, Bound, FolderError, NodeFolder};
 use crate::handle::Handle;
 use crate::http;
@@ -73,7 +73,15 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
 
     config.radio.extend(overrides.radios.iter().cloned());
     let tier = incident.tree.tier(credentials.node);
-    let modems = Modems::open(&incident.settings, tier, config.radio)?;
+    // One that works directly for a higher unit has a private link to it, and so needs no radio for a parent's net.
+    let (mut settings, tree) =
+        (incident.settings.clone(), incident.tree.with_changes(credentials.tree_changes.clone()));
+    let is_direct = tree.parent(credentials.node).is_some_and(|parent| tree.is_hosted(parent));
+    if let Some(net) = settings.net.as_mut().filter(|_| is_direct && !config.radio.contains_key(&Role::Child)) {
+        net.tiers.retain(|head| head.below() != Some(tier));
+    }
+    let modems = Modems::open(&settings, tier, config.radio)?;
+    drop((settings, tree));
     let address = overrides.listen.unwrap_or(config.listen);
     let radio = Radio::open(address).map_err(|cause| RunError::Bind { name: "listen", address, cause })?;
     let address = overrides.api.unwrap_or(config.api);
@@ -91,8 +99,10 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
             warn!(%error, "commands on this machine will need --api to find this node");
         }
     };
+    let switch = Switch::new(boot.credentials.node, radio);
     let mut driver =
-        Driver::new(radio, modems, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
+        Driver::new(switch, modems, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
+    driver.hosting = (tier < Tier::Crew).then(|| Hosting::new(boot.clone(), handle.clone()));
     if let Some(address) = awaited {
         tokio::spawn(serve_once_up(address, handle.clone(), token.clone(), tier));
     }

@@ -54,7 +54,7 @@ impl NetSettings {
     /// Refuses a net on which a station could wait too long for its turn. It is for a new incident only, as a node that refused to
     /// start because its crew had grown would be worse than a slow one.
     pub fn check_room(&self, tree: &Tree) -> Result<(), SettingError> {
-        let heads = tree.units().filter(|&unit| self.runs(tree.tier(unit)));
+        let heads = tree.units().filter(|&unit| self.runs(tree.tier(unit)) && !tree.is_hosted(unit));
         let Some(head) = heads.min_by_key(|&head| Reverse(tree.child_ids(head).len())) else { return Ok(()) };
         let (&Self { kbps, mtu, key_up_ms, delay_ms, .. }, children) = (self, tree.child_ids(head).len());
         // Larger frames only carry more in a turn.
@@ -126,7 +126,7 @@ impl Settings {
 
     /// The head of the net that this radio belongs on, if the node has a use for it. A device's is its home crew.
     pub fn net_of(&self, tree: &Topology, node: NodeId, role: Role) -> Option<NodeId> {
-        let parent = tree.parent(node).filter(|_| self.allows_radio(tree.tier(node), role))?;
+        let parent = tree.parent(node).filter(|_| self.allows_radio(tree.tier(node), role) && !tree.is_hosted(node))?;
         match role {
             Role::Child => Some(parent),
             Role::Head => Some(node),

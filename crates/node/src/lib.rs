@@ -44,6 +44,7 @@ pub mod wire;
 mod writer;
 
 pub use disk::{Conversion, convert_catalogue, mend_salvaged};
+pub use echelon_link::Envelope;
 pub use io::*;
 pub use node::Node;
 pub use replica::{Breach, Invariant};

@@ -36,6 +36,7 @@ const HEADER_BYTES: usize = 28;
 
 pub type ModemAddresses = BTreeMap<Role, ModemAddress>;
 
+#[derive(Default)]
 pub struct Modems(Vec<Modem>);
 
 impl Modems {

@@ -43,9 +43,9 @@ pub struct AddressBook {
 }
 
 impl AddressBook {
-    pub fn from_fn(tree: &Tree, dialled_at: impl FnMut(NodeId) -> SocketAddr) -> Self {
+    pub fn from_fn(tree: &Tree, mut dialled_at: impl FnMut(NodeId) -> SocketAddr) -> Self {
         Self {
-            founders: tree.units().map(dialled_at).map(entry).map(Some).collect(),
+            founders: tree.units().map(|unit| (!tree.is_hosted(unit)).then(|| entry(dialled_at(unit)))).collect(),
             deputy: None,
             pinned: BTreeMap::new(),
         }
@@ -77,6 +77,7 @@ impl AddressBook {
 
     /// A post's word takes the place of the file's.
     pub fn to_dial(&self, tree: &Topology, unit: NodeId) -> Option<SocketAddr> {
+        let unit = tree.host_of(unit);
         self.pinned.get(&unit).copied().or_else(|| tree.address(unit)?.parse().ok()).or_else(|| self.get(unit))
     }
 

@@ -34,6 +34,8 @@ pub const PLAIN: u8 = 1;
 const LISTED: u8 = 2;
 /// A directory that has the deputy's key, and then one of the other versions and its body.
 const WITH_DEPUTY: u8 = 3;
+/// A directory with hosted or empty units, which an earlier release would misread. It too has another version and its body.
+const UNEVEN: u8 = 4;
 
 /// A file or folder that can't be read, written or used.
 #[derive(Debug, thiserror::Error)]
@@ -105,9 +107,9 @@ fn read_versioned<T>(path: &Path, decode: impl FnOnce(u8, &[u8]) -> postcard::Re
     let damaged = || FolderError::new(path, "the file is damaged; copy it again from where `echelon init` ran");
     let bytes = fs::read(path).at(path)?;
     let (&version, rest) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
-    if !(PLAIN..=WITH_DEPUTY).contains(&version) {
+    if !(PLAIN..=UNEVEN).contains(&version) {
         let problem = format!(
-            "the file has format {version} and this program reads up to {WITH_DEPUTY}; use the release that made it"
+            "the file has format {version} and this program reads up to {UNEVEN}; use the release that made it"
         );
         return Err(FolderError::new(path, problem));
     }
@@ -153,20 +155,23 @@ pub fn name_capabilities(folder: &Path, incident: &Incident) -> Result<(), Folde
 }
 
 fn write_directory_to(path: &Path, incident: &Incident) -> Result<(), FolderError> {
-    fn write(path: &Path, deputy: Option<&[u8; 32]>, version: u8, body: impl Serialize) -> Result<(), FolderError> {
-        match deputy {
-            Some(key) => write_binary(path, PUBLIC, WITH_DEPUTY, &(key, version, body)),
-            None => write_binary(path, PUBLIC, version, &body),
+    fn write(path: &Path, incident: &Incident, version: u8, body: impl Serialize) -> Result<(), FolderError> {
+        let Incident { tree, founding, .. } = incident;
+        match (founding.units().any(|unit| tree.is_hosted(unit) || tree.began_empty(unit)), tree.deputy_key()) {
+            (true, Some(key)) => write_binary(path, PUBLIC, UNEVEN, &(WITH_DEPUTY, key, version, body)),
+            (true, None) => write_binary(path, PUBLIC, UNEVEN, &(version, body)),
+            (false, Some(key)) => write_binary(path, PUBLIC, WITH_DEPUTY, &(key, version, body)),
+            (false, None) => write_binary(path, PUBLIC, version, &body),
         }
     }
     let Incident { founding, keys, settings, .. } = incident;
-    let (tree, deputy) = (&**founding, incident.tree.deputy_key());
+    let tree = &**founding;
     match tree.listings() {
         Some(listings) => {
             let names = &settings.catalogue.capabilities[..listings.places_used()];
-            write(path, deputy, LISTED, (tree, keys, listings, names))
+            write(path, incident, LISTED, (tree, keys, listings, names))
         }
-        None => write(path, deputy, PLAIN, (tree, keys)),
+        None => write(path, incident, PLAIN, (tree, keys)),
     }
 }
 
@@ -174,6 +179,9 @@ fn write_directory_to(path: &Path, incident: &Incident) -> Result<(), FolderErro
 pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
     let mut deputy = None;
     let (tree, keys, names): (_, _, Vec<String>) = read_versioned(&folder.join(DIRECTORY), |mut version, mut body| {
+        if version == UNEVEN {
+            (version, body) = postcard::take_from_bytes(body)?;
+        }
         if version == WITH_DEPUTY {
             ((*deputy.insert([0; 32]), version), body) = postcard::take_from_bytes(body)?;
         }

@@ -135,14 +135,14 @@ impl IncidentDir {
         NodeFolder::in_incident(&self.path, &self.incident.founding.name(node))
     }
 
-    /// Makes the folders of these nodes, which must have none yet.
+    /// Makes the folders of these nodes, which must have none yet. A hosted unit needs none.
     pub fn add_nodes(
         &self,
         nodes: impl IntoIterator<Item = NodeId>,
         mut endpoints: impl FnMut(NodeId) -> Endpoints,
     ) -> Result<(), FolderError> {
         let mut originals = self.path.clone();
-        for (node, count) in nodes.into_iter().zip(1usize..) {
+        for (node, count) in nodes.into_iter().filter(|&node| !self.incident.tree.is_hosted(node)).zip(1usize..) {
             let folder = self.node(node);
             folder.create(&self.incident.founding.name(node), &self.authority.credentials(node), endpoints(node))?;
             let fresh_copies = count.is_multiple_of(LINKS_MAX);

@@ -1,11 +1,18 @@
 //! Which column is which, and what its cells mean.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 
 use super::sheet::{Row, Sheet};
 use crate::{Catalogue, SettingError};
 
 pub const TIERS: [&str; 4] = ["division", "strike_team", "crew", "device"];
+/// A roster may lack the columns of so many of those, from the first.
+pub const OPTIONAL_TIERS: usize = 2;
+/// The place of a column that it lacks, where every row has [`NONE`].
+pub const ABSENT: usize = usize::MAX;
+/// In a tier's column, it says that the row has no such unit, or no device.
+pub const NONE: &str = "-";
 /// For each of those, what else it may be called where nothing has that name.
 const OTHER_TITLES: [&[&str]; 4] = [
     &["div", "division/group", "div/group"],
@@ -44,9 +51,9 @@ pub fn missing_tiers(row: &Row) -> Vec<&'static str> {
     (0..TIERS.len()).filter(|&tier| tier_position(row, tier).is_none()).map(|tier| TIERS[tier]).collect()
 }
 
-/// The place of each tier's column, if the row names them all.
+/// The place of each tier's column, if the row names all that it must.
 pub fn tier_positions(row: &Row) -> Option<Vec<usize>> {
-    (0..TIERS.len()).map(|tier| tier_position(row, tier)).collect()
+    (0..TIERS.len()).map(|tier| tier_position(row, tier).or((tier < OPTIONAL_TIERS).then_some(ABSENT))).collect()
 }
 
 /// Whether a row is the header of some list, though it may call its tiers by titles that we don't know. `tiers` are the
@@ -70,7 +77,7 @@ impl Columns {
         catalogue: &mut Catalogue,
         has_nets: bool,
     ) -> Result<Self, SettingError> {
-        let tiers = [0, 1, 2, 3].map(|tier| tier_position(header, tier).expect("the header has every tier"));
+        let tiers = [0, 1, 2, 3].map(|tier| tier_position(header, tier).unwrap_or(ABSENT));
         let (kind, address) = (position(header, "kind"), position(header, "address"));
         let channels =
             CHANNELS.map(|titles| titles.iter().find_map(|title| position(header, title)).filter(|_| has_nets));
@@ -93,7 +100,22 @@ impl Columns {
             used.push(key(title));
         }
         columns.capabilities.sort_by_key(|&(_, place)| place);
+        columns.refuse_mistitled_tier(header, rows)?;
         Ok(columns)
+    }
+
+    /// An unknown column that groups the rows, and comes before the crew's, is likelier a tier than a note.
+    fn refuse_mistitled_tier(&self, header: &Row, rows: &[Row]) -> Result<(), SettingError> {
+        let missing = missing_tiers(header).join(" or ");
+        let groups = |index| HashSet::<_>::from_iter(rows.iter().map(|row| row.cell(index))).len() < rows.len().max(2);
+        let is_suspect = |&index: &usize| self.unused.contains(&header.cells[index]) && groups(index);
+        match (0..self.tiers[OPTIONAL_TIERS]).filter(|_| !missing.is_empty()).find(is_suspect) {
+            Some(index) => Err(SettingError(format!(
+                "row {}: no column is named {missing}; if {:?} is that, rename it, and if not, make it the last column",
+                header.number, header.cells[index]
+            ))),
+            None => Ok(()),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::columns::{Columns, TIERS};
+use super::columns::{Columns, NONE, TIERS};
 use super::sheet::{Row, Sheet};
 use crate::name;
 
@@ -12,7 +12,7 @@ const NO_KIND: &str = "-";
 
 /// A sentence for each, in the order of the rows.
 pub(super) fn find(sheet: &Sheet, columns: &Columns) -> Vec<String> {
-    let mut doubts = [shifted(sheet, columns), zeros(sheet, columns)].concat();
+    let mut doubts = [shifted(sheet, columns), zeros(sheet, columns), dashes(sheet, columns)].concat();
     doubts.sort();
     doubts.into_iter().map(|(row, doubt)| format!("Row {row} reads as {doubt}.")).collect()
 }
@@ -31,13 +31,29 @@ fn shifted(sheet: &Sheet, columns: &Columns) -> Vec<(usize, String)> {
     let is_doubted = |row: &&Row| {
         let has_odd_kind = row.cell(kind) != NO_KIND && kinds[&name::fold(row.cell(kind))] <= 1;
         let may_be_short = row.cell(sheet.header.cells.len() - 1).is_empty();
-        !row.cell(device).is_empty() && crews[&crew_of(row)] == 1 && has_odd_kind && may_be_short
+        let has_both = [crew, device].iter().all(|&index| !["", NONE].contains(&row.cell(index)));
+        has_both && crews[&crew_of(row)] == 1 && has_odd_kind && may_be_short
     };
     let doubt = |row: &Row| {
         let (crew, device) = (row.cell(crew), row.cell(device));
         (row.number, format!("crew {crew:?}, device {device:?}, alone in its crew, so a cell may be missing before it"))
     };
     sheet.rows.iter().filter(is_doubted).map(doubt).collect()
+}
+
+/// Some write a dash for a ditto. The row then names a unit that the row above has under a parent.
+fn dashes(sheet: &Sheet, columns: &Columns) -> Vec<(usize, String)> {
+    let doubt = |rows: &[Row]| {
+        let [above, path] = [&rows[0], &rows[1]].map(|row| columns.tiers.map(|index| row.cell(index)));
+        let depth = (0..TIERS.len() - 1).find(|&depth| path[depth] == NONE && above[depth] != NONE)?;
+        let same = (depth + 1..TIERS.len() - 1).find(|&it| path[it] == above[it] && !["", NONE].contains(&path[it]))?;
+        let (tier, parent) = (TIERS[depth], above[depth]);
+        Some((
+            rows[1].number,
+            format!("a second {:?}, in no {tier}, where the row above has one in {parent:?}", path[same]),
+        ))
+    };
+    sheet.rows.windows(2).filter_map(doubt).collect()
 }
 
 /// A spreadsheet's lookup of an empty cell gives `0`. Each such unit is doubted at its first row.

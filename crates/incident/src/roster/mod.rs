@@ -9,7 +9,7 @@ mod sheet;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 
-use columns::{Columns, TIERS};
+use columns::{ABSENT, Columns, NONE, TIERS};
 use outline::Outline;
 use sheet::{Row, Sheet};
 
@@ -127,7 +127,7 @@ impl Reader<'_> {
             return Err(format!("it has {cells} cells, and the header {titles}; {ADVICE}, or remove the extra comma"));
         }
         // Where rows leave out their last empty cells, the count shows nothing.
-        let moves_a_name = |&index: &usize| self.columns.tiers.iter().any(|tier| tier + 1 >= index);
+        let moves_a_name = |&index: &usize| self.columns.tiers.iter().any(|&tier| tier != ABSENT && tier + 1 >= index);
         match row.maybe_split().filter(moves_a_name).filter(|_| self.is_ragged) {
             Some(index) => {
                 let (start, rest) = (row.cell(index - 1), row.cell(index));
@@ -149,9 +149,13 @@ impl Reader<'_> {
         {
             return Err(about(index, "there is nothing above it to repeat, so write it out".to_owned()));
         }
-        let is_doubtful = |index: &&usize| !row.cell(**index).is_empty() && ditto::is_doubtful_name(row.cell(**index));
+        let is_doubtful =
+            |index: &&usize| !["", NONE].contains(&row.cell(**index)) && ditto::is_doubtful_name(row.cell(**index));
         if let Some(&index) = columns.tiers[..TIERS.len() - 1].iter().find(is_doubtful) {
-            return Err(about(index, "that may mean the one above, or none, so write out the unit's name".to_owned()));
+            return Err(about(
+                index,
+                "that may mean the one above, or none, so write out the unit's name, or a plain - for none".to_owned(),
+            ));
         }
         let kind = columns.kind.map_or("", |index| row.cell(index));
         name::check(kind).map_err(|problem| format!("the kind {problem}"))?;
@@ -172,7 +176,10 @@ impl Reader<'_> {
         if !rest.is_empty() && !is_relay {
             return Err(format!("{} is empty; fill it in on every row, even under a merged cell", TIERS[path.len()]));
         }
+        let is_device = rest.is_empty() && path.last() != Some(&NONE);
+        let path = &path[..path.iter().rposition(|&cell| cell != NONE).map_or(0, |last| last + 1)];
         let entry = self.outline.reach(row.number, path)?;
+        entry.may_be_empty |= rest.is_empty();
         if let Some(address) = address {
             entry.is_portless = !has_port;
             if let Some(other) = self.addressed.insert(address, row.number) {
@@ -183,7 +190,7 @@ impl Reader<'_> {
                 return Err(format!("the relay of {:?} is a duplicate: row {other} has it; remove one", entry.name));
             }
         }
-        if rest.is_empty() {
+        if is_device {
             (entry.kind, entry.capabilities) = (kind.to_owned(), capabilities);
         } else if !capabilities.is_empty() {
             return Err("only a device has capabilities; name the device, or clear them".to_owned());
@@ -194,14 +201,15 @@ impl Reader<'_> {
     /// Any one of a unit's rows may give its channel.
     fn take_channels(&mut self, row: &Row, path: &[&str]) -> Result<(), String> {
         for (index, depth) in self.columns.channels.into_iter().zip([2, 3]) {
-            let Some(index) = index.filter(|&index| !row.cell(index).is_empty()) else { continue };
+            let unit = path.get(..depth).filter(|unit| unit.last() != Some(&NONE));
+            let is_given = |label: &str| !label.is_empty() && (unit.is_some() || label != NONE);
+            let Some(index) = index.filter(|&index| is_given(row.cell(index))) else { continue };
             let (title, label) = (self.header.cell(index), row.cell(index));
             Channels::check_label(label).map_err(|problem| format!("{title} {problem}"))?;
             if ditto::is_ditto(label) || ditto::is_failed_formula(label) || ditto::is_doubtful_name(label) {
                 return Err(format!("{title} is {label:?}; write the channel out, or leave it empty"));
             }
-            let unit =
-                path.get(..depth).ok_or_else(|| format!("{title} is for a {}; clear it here", TIERS[depth - 1]))?;
+            let unit = unit.ok_or_else(|| format!("{title} is for a {}; clear it here", TIERS[depth - 1]))?;
             let entry = self.outline.reach(row.number, unit)?;
             let (first, first_row) = entry.channel.get_or_insert_with(|| (label.to_owned(), row.number));
             if name::fold(first) != name::fold(label) {

@@ -4,13 +4,16 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 
 use super::Problems;
-use super::columns::TIERS;
+use super::columns::{NONE, TIERS};
 use crate::{Amounts, name};
 
 /// A node, in the order in which the rows first mention it.
 #[derive(Default)]
 pub struct Entry {
+    /// It is empty for a hosted unit.
     pub name: String,
+    /// Whether a row says that this unit has no device.
+    pub may_be_empty: bool,
     pub kind: String,
     pub capabilities: Amounts,
     pub address: Option<SocketAddr>,
@@ -44,7 +47,11 @@ impl Outline {
         let mut parent = 0;
         for (&name, depth) in path.iter().zip(1..) {
             let (tier, fresh) = (TIERS[depth - 1], self.entries.len());
-            let key = if depth < DEVICE_DEPTH { (Some(parent), name::spoken(name)) } else { (None, name::fold(name)) };
+            let (key, name) = match name {
+                NONE => ((Some(parent), NONE.to_owned()), ""),
+                _ if depth < DEVICE_DEPTH => ((Some(parent), name::spoken(name)), name),
+                _ => ((None, name::fold(name)), name),
+            };
             let index = *self.known.entry(key).or_insert(fresh);
             if index == fresh {
                 self.entries.push(Entry { name: name.to_owned(), row, depth, parent, ..Entry::default() });
@@ -83,13 +90,19 @@ impl Outline {
         self.entries.iter().for_each(|entry| depths.entry(name::fold(&entry.name)).or_default()[entry.depth] += 1);
         let (mut qualified, mut taken) = (Vec::new(), HashMap::new());
         for index in self.breadth_first() {
-            let Entry { ref name, depth, parent, row, .. } = self.entries[index];
+            let Entry { ref name, depth, mut parent, row, .. } = self.entries[index];
+            if name.is_empty() {
+                continue;
+            }
+            while self.entries[parent].name.is_empty() {
+                parent = self.entries[parent].parent;
+            }
             let counts = depths[&name::fold(name)];
             if (1..DEVICE_DEPTH).contains(&depth) && counts[..=depth].iter().sum::<u32>() + counts[DEVICE_DEPTH] > 1 {
                 self.entries[index].name = format!("{}-{name}", self.entries[parent].name);
                 qualified.push(self.entries[index].name.clone());
             }
-            let Entry { name, children, .. } = &self.entries[index];
+            let Entry { name, children, may_be_empty, .. } = &self.entries[index];
             match taken.insert(name::fold(name), row) {
                 Some(0) => problems.add(row, format!("{name:?} is the name of incident command; choose another")),
                 Some(other) => problems.add(row, format!("{name:?} also names a unit of row {other}; rename one")),
@@ -98,8 +111,9 @@ impl Outline {
             if let Err(problem) = name::check(name) {
                 problems.add(row, format!("the name {name:?} {problem}"));
             }
-            if (1..DEVICE_DEPTH).contains(&depth) && children.is_empty() {
-                problems.add(row, format!("no device is in {name:?}; check its spelling, or remove the row"));
+            if (1..DEVICE_DEPTH).contains(&depth) && children.is_empty() && !may_be_empty {
+                let advice = "check its spelling, or if it is empty, give it a row with - for the device";
+                problems.add(row, format!("no device is in {name:?}; {advice}"));
             }
         }
         qualified

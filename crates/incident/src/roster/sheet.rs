@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::columns::{self, TIERS};
+use super::columns::{self, ABSENT, NONE, OPTIONAL_TIERS, TIERS};
 use super::ditto;
 use crate::{SettingError, name};
 
@@ -27,7 +27,7 @@ pub struct Row {
 
 impl Row {
     pub fn cell(&self, index: usize) -> &str {
-        self.cells.get(index).map_or("", String::as_str)
+        self.cells.get(index).map_or(if index == ABSENT { NONE } else { "" }, String::as_str)
     }
 
     /// A cell that may be the rest of the one before it, as it is spaced like a sentence and the others are not.
@@ -53,8 +53,10 @@ impl Sheet {
         if missing.len() == TIERS.len() {
             return Err(SettingError(format!("no row names the columns; add one that has {}", TIERS.join(", "))));
         }
+        let needed = &TIERS[OPTIONAL_TIERS..];
+        let missing = Vec::from_iter(missing.into_iter().filter(|tier| needed.contains(tier)));
         if !missing.is_empty() {
-            let (missing, all) = (missing.join(" or "), TIERS.join(", "));
+            let (missing, all) = (missing.join(" or "), needed.join(" and "));
             return Err(SettingError(format!("row {number}: no column is named {missing}; a roster needs {all}")));
         }
 
@@ -84,11 +86,12 @@ impl Sheet {
 
 /// A title may be passed over, but not a row with enough cells to be a device's, by any delimiter.
 fn find_list_above(text: &str, header: &Row) -> Option<usize> {
+    let width = TIERS.len() - columns::missing_tiers(header).len().max(1);
     DELIMITERS.into_iter().find_map(|delimiter| {
         // A form's labels have colons, and a sentence has a space after each comma.
         let is_title =
             |row: &Row| row.cells.iter().any(|cell| cell.ends_with(':')) || (row.is_spaced && !header.is_spaced);
-        let is_wide = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count() >= TIERS.len() - 1;
+        let is_wide = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count() >= width;
         let above: Vec<Row> =
             rows(text, delimiter).take_while(|row| row.number < header.number).filter(is_wide).collect();
         let shares_a_unit = |row: &Row| {

@@ -1,0 +1,138 @@
+//! A node's way to the process's radio, and to the other nodes in that process, which are the units that its own node hosts.
+//!
+//! The host's switch has the sockets. Datagrams pass between nodes by queues that drop what they have no room for, as a radio does.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+
+use echelon_incident::{NodeId, Topology};
+use echelon_node::{Envelope, Micros};
+use tokio::sync::mpsc::{self, Receiver, Sender};
+
+use super::Radio;
+
+const QUEUED_MAX: usize = 1_024;
+/// How many are taken before the node may send again.
+const RECEIVES_MAX: usize = 16;
+
+#[derive(Clone, Copy)]
+pub enum To {
+    /// Where a datagram came from.
+    Answer(SocketAddr),
+    Dial(SocketAddr),
+}
+
+enum Datagram {
+    In(SocketAddr, Vec<u8>),
+    /// For the host to send.
+    Out(To, Vec<u8>),
+}
+
+#[derive(Clone, Default)]
+struct Queues(Arc<Mutex<BTreeMap<NodeId, Sender<Datagram>>>>);
+
+impl Queues {
+    fn add(&self, node: NodeId) -> Receiver<Datagram> {
+        let (sender, receiver) = mpsc::channel(QUEUED_MAX);
+        self.0.lock().expect("nothing panics under this lock").insert(node, sender);
+        receiver
+    }
+
+    fn pass(&self, to: NodeId, datagram: Datagram) {
+        if let Some(queue) = self.0.lock().expect("nothing panics under this lock").get(&to) {
+            let _ = queue.try_send(datagram);
+        }
+    }
+}
+
+/// What a node sees as the address of another in its process. No socket has port 0.
+fn inner_address(node: NodeId) -> SocketAddr {
+    (Ipv4Addr::from_bits(node.0), 0).into()
+}
+
+fn inner_node(address: SocketAddr) -> Option<NodeId> {
+    let SocketAddr::V4(address) = address else { return None };
+    (address.port() == 0).then(|| NodeId(address.ip().to_bits()))
+}
+
+pub struct Switch {
+    me: NodeId,
+    host: NodeId,
+    /// Only the host has it.
+    radio: Option<Radio>,
+    queues: Queues,
+    queue: Receiver<Datagram>,
+}
+
+impl Switch {
+    pub fn new(host: NodeId, radio: Radio) -> Self {
+        let queues = Queues::default();
+        Self { me: host, host, radio: Some(radio), queue: queues.add(host), queues }
+    }
+
+    pub fn for_hosted(&self, unit: NodeId) -> Self {
+        Self { me: unit, host: self.host, radio: None, queue: self.queues.add(unit), queues: self.queues.clone() }
+    }
+
+    /// Where the host listens, or will.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.radio.as_ref().map(Radio::address)
+    }
+
+    /// As [`Radio::retry`].
+    pub fn retry(&mut self, now: Micros) -> bool {
+        self.radio.as_mut().is_some_and(|radio| radio.retry(now))
+    }
+
+    /// `to` is `None` if the peer has no known address.
+    pub fn send(&mut self, tree: &Topology, peer: NodeId, to: Option<To>, bytes: Vec<u8>) -> io::Result<()> {
+        let inner = match to {
+            Some(To::Answer(address)) => inner_node(address),
+            _ => (tree.host_of(peer) == self.host).then_some(peer),
+        };
+        if let Some(node) = inner {
+            self.queues.pass(node, Datagram::In(inner_address(self.me), bytes));
+            return Ok(());
+        }
+        let unknown = "no command post has said where it is, and it has no address in addresses.txt";
+        let to = to.ok_or_else(|| io::Error::other(unknown))?;
+        // An answer to a stranger names this node as its peer.
+        self.put_out(to, if peer != self.me && tree.is_hosted(peer) { Envelope::around(peer, &bytes) } else { bytes })
+    }
+
+    fn put_out(&mut self, to: To, bytes: Vec<u8>) -> io::Result<()> {
+        match (&mut self.radio, to) {
+            (Some(radio), To::Answer(address)) => radio.answer(address, &bytes)?,
+            (Some(radio), To::Dial(address)) => radio.dial(address, &bytes)?,
+            (None, _) => self.queues.pass(self.host, Datagram::Out(to, bytes)),
+        }
+        Ok(())
+    }
+
+    /// Gives `take` the datagrams that are waiting for this node, and passes on the others.
+    pub fn poll_receive(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut [u8],
+        mut take: impl FnMut(SocketAddr, &[u8]),
+    ) -> Poll<()> {
+        let sort = |from, bytes: &[u8]| match Envelope::open(bytes) {
+            Some((unit, packet)) if unit != self.me => self.queues.pass(unit, Datagram::In(from, packet.to_vec())),
+            _ => take(from, bytes),
+        };
+        let mut outcome = self.radio.as_mut().map_or(Poll::Pending, |radio| radio.poll_receive(context, buffer, sort));
+        for _ in 0..RECEIVES_MAX {
+            match self.queue.poll_recv(context) {
+                Poll::Ready(Some(Datagram::In(from, bytes))) => take(from, &bytes),
+                // The host's own datagrams report a radio that fails.
+                Poll::Ready(Some(Datagram::Out(to, bytes))) => _ = self.put_out(to, bytes),
+                _ => break,
+            }
+            outcome = Poll::Ready(());
+        }
+        outcome
+    }
+}
