@@ -1,5 +1,7 @@
 //! All that a handshake asks about other nodes.
 
+use std::sync::Arc;
+
 use echelon_incident::{Incident, NodeId, TreeChange};
 use ed25519_dalek::Signature;
 
@@ -21,6 +23,12 @@ pub trait Directory: Send + Sync {
 
     /// For a unit whose relay has been replaced, what tells a dialler which key to use.
     fn proof_of_new_key(&self, unit: NodeId, own_key: &[u8; 32]) -> Option<Vec<u8>>;
+
+    /// What tells this relay's resets from those of the unit's others. The first relay has none.
+    fn initial_of(&self, unit: NodeId, own_key: &[u8; 32]) -> Option<u8>;
+
+    /// Whether that initial is known to be of a relay that has been shut out.
+    fn is_shut_out(&self, unit: NodeId, initial: Option<u8>) -> bool;
 
     /// The unit and the link key of a genuine proof, and what follows it.
     fn read_proof<'a>(&self, bytes: &'a [u8]) -> Option<(NodeId, [u8; 32], &'a [u8])>;
@@ -54,6 +62,18 @@ impl Directory for Incident {
         let unit = self.tree.host_of(unit);
         let own = self.tree.serving_replacements(unit).find(|change| change.key() == Some(own_key));
         postcard::to_stdvec(&**own.or(self.tree.last_replacement(unit))?).ok()
+    }
+
+    fn initial_of(&self, unit: NodeId, own_key: &[u8; 32]) -> Option<u8> {
+        self.tree.replacement_with(self.tree.host_of(unit), own_key).map(|_| own_key[0])
+    }
+
+    fn is_shut_out(&self, unit: NodeId, initial: Option<u8>) -> bool {
+        let unit = self.tree.host_of(unit);
+        let has_it = |change: &Arc<TreeChange>| change.is_replacement() && change.key().map(|key| key[0]) == initial;
+        self.tree.last_replacement(unit).is_some()
+            && (initial.is_none() || self.tree.changes_of(unit).any(has_it))
+            && !self.tree.serving_replacements(unit).any(has_it)
     }
 
     fn read_proof<'a>(&self, bytes: &'a [u8]) -> Option<(NodeId, [u8; 32], &'a [u8])> {

@@ -303,7 +303,7 @@ impl<T> Endpoint<T> {
             Packet::Sealed(number, sealed) => self.receive_sealed(now, from, number, sealed),
             Packet::Hello(copies, hello) => self.receive_hello(now, from, copies, hello),
             Packet::Welcome(welcome) => self.receive_welcome(now, from, welcome),
-            Packet::Reset(mark, welcome) => self.receive_reset(now, from, mark, welcome),
+            Packet::Reset(mark, welcome, relay) => self.receive_reset(now, from, mark, welcome, relay),
             Packet::OldReset(peer) => {
                 self.mismatch = Some(Mismatch { peer, from, cause: Cause::Wire(None) });
                 Incoming::Refused(Refusal::Stranger, None)
@@ -372,7 +372,8 @@ impl<T> Endpoint<T> {
         let unheeded = self.count_unheeded(from);
         let offer = self.links.values().flat_map(|link| link.offers.iter()).find(|offer| offer.from == from);
         let welcome = offer.map_or(Digest::default(), |offer| digest(&offer.welcome));
-        let reset = self.hint(from, Packet::Reset(mark_of(sealed), welcome), sealed)?;
+        let relay = self.identity.directory.initial_of(self.identity.node, &self.identity.public_key);
+        let reset = self.hint(from, Packet::Reset(mark_of(sealed), welcome, relay), sealed)?;
         if unheeded.checked_sub(RESETS_UNHEEDED).is_some_and(|beyond| beyond % 4 == 0) {
             return Some(Transmit { bytes: Packet::Terms(&self.terms.to_bytes()).to_bytes(), ..reset });
         }
@@ -399,7 +400,7 @@ impl<T> Endpoint<T> {
         *count
     }
 
-    fn receive_reset(&mut self, now: Time, from: Address, mark: Mark, welcome: Digest) -> Incoming {
+    fn receive_reset(&mut self, now: Time, from: Address, mark: Mark, welcome: Digest, relay: Option<u8>) -> Incoming {
         if self.links.values().any(|link| link.welcome == Some(welcome)) {
             return Incoming::Ignored;
         }
@@ -410,7 +411,8 @@ impl<T> Endpoint<T> {
         let is_from_peer = self.has_heard_at(from);
         match self.links.iter_mut().find(|(_, link)| is_meant(link)) {
             Some((&peer, link)) => {
-                if link.doubt(now) {
+                // An old relay that runs on hears the frames for its successor, and can read none of them.
+                if !self.identity.directory.is_shut_out(peer, relay) && link.doubt(now) {
                     Incoming::Reset(peer)
                 } else {
                     Incoming::Ignored

@@ -81,7 +81,8 @@ pub enum Packet<'a> {
     Welcome(&'a [u8]),
     /// "I can't read this frame of yours." Only a hint: it is not authenticated.
     /// It has the digest of the welcome that the node is waiting to have taken up from there, or else zeros.
-    Reset(Mark, Digest),
+    /// A unit's new relay adds the first byte of its key.
+    Reset(Mark, Digest, Option<u8>),
     /// As wires 1 and 2 send it.
     OldReset(NodeId),
     /// "I am this crew; dial me." For a device that has lost the disk that said where it was. Also only a hint.
@@ -120,7 +121,8 @@ impl<'a> Packet<'a> {
             WELCOME => Self::Welcome(rest),
             RESET => match rest.split_first_chunk()? {
                 (_, []) => Self::OldReset(node()?),
-                (&mark, welcome) => Self::Reset(mark, welcome.try_into().ok()?),
+                (&mark, &[a, b, c, d, relay]) => Self::Reset(mark, [a, b, c, d], Some(relay)),
+                (&mark, welcome) => Self::Reset(mark, welcome.try_into().ok()?, None),
             },
             BECKON => Self::Beckon(node()?),
             HAIL => Self::Hail(Reach::parse(rest)?),
@@ -138,7 +140,7 @@ impl<'a> Packet<'a> {
     /// Whether two answers say the same, whichever frames they quote.
     pub fn are_alike(one: &[u8], other: &[u8]) -> bool {
         match (Packet::parse(one), Packet::parse(other)) {
-            (Some(Packet::Reset(_, one)), Some(Packet::Reset(_, other))) => one == other,
+            (Some(Packet::Reset(_, one, _)), Some(Packet::Reset(_, other, _))) => one == other,
             _ => one == other,
         }
     }
@@ -152,7 +154,7 @@ impl<'a> Packet<'a> {
             }
             Self::Hello(count, message) => join(&[HELLO, count << 1 | ((count << 1).count_ones() % 2) as u8], message),
             Self::Welcome(message) => join(&[WELCOME], message),
-            Self::Reset(mark, welcome) => join(&[RESET], &join(&mark, &welcome)),
+            Self::Reset(mark, welcome, relay) => [&[RESET][..], &mark, &welcome, relay.as_slice()].concat(),
             Self::OldReset(node) => join(&[RESET], &node.0.to_be_bytes()),
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),

@@ -22,14 +22,19 @@ impl Facts {
             let new_relay =
                 self.faults.of(unit).losses.iter().find(|loss| loss.is_new_radio && loss.started >= theft.sent);
             let is_old = |call: &Call| call.node == unit && call.sent <= new_relay.map_or(NEVER, |loss| loss.killed);
+            let mut note = |call: &Call| self.tree.before_thefts.extend((!call.is_stolen).then_some((*call, theft)));
             for issue in self.commands.issues.iter_mut().filter(|it| is_old(&it.call) && !is_known(it.value.id)) {
+                note(&issue.call);
                 issue.call.is_stolen = true;
                 let clearings = self.maydays.clearings.iter_mut().map(|clearing| &mut clearing.call);
                 clearings.filter(|call| (call.node, call.sent) == (unit, issue.call.sent)).for_each(distrust);
             }
             let cancels =
                 self.commands.cancels.iter_mut().filter(|it| !known.contains(&(it.value, CommandState::Cancelled)));
-            cancels.map(|cancel| &mut cancel.call).filter(|call| is_old(call)).for_each(distrust);
+            for call in cancels.map(|cancel| &mut cancel.call).filter(|call| is_old(call)) {
+                note(call);
+                distrust(call);
+            }
         }
     }
 }

@@ -20,6 +20,8 @@ pub struct TreeLog {
     pub calls: Vec<Write<Reshaping>>,
     /// When which unit was seen to have saved a move to which parent.
     pub saved_moves: Vec<(Micros, NodeId, NodeId)>,
+    /// Each call that a relay took before its theft, unknown to the post, with that theft.
+    pub(super) before_thefts: Vec<(Call, Call)>,
     /// From time zero on, each chart with when it began to hold.
     eras: Vec<(Micros, Chart)>,
     pending: HashMap<u64, usize>,
@@ -27,7 +29,13 @@ pub struct TreeLog {
 
 impl TreeLog {
     pub fn new(first: Chart) -> Self {
-        Self { calls: Vec::new(), saved_moves: Vec::new(), eras: vec![(0, first)], pending: HashMap::new() }
+        Self {
+            calls: Vec::new(),
+            saved_moves: Vec::new(),
+            before_thefts: Vec::new(),
+            eras: vec![(0, first)],
+            pending: HashMap::new(),
+        }
     }
 
     pub fn at(&self, at: Micros) -> &Chart {
@@ -50,6 +58,12 @@ impl TreeLog {
         let &(saved, _, to) = self.saved_moves.iter().rfind(|saved| saved.1 == unit)?;
         let retirement = self.changes().find(|write| write.value.listed.contains(&to))?;
         (self.at(saved.saturating_sub(1)).parent(unit) == Some(parent)).then_some(retirement.call)
+    }
+
+    /// The theft of the very relay that took this call.
+    pub fn theft_of(&self, call: &Call) -> Option<Call> {
+        let later = self.before_thefts.iter().find(|(it, _)| (it.node, it.sent) == (call.node, call.sent));
+        later.map(|&(_, theft)| theft).or_else(|| self.theft(call.node, call.sent)).filter(|_| call.is_stolen)
     }
 
     /// The last call by `at` that replaced a unit's relay as stolen.

@@ -46,7 +46,7 @@ fn judge_sighting(
         (Promise::OnceInOrder, "", vec![order.call])
     };
     let knew_better = |call: &Call| {
-        let theft = truth.facts.tree.theft(call.node, call.sent).filter(|_| call.is_stolen);
+        let theft = truth.facts.tree.theft_of(call);
         theft.is_some_and(|theft| truth.heard_of(theft, node) < earliest.max(call.sent))
     };
     if causes.iter().any(|call| call.is_stolen) {

@@ -5,7 +5,7 @@ use echelon_checker::chart::TreeChange;
 use echelon_checker::history::{Micros, Outcome};
 use echelon_checker::{Checker, Promise};
 
-use crate::model::{CHECK, Plot, WITNESS, entry, mayday_id, maydays, s, write};
+use crate::model::{CHECK, HIDDEN, Plot, WITNESS, entry, mayday_id, maydays, s, write};
 use crate::{History, alter};
 
 const THIEF: &str = "d2-s1@old";
@@ -80,4 +80,21 @@ fn an_order_from_before_the_theft_must_stand_only_if_the_post_had_it() {
     history.breaks(&[Promise::CaughtUp], "lacked command own");
     alter!(history, "ic", s(160)..s(161), Commands(list) => list.commands.retain(|command| command.id != "own"));
     history.passes();
+}
+
+#[test]
+fn a_mayday_that_a_post_has_cleared_too_is_listed_again_only_where_that_can_not_have_come() {
+    let listed_again = |at| {
+        let change = TreeChange::ReplaceRelay { unit: "d1-s1-c1".into(), stolen: true };
+        let mut history = History::of(Plot { changes: vec![(s(60), change)], ..Plot::default() });
+        for (at, clearer) in (at..).step_by(100_000).zip(["d1-s1-c1@old", "ic"]) {
+            let request = Request::ClearMayday { id: mayday_id(HIDDEN), clearing: Clearing::default(), key: None };
+            history.add(write(at, clearer, request, Outcome::Unknown));
+        }
+        let lists = [(at - s(1), &[HIDDEN][..]), (at + s(1), &[]), (at + s(2), &[HIDDEN])];
+        history.add(lists.map(|(at, callers)| maydays(at, "d1-s1", callers)));
+        history
+    };
+    listed_again(s(163)).passes();
+    listed_again(s(220)).breaks(&[Promise::Critical], "after its clearing");
 }

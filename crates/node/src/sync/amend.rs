@@ -61,6 +61,10 @@ impl Replicating<'_> {
             let is_others = tree.other_post(self.me).is_some_and(|post| amendment.is_by(self.incident, post));
             self.list_released(&IdSet::of(radio.0), tree.is_post(self.me) && !is_others, source);
         }
+        // The new radio may be in another crew than the last.
+        for &radio in amendment.newcomer().into_iter().flat_map(|newcomer| &newcomer.replaces) {
+            self.list_leaver(radio, self.now);
+        }
         self.note_retirements(amendment.retires());
         if !self.replica.join_amendment(amendment) {
             return;

@@ -79,9 +79,11 @@ impl Replicating<'_> {
             Clearing::ByUnit { unit, text, signature } => {
                 self.is_witnessed(&Statement::Clear(id, text), Some(&Witness { unit: *unit, signature: *signature }))
             }
-            // A false proof is one of a seal that no mayday has.
+            // A false proof is one of a seal that no mayday has. So a witness serves even if it has been stolen.
             Clearing::ByCaller(_, witness) => {
-                is_real || self.is_witnessed(&Statement::ClearedOwn(id), witness.as_ref())
+                let statement = Statement::ClearedOwn(id);
+                let is_by_thief = |by: &Witness| statement.is_by_thief(self.incident, by.unit, &by.signature);
+                is_real || witness.as_ref().is_some_and(is_by_thief) || self.is_witnessed(&statement, witness.as_ref())
             }
             Clearing::ByRadio { seal, signature, .. } => {
                 let is_signed = Statement::ClearSealed(signed_id, *seal, "").is_by_radio(self.incident, signature);
@@ -130,6 +132,10 @@ impl Replicating<'_> {
         let is_by_unit = clearing.by_unit().is_some() && clearing.copied_from().is_none();
         let is_over_limit = !is_by_unit && self.replica.is_full_of_clearings(id.device());
         match self.is_cleared(id) {
+            Ok(true) if has_room && self.outlasts_held_clearing(id, &clearing) => {
+                self.replica.maydays.void_clearing(id);
+                self.take_clearing(id, clearing, source);
+            }
             Ok(true) => self.close_mayday(id, &clearing),
             _ if is_over_limit => self.counters.records_over_limit += 1,
             Ok(false) if has_room => self.take_clearing(id, clearing, source),
@@ -143,6 +149,13 @@ impl Replicating<'_> {
                 }
             }
         }
+    }
+
+    /// A unit's clearing is undone if its relay turns out to be stolen, and the caller's own never is.
+    fn outlasts_held_clearing(&self, id: EventId, clearing: &Clearing) -> bool {
+        let seal = seal_in(id.device(), clearing).filter(|_| clearing.by_unit().is_none());
+        let is_units = |held: Clearing| held.by_unit().is_some() && seal_in(id.device(), &held) == seal;
+        seal.is_some() && self.saver.clearing(&self.replica.maydays, id).is_ok_and(|held| held.is_some_and(is_units))
     }
 
     /// At every tick, asks the disk again what it could not answer.

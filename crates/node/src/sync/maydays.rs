@@ -76,7 +76,11 @@ impl Replicating<'_> {
     }
 
     pub(super) fn is_witnessed(&mut self, statement: &Statement, witness: Option<&Witness>) -> bool {
-        let holds = witness.is_some_and(|by| statement.is_by(self.incident, by.unit, &by.signature));
+        // A relay's word that a mayday was raised outlasts its theft. No post knows of it, and a radio's copy may be the last.
+        let outlasts = |by: &Witness| {
+            matches!(statement, Statement::Raised(..)) && statement.is_by_thief(self.incident, by.unit, &by.signature)
+        };
+        let holds = witness.is_some_and(|by| statement.is_by(self.incident, by.unit, &by.signature) || outlasts(by));
         self.counters.signatures_refused += u64::from(witness.is_some() && !holds);
         holds
     }

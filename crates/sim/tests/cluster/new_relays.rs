@@ -199,7 +199,7 @@ fn a_post_that_took_a_thiefs_cancellation_before_the_news_has_the_alarm_and_can_
 
 #[test]
 fn a_mayday_that_a_thief_cleared_first_stays_closed_if_a_true_clearing_has_come_since() {
-    for clearer in std::iter::once(CREW) {
+    for clearer in [CREW, DEVICE] {
         let mut cluster = Cluster::ready("1x1x2x2", 1);
         let call = NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, Some("trapped")) };
         let mayday = cluster.at(DEVICE).emit(call);
@@ -217,5 +217,33 @@ fn a_mayday_that_a_thief_cleared_first_stays_closed_if_a_true_clearing_has_come_
         let key = key_from(&mut cluster, "ic", new_relay(STRIKE, true, None));
         cluster.start_new(STRIKE, &key);
         assert!(!cluster.run_until(MINUTE, |cluster| open_maydays(cluster, "d1-s1-c2-u1") > 0), "{clearer}");
+    }
+}
+
+#[test]
+fn a_mayday_that_only_a_team_mate_has_comes_back_though_the_relay_that_vouched_for_it_was_stolen() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.cut(CREW);
+    cluster.at(DEVICE).emit(NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, None) });
+    cluster.expect("the team-mate has it", |cluster| open_maydays(cluster, MATE) == 1);
+    cluster.kill(DEVICE);
+    let key = key_from(&mut cluster, "ic", new_relay(CREW, true, None));
+    cluster.start_new(CREW, &key);
+    cluster.heal();
+    cluster.expect("ic has it", |cluster| open_maydays(cluster, "ic") == 1);
+}
+
+#[test]
+fn a_thief_at_the_new_relays_address_ends_none_of_its_sessions() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    for _theft in 0..2 {
+        cluster.steal(STRIKE);
+        let key = key_from(&mut cluster, "ic", new_relay(STRIKE, true, None));
+        cluster.start_new(STRIKE, &key);
+        cluster.run_for(MINUTE);
+        let opened = cluster.at(CREW).counter("sessions_opened");
+        cluster.run_for(2 * MINUTE);
+        assert_eq!(cluster.at(CREW).counter("sessions_opened"), opened);
+        cluster.expect_service(DEVICE);
     }
 }

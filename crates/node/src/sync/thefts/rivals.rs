@@ -9,7 +9,7 @@ use super::Replicating;
 use crate::period::Timer;
 use crate::signing::Statement;
 
-/// For how long its neighbours must have served a relay, and not its rival. A link that has ended seems alive for half of this.
+/// For how long its neighbours must have served a relay, and not its rival.
 const CLAIM_AFTER: Timer = Timer::new(20 * SECOND, 16);
 
 impl Replicating<'_> {
@@ -20,7 +20,9 @@ impl Replicating<'_> {
         let has_rival = serving().count() > 1 && serving().any(|change| change.key() == Some(&key));
         let is_served = || self.peers.values().any(|peer| peer.is_dialled && peer.is_alive);
         let since = (has_rival && is_served()).then(|| since.unwrap_or(self.now))?;
-        if self.now - since >= CLAIM_AFTER.at(self.replica.path_period) {
+        // A link that has ended seems alive for a while.
+        let sessions = self.peers.iter().filter(|(_, peer)| peer.is_dialled).map(|(&id, _)| self.endpoint.session(id));
+        if sessions.flatten().any(|session| session.heard_at() - since >= CLAIM_AFTER.at(self.replica.path_period)) {
             let claim = Arc::new(TreeChange::claim(tree, self.me, self.signing_key));
             self.merge_tree_change(&claim, Some(self.now), None);
         }

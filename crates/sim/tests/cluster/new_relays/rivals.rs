@@ -20,3 +20,26 @@ fn whichever_relay_is_started_works_when_both_posts_have_made_one() {
         }
     }
 }
+
+/// The seeds give both orders of the two changes.
+#[test]
+fn a_relay_that_is_stolen_before_the_post_has_heard_of_it_gives_way_and_is_distrusted() {
+    for (seed, unit) in (1..).zip([CREW, STRIKE, CREW, STRIKE]) {
+        let mut cluster = Cluster::changing("1x2x2x1", true, &[], seed);
+        cluster.partition([&["ic"], &["ic2", "d1"]]);
+        let first = key_from(&mut cluster, "ic2", new_relay(unit, true, None));
+        cluster.start_new(unit, &first);
+        cluster.run_for(10 * SECOND);
+        cluster.steal(unit);
+        let second = key_from(&mut cluster, "ic", new_relay(unit, true, None));
+        cluster.start_new(unit, &second);
+        cluster.call_thief(unit, issue(evacuation(unit)));
+        cluster.heal();
+        cluster.run_for(90 * SECOND);
+        assert_eq!(cluster.at("ic").standing(), [""; 0], "{unit}");
+        assert_eq!(alarms(&mut cluster, "ic", "stolen_order").len(), 1, "{unit}");
+        let order = cluster.at(unit).evacuate(unit);
+        cluster.expect_delivery(DEVICE, &order);
+        cluster.expect_service(DEVICE);
+    }
+}

@@ -172,3 +172,20 @@ fn a_name_in_doubt_stays_when_a_later_move_dates_its_stay() {
     let roll = cluster.at("ic").roll_call(&id);
     assert_eq!([roll.left, roll.maybe_left].concat(), [radio], "bug 943");
 }
+
+#[test]
+fn a_name_stays_when_its_radio_is_replaced_out_of_a_crew_that_the_issuer_has_not_heard() {
+    let mut cluster = Cluster::ready("1x2x1x1", 1);
+    ["d1-s2-c1", "d1-s2-c1-u1"].into_iter().for_each(|node| cluster.kill(node));
+    cluster.restart("d1-s2", StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    let order = cluster.at("d1-s2").evacuate("d1-s2");
+    cluster.cut("d1");
+    cluster.call(DEVICE, place("d1-s2-c1")).unwrap();
+    cluster.expect("it is awaited", |cluster| cluster.at("d1-s2").roll_call(&order).targets == 2);
+    cluster.kill(DEVICE);
+    enrol(&mut cluster, replacement(DEVICE));
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("d1-s2").roll_call(&order).targets, 2);
+}
