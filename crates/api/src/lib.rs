@@ -1,5 +1,6 @@
 //! The requests and replies of a node's public interface. The JSON of the HTTP API is these types.
 
+mod area;
 mod ban;
 mod doubt;
 mod enrolment;
@@ -13,6 +14,7 @@ mod reply;
 mod request;
 mod units;
 
+pub use area::{Area, Preview, audience_in_words};
 pub use ban::{Ban, Bans};
 pub use doubt::Doubt;
 pub use enrolment::*;
@@ -28,6 +30,8 @@ pub use units::*;
 
 /// The longest text of a command or event, in bytes of UTF-8.
 pub const TEXT_BYTES_MAX: usize = 1000;
+/// The most names in the `targets` of one command.
+pub const TARGETS_MAX: usize = 500;
 /// The longest `kind` of an event, in bytes of UTF-8.
 pub const KIND_BYTES_MAX: usize = 32;
 /// The most events that a page may be asked for, and how many it has otherwise.

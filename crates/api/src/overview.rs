@@ -68,6 +68,9 @@ pub struct Tally {
     pub unable: u64,
     pub pending: u64,
     pub left: u64,
+    /// For an area, how many say that they are outside it. They are in no other count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outside: Option<u64>,
     /// How many of its targets have been revoked. They count as applied or left too.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub released: u64,

@@ -6,8 +6,8 @@ use schemars::{JsonSchema, Schema, json_schema};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Capabilities, Cleared, CommandKind, Doubt, Enrolled, EventClass, Maydays, NetStatus, Partial, Placement,
-    Position, Readings, Revoked, Summaries, Tallies, Whereabouts,
+    Answer, Area, Capabilities, Cleared, CommandKind, Doubt, Enrolled, EventClass, Maydays, NetStatus, Partial,
+    Placement, Position, Readings, Revoked, Summaries, Tallies, Whereabouts,
 };
 
 /// The answer to a [`Request`](crate::Request). Over HTTP, the body is the value inside.
@@ -43,6 +43,7 @@ pub enum Reply {
     Unit(crate::Unit),
     UnitRetired(crate::UnitRetired),
     Units(crate::Units),
+    Preview(crate::Preview),
     Record(crate::RecordPage),
 }
 
@@ -51,7 +52,7 @@ fn is_false(flag: &bool) -> bool {
 }
 
 /// Adds the `type` that serde writes into a tagged struct, which schemars leaves out.
-fn tagged(name: &'static str) -> impl FnMut(&mut Schema) {
+pub(crate) fn tagged(name: &'static str) -> impl FnMut(&mut Schema) {
     move |schema| {
         let tag = json_schema!({"properties": {"type": {"const": name}}, "required": ["type"]});
         schema.insert("allOf".into(), vec![tag].into());
@@ -308,6 +309,9 @@ pub struct Issued {
     /// How many devices it is for, as far as the issuer knows. Only a repeat of a call to an earlier release lacks it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub devices: Option<u64>,
+    /// For an area: those that the issuer last saw there, and that the order is not for, as they are not in its target.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub others_inside: Option<Vec<String>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -334,10 +338,18 @@ pub struct Command {
     pub id: String,
     pub issuer: String,
     pub kind: CommandKind,
+    /// With `target_names`, it is the issuer's own unit, and the order is for those alone.
     pub target: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub target_names: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub area: Option<Area>,
     pub text: String,
     pub to: Option<String>,
     pub state: CommandState,
+    /// On a device, that a standing order is not for it now, as it is outside the `area` or not among the `target_names`.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub spared: bool,
     /// On a device, why it is not in the crew that a standing reassignment leads to.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unmoved: Option<Unmoved>,
@@ -386,6 +398,9 @@ pub struct RollCall {
     pub unable: Vec<String>,
     pub pending: Vec<String>,
     pub left: Vec<String>,
+    /// For an area: how many of the target's devices say that they are outside it, and are still heard. They are not in `targets`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outside: Option<u64>,
     /// The targets that have since been revoked, and not replaced. Each still counts as applied or left, and is never pending.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub released: Vec<Released>,
@@ -402,6 +417,11 @@ pub struct RollCall {
     pub applied_names: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_names: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outside_names: Option<Vec<String>>,
+    /// For each of `outside_names`, the age of the last position that this node has. Null if it has none, or can't know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outside_age_ms: Option<Vec<Option<u64>>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_seen: Option<Box<LastSeen>>,
     pub next: String,
@@ -475,6 +495,8 @@ pub struct InboxEntry {
     pub kind: CommandKind,
     pub text: String,
     pub to: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub area: Option<Area>,
     /// What the node can't know of it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<Doubt>,

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ban, Clearing, MaydaysQuery, NewDevice, NewUnit, Retirement, Revocation, UnitChange};
+use crate::{Area, Ban, Clearing, MaydaysQuery, NewDevice, NewUnit, Retirement, Revocation, UnitChange};
 
-use crate::{KIND_BYTES_MAX, PAGE_EVENTS_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
+use crate::{KIND_BYTES_MAX, PAGE_EVENTS_MAX, TARGETS_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
 
 /// One call. `key` is the `Idempotency-Key` header. Disks keep hashes of keyed calls, so a new variant goes last.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -71,6 +71,8 @@ pub enum Request {
     Units,
     /// `GET /v1/record/lines`
     Record(crate::RecordQuery),
+    /// `POST /v1/commands/preview`
+    Preview(NewCommand),
 }
 
 pub type Capabilities = BTreeMap<String, i64>;
@@ -124,7 +126,16 @@ pub enum CommandKind {
 #[serde(deny_unknown_fields)]
 pub struct NewCommand {
     pub kind: CommandKind,
+    /// With an `area`, it is the issuer by default.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub target: String,
+    /// Units and devices, in place of `target`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schemars(length(max = TARGETS_MAX))]
+    pub targets: Vec<String>,
+    /// It then binds only those of the target's devices that are in this, or can't tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub area: Option<Area>,
     #[serde(default)]
     #[schemars(length(max = TEXT_BYTES_MAX))]
     pub text: String,
@@ -133,6 +144,14 @@ pub struct NewCommand {
     /// Without it, the command stands until cancelled.
     #[schemars(range(min = 1, max = u32::MAX))]
     pub expires_s: Option<u32>,
+}
+
+impl NewCommand {
+    /// One that stands until it is cancelled.
+    pub fn new(kind: CommandKind, target: impl Into<String>, text: impl Into<String>) -> Self {
+        let (target, text) = (target.into(), text.into());
+        Self { kind, target, targets: Vec::new(), area: None, text, to: None, expires_s: None }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

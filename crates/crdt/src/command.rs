@@ -8,7 +8,7 @@ use echelon_incident::{NodeId, Topology};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Incarnation, Join, Movers, OrderToken, SECOND, Seal, Time, load_version, raise};
+use crate::{Area, Audience, IdSet, Incarnation, Join, Movers, OrderToken, SECOND, Seal, Time, load_version, raise};
 
 /// An unbroken run of one issuer's commands. Every start opens a new one, so that an old disk can't reuse an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,27 +91,41 @@ pub enum Action {
     LiteralNotice,
     /// As `Clear`, for a mayday that has this seal.
     ClearSealed(Box<(Seal, Signature)>),
+    /// An evacuation or a notice for part of its target.
+    Narrowed {
+        is_evacuation: bool,
+        audience: Arc<Audience>,
+    },
 }
 
 impl Action {
     pub fn fits(&self, tree: &Topology) -> bool {
         self.destination().is_none_or(|to| tree.is_crew(to))
+            && self.audience().is_none_or(|audience| audience.fits(tree))
+    }
+
+    pub fn is_evacuation(&self) -> bool {
+        matches!(self, Self::Evacuate | Self::Narrowed { is_evacuation: true, .. })
+    }
+
+    pub fn audience(&self) -> Option<&Audience> {
+        if let Self::Narrowed { audience, .. } = self { Some(audience) } else { None }
     }
 
     /// The crew that a reassignment leads to.
     pub fn destination(&self) -> Option<NodeId> {
         match *self {
-            Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) | Self::ClearSealed(_) => None,
             Self::ReassignUnlisted { to, .. } | Self::Reassign { to, .. } => Some(to),
+            _ => None,
         }
     }
 
     /// If it names this device, the version that the device's crew has after the move.
     pub fn version_for(&self, target: NodeId, device: NodeId) -> Option<u64> {
         match self {
-            Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) | Self::ClearSealed(_) => None,
             Self::ReassignUnlisted { moves, .. } => (device == target).then(|| load_version((*moves).into()) + 1),
             Self::Reassign { movers, .. } => movers.version(device),
+            _ => None,
         }
     }
 }
@@ -209,6 +223,24 @@ impl Entry {
 
     pub fn is_reassignment(&self) -> bool {
         self.body.as_ref().is_some_and(|body| body.action.destination().is_some())
+    }
+
+    pub fn is_evacuation(&self) -> bool {
+        self.body.as_ref().is_some_and(|body| body.action.is_evacuation())
+    }
+
+    pub fn list(&self) -> Option<&IdSet> {
+        if let Audience::List(nodes) = self.body.as_ref()?.action.audience()? { Some(nodes) } else { None }
+    }
+
+    pub fn area(&self) -> Option<&Area> {
+        if let Audience::Area(area) = self.body.as_ref()?.action.audience()? { Some(area) } else { None }
+    }
+
+    /// Those on its list, or else its one target.
+    pub fn targets(&self) -> impl Iterator<Item = NodeId> {
+        let listed = self.list().into_iter().flat_map(IdSet::iter).map(NodeId);
+        listed.chain(self.list().is_none().then_some(self.header.target))
     }
 
     pub fn movers(&self) -> Option<&Movers> {

@@ -1,8 +1,8 @@
 //! The collections that every lasting format spells alike.
 
-use echelon_incident::layout::{Decode, Encode, Result, decode_list, encode_list};
+use echelon_incident::layout::{Decode, Encode, Error, Result, decode_list, encode_list};
 
-use crate::{IdSet, Mark, Movers, Values, load_version, store_version};
+use crate::{Area, Audience, IdSet, Mark, Movers, Values, load_version, store_version};
 
 /// A list of places in the catalogue, each with its value.
 impl<F> Encode<F> for Values {
@@ -43,5 +43,25 @@ impl<F> Decode<F> for Movers {
             after,
             asks_outcome: flag.is_some_and(|(_, flag)| !flag.is_empty()),
         })
+    }
+}
+
+/// 0 and a set, or 1 and a list of rings.
+impl<F> Encode<F> for Audience {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::List(nodes) => Encode::<F>::encode(&(0u8, nodes), out),
+            Self::Area(Area(rings)) => Encode::<F>::encode(&(1u8, rings), out),
+        }
+    }
+}
+
+impl<F> Decode<F> for Audience {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        match Decode::<F>::decode(bytes)? {
+            0u8 => Decode::<F>::decode(bytes).map(Self::List),
+            1 => Decode::<F>::decode(bytes).map(|rings| Self::Area(Area(rings))),
+            _ => Err(Error::DeserializeBadEnum),
+        }
     }
 }

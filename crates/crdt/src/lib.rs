@@ -4,6 +4,7 @@
 //! causal metadata is one version, whatever the number of devices.
 
 mod answer;
+mod audience;
 mod command;
 mod gaps;
 mod guess;
@@ -22,6 +23,7 @@ mod values;
 mod visits;
 
 pub use answer::Said;
+pub use audience::{Area, Audience, Ground};
 pub use command::{Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Sweep, Sweeps};
 pub use echelon_incident::IdSet;
 pub use gaps::{Gap, Gaps};

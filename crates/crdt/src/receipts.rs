@@ -57,7 +57,9 @@ impl Receipts {
     pub const UNDATED: u8 = 42;
     /// Those who had yet to confirm another cancellation of this issuer's when that was swept. This command stays for them.
     pub const IN_ARREARS: u8 = 43;
-    pub const RUNGS: u8 = 44;
+    /// Those who have found themselves outside an order's area. That ends when they show the order.
+    pub const OUTSIDE: u8 = 44;
+    pub const RUNGS: u8 = 45;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.

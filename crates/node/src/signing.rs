@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Body, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, Movers, Note, OrderToken, Point,
-    Proof, Sample, Seal, Stamp, StreamId, TrackId,
+    Action, Audience, Body, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, Movers, Note, OrderToken,
+    Point, Proof, Sample, Seal, Stamp, StreamId, TrackId,
 };
 use echelon_incident::layout::{self, Encode, Tail, layouts};
 use echelon_incident::{Credentials, Incident, NodeId, RadioSignature};
@@ -25,6 +25,7 @@ layouts! { Signed:
         4 = Clear { 0: Box<Signature> },
         5 = LiteralNotice,
         6 = ClearSealed { 0: Box<([u8; 8], Signature)> },
+        7 = Narrowed { is_evacuation: bool, audience: Arc<Audience> },
     }
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }

@@ -11,6 +11,10 @@ pub fn number(order: &Command) -> String {
     (1000 + u32::from_le_bytes(*head) % 9000).to_string()
 }
 
+pub fn area_label(order: &Command) -> String {
+    format!("{} {}", if order.kind == CommandKind::Evacuate { "EVACUATE" } else { "NOTICE" }, number(order))
+}
+
 /// It never says that none stands. An end may overtake a new order by any time, and no node can tell that one is on its way.
 pub fn numbers_standing(book: &Book) -> String {
     let numbers: Vec<_> = book.standing().map(number).collect();
@@ -44,6 +48,10 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
     let (is_missing, order) = (order.is_missing, &order.command);
     let Command { issuer, target, text, .. } = order;
     let number = number(order);
+    let target = match order.area {
+        Some(_) => format!("all of {target} who are in or near \"{}\" on your map", area_label(order)),
+        None => order.audience(),
+    };
     let kind = match order.kind {
         CommandKind::Evacuate => "EVACUATE".to_owned(),
         CommandKind::Notice => "NOTICE".to_owned(),

@@ -106,7 +106,9 @@ impl Inbox {
         let lately = read.at.saturating_sub(POLL_LAG_MAX);
         let waited = read.sent < lately && faults.of(read.node).running().covers(lately, read.at);
         let earliest = if waited { lately } else { self.last_sent };
-        for InboxEntry { entry_type: kind, id, issuer, kind: command_kind, text, to, reason, doubts } in &page.entries {
+        for InboxEntry { entry_type: kind, id, issuer, kind: command_kind, text, to, reason, doubts, .. } in
+            &page.entries
+        {
             let wording =
                 Wording { issuer: issuer.as_str(), kind: *command_kind, text, to: to.as_deref(), target: None };
             let id = commands.sight(setup, read, id, wording, findings);

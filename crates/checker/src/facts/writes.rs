@@ -120,8 +120,7 @@ impl Facts {
                     return (Kind::Event, self.events.call_clearing(&self.setup, call, due, text));
                 }
                 let (kind, target) = (CommandKind::Notice, self.maydays.get(mayday).device);
-                let command =
-                    NewCommand { kind, target: tree.name(target), text: text.clone(), to: None, expires_s: None };
+                let command = NewCommand::new(kind, tree.name(target), text.clone());
                 let issue = Issue { command, target, due, label: None, id: None, is_clearing: true };
                 (Kind::Issue, append(&mut commands.issues, call, issue))
             }),

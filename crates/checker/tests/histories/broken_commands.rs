@@ -159,8 +159,12 @@ fn a_refused_command_that_took_effect() {
 #[test]
 fn a_command_id_used_twice() {
     let mut history = History::new();
-    *history.write_at(s(150)).1 =
-        Outcome::Reply(Reply::Issued(Issued { id: "o1".into(), issuer: "ic".into(), devices: None }));
+    *history.write_at(s(150)).1 = Outcome::Reply(Reply::Issued(Issued {
+        id: "o1".into(),
+        issuer: "ic".into(),
+        devices: None,
+        others_inside: None,
+    }));
     history.breaks(&[CaughtUp, Saved], "the used id o1");
 }
 
@@ -190,8 +194,9 @@ fn a_target_goes_by_a_code_only_if_that_may_be_its_radio_and_only_before_the_che
             NewDevice { device: WITNESS.into(), crew: Some("d2-s1-c1".into()), replace: true, ..NewDevice::default() };
         history.add(write(s(155), "ic", Request::Enrol { device, key: None }, Outcome::Unknown));
         let InboxEntry { id, issuer, kind, text, .. } = entry(Applied, "o5");
-        let command = NewCommand { kind, target: target.into(), text: text.clone(), to: None, expires_s: Some(30) };
-        let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None });
+        let command = NewCommand { expires_s: Some(30), ..NewCommand::new(kind, target, text.clone()) };
+        let issued =
+            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None, others_inside: None });
         history.add(write(s(160), "ic", Request::Issue { command, key: None }, Outcome::Reply(issued)));
         let state = CommandState::Expired;
         let command = Command {
@@ -205,6 +210,9 @@ fn a_target_goes_by_a_code_only_if_that_may_be_its_radio_and_only_before_the_che
             unmoved: None,
             note: None,
             doubts: Vec::new(),
+            area: None,
+            spared: false,
+            target_names: Vec::new(),
         };
         for at in [s(200), s(220)] {
             history.read_again("d2", at, |reply| matches!(reply, Reply::Commands(_)));

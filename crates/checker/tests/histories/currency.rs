@@ -145,13 +145,7 @@ fn a_standing_command_comes_back_to_a_device_that_lost_its_disk() {
 fn an_order_to_a_device_waits_for_no_roster_if_that_has_always_been_in_the_unit() {
     let put_off = |target: &str| {
         let mut history = History::new();
-        let command = NewCommand {
-            kind: CommandKind::Notice,
-            target: target.into(),
-            text: "x".into(),
-            to: None,
-            expires_s: None,
-        };
+        let command = NewCommand::new(CommandKind::Notice, target, "x");
         let refusal = Outcome::Refused(ApiError::new(ErrorCode::CatchingUp, "can't tell yet"));
         history.add(write(s(80), "d2", Request::Issue { command, key: None }, refusal));
         history

@@ -112,8 +112,13 @@ fn an_order_counts_once_on_a_net_however_many_of_its_children_need_it() {
         let mut history = on_nets_of(Tier::Strike);
         for number in 1..=kilobytes {
             let (kind, team, text) = (CommandKind::Evacuate, "d1-s2", "x".repeat(870));
-            let command = NewCommand { kind, target: team.into(), text, to: None, expires_s: Some(3600) };
-            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: team.into(), devices: Some(4) });
+            let command = NewCommand { expires_s: Some(3600), ..NewCommand::new(kind, team, text) };
+            let issued = Reply::Issued(Issued {
+                id: format!("x{number}"),
+                issuer: team.into(),
+                devices: Some(4),
+                others_inside: None,
+            });
             history.add(write(s(110) + number, team, Request::Issue { command, key: None }, Outcome::Reply(issued)));
         }
         extended_links(&history).contains(&"d1-s2-c1".to_owned())
@@ -144,8 +149,13 @@ fn commands_that_expired_behind_a_cut_extend_no_link_beyond_it() {
         let mut history = until_the_heal();
         for number in 1..=70 {
             let (kind, team, text) = (CommandKind::Evacuate, "d1-s1", "x".repeat(870));
-            let command = NewCommand { kind, target: team.into(), text, to: None, expires_s: Some(expires_s) };
-            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: team.into(), devices: None });
+            let command = NewCommand { expires_s: Some(expires_s), ..NewCommand::new(kind, team, text) };
+            let issued = Reply::Issued(Issued {
+                id: format!("x{number}"),
+                issuer: team.into(),
+                devices: None,
+                others_inside: None,
+            });
             history.add(write(s(110) + number, team, Request::Issue { command, key: None }, Outcome::Reply(issued)));
         }
         extended_links(&history).contains(&"d1".to_owned())
@@ -236,8 +246,13 @@ fn other_peoples_commands_extend_a_deadline_only_on_links_that_they_cross() {
         let mut history = with_inbox(WITNESS, |inbox| inbox[4].0 = s(230));
         for number in 1..=100 {
             let (kind, text) = (CommandKind::Notice, "x".repeat(870));
-            let command = NewCommand { kind, target: target.into(), text, to: None, expires_s: Some(5) };
-            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: "ic".into(), devices: None });
+            let command = NewCommand { expires_s: Some(5), ..NewCommand::new(kind, target, text) };
+            let issued = Reply::Issued(Issued {
+                id: format!("x{number}"),
+                issuer: "ic".into(),
+                devices: None,
+                others_inside: None,
+            });
             history.add(write(s(149) + number, "ic", Request::Issue { command, key: None }, Outcome::Reply(issued)));
         }
         history.report().promises[&Promise::Delivered].late > 0

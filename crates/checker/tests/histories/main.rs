@@ -144,8 +144,9 @@ impl History {
     fn issue(&mut self, at: Micros, entry: &InboxEntry, target: &str, expires_s: u32) -> Command {
         let InboxEntry { id, issuer, kind, text, to, .. } = entry.clone();
         let command =
-            NewCommand { kind, target: target.into(), text: text.clone(), to: to.clone(), expires_s: Some(expires_s) };
-        let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None });
+            NewCommand { to: to.clone(), expires_s: Some(expires_s), ..NewCommand::new(kind, target, text.clone()) };
+        let issued =
+            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None, others_inside: None });
         self.add(model::write(at, &issuer, Request::Issue { command, key: None }, Outcome::Reply(issued)));
         Command {
             id,
@@ -158,6 +159,9 @@ impl History {
             unmoved: None,
             note: None,
             doubts: Vec::new(),
+            area: None,
+            spared: false,
+            target_names: Vec::new(),
         }
     }
 

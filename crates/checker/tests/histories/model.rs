@@ -59,6 +59,7 @@ pub fn entry(entry_type: EntryType, id: &str) -> InboxEntry {
         to: None,
         reason: (entry_type == EntryType::Repeat).then_some(RepeatReason::BeforeStart),
         doubts: Vec::new(),
+        area: None,
     }
 }
 
@@ -304,12 +305,12 @@ impl Model {
         let issuer = unit.map_or_else(|| self.tree.name(self.post(at)), str::to_owned);
         let applied = InboxEntry { issuer, ..entry(EntryType::Applied, id) };
         let InboxEntry { id, issuer, kind, text, .. } = applied.clone();
-        let command = NewCommand { kind, target: target.into(), text: text.clone(), to: None, expires_s: Some(3600) };
+        let command = NewCommand { expires_s: Some(3600), ..NewCommand::new(kind, target, text.clone()) };
         self.write(
             at,
             &issuer,
             Request::Issue { command, key: None },
-            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None }),
+            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None, others_inside: None }),
         );
         self.deliver(at, target, &applied);
         let command = Command {
@@ -323,6 +324,9 @@ impl Model {
             unmoved: None,
             note: None,
             doubts: Vec::new(),
+            area: None,
+            spared: false,
+            target_names: Vec::new(),
         };
         let polls = [at + CROSSING / 2, at + 2 * CROSSING, RIDGE.end + 2 * CROSSING, CHECK + s(1)];
         for polled in polls.into_iter().chain(unit.map(|_| RIDGE.end - s(15))) {
@@ -379,6 +383,9 @@ impl Model {
             next: String::new(),
             stale: false,
             unheard: Vec::new(),
+            outside: None,
+            outside_age_ms: None,
+            outside_names: None,
         };
         let request = Request::RollCall { id: command.id.clone(), query: RollCallQuery::default() };
         self.records.push(read(at, &command.issuer, request, Reply::RollCall(roll)));

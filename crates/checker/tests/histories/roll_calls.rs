@@ -35,6 +35,9 @@ pub fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, l
         next: String::new(),
         stale: false,
         unheard: Vec::new(),
+        outside: None,
+        outside_age_ms: None,
+        outside_names: None,
     };
     read(at, node, Request::RollCall { id: command.id.clone(), query: RollCallQuery::default() }, Reply::RollCall(roll))
 }

@@ -19,8 +19,7 @@ fn with_theft() -> History {
 fn with_forged_order(at: Micros) -> (History, InboxEntry) {
     let (mut history, order) =
         (with_theft(), InboxEntry { issuer: "d2-s1".into(), ..entry(EntryType::Applied, "forged") });
-    let command =
-        NewCommand { kind: order.kind, target: "d2-s1".into(), text: order.text.clone(), to: None, expires_s: None };
+    let command = NewCommand::new(order.kind, "d2-s1", order.text.clone());
     history.add(write(at, THIEF, Request::Issue { command, key: None }, Outcome::Unknown));
     (history, order)
 }

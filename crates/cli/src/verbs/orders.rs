@@ -1,9 +1,12 @@
 //! `order`, `cancel` and `orders`
 
+mod audience;
+
 use std::process::ExitCode;
 use std::slice;
 
 use anyhow::{Context, Result};
+use audience::AudienceArgs;
 use echelon_api::{Command, CommandKind, CommandState, CommandsQuery, Issued, NewCommand, Request, StateFilter};
 
 use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_partial, warn_if_stale, within};
@@ -21,6 +24,8 @@ pub struct OrderArgs {
     target: String,
     #[command(flatten)]
     text: TextArg,
+    #[command(flatten)]
+    audience: AudienceArgs,
     /// The crew to join, for reassign
     #[arg(long, value_name = "CREW", required_if_eq("kind", "reassign"))]
     to: Option<String>,
@@ -38,17 +43,24 @@ pub struct OrderArgs {
 pub fn order(args: OrderArgs) -> Result<ExitCode> {
     let session = args.session.open()?;
     let (kind, target, text) = (args.kind, args.target, args.text.text());
-    let command = NewCommand { kind, target: target.clone(), text, to: args.to, expires_s: args.expires };
+    let command = NewCommand { to: args.to, expires_s: args.expires, ..NewCommand::new(kind, &target, text) };
+    let command = args.audience.narrow(command)?;
+    if args.audience.preview {
+        let preview = call!(session, Request::Preview(command.clone()) => Preview)?;
+        session.show(&preview, |preview| audience::show(preview, &command))?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let whom = echelon_api::audience_in_words(&target, &command.targets, command.area.is_some());
     let issued = call!(session, Request::Issue { command, key: args.key.key } => Issued)?;
     let id = &issued.id;
     // A program that waits gets one JSON value: the roll call, which has the id too.
     if !(args.wait.wait && session.json) {
-        session.show(&issued, |Issued { issuer, devices, .. }| {
+        session.show(&issued, |Issued { issuer, devices, others_inside, .. }| {
             line(format_args!("{issuer} issued {id}"))?;
             if *devices == Some(0) {
-                line(format_args!("NO ONE gets it now: {issuer} knows of no device in {target}."))?;
+                line(format_args!("NO ONE gets it now: {issuer} knows of no device in {whom}."))?;
             }
-            Ok(())
+            audience::warn_of_others(others_inside.as_deref().unwrap_or_default(), &target)
         })?;
     }
     if !args.wait.wait {
@@ -143,9 +155,9 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
 }
 
 fn list(commands: &[Command]) -> Result<()> {
-    let rows = commands.iter().map(|Command { id, issuer, kind, target, text, to, state, note, .. }| {
+    let rows = commands.iter().map(|command @ Command { id, issuer, kind, text, to, state, note, .. }| {
         let text = order_text(text, to.as_deref(), note.as_deref());
-        [id.clone(), word(state), issuer.clone(), word(kind), target.clone(), text]
+        [id.clone(), word(state), issuer.clone(), word(kind), command.audience(), text]
     });
     table(["ID", "STATE", "FROM", "KIND", "TARGET", "TEXT"], rows)
 }

@@ -36,7 +36,14 @@ fn ask(session: &Session, id: &str, query: RollCallQuery) -> Result<RollCall> {
 /// Asks for no more than will be printed.
 pub fn read(session: &Session, id: &str, stale: Option<Stale>) -> Result<RollCall> {
     let (names, last_seen) = if session.json { (Some(true), None) } else { (None, Some(true)) };
-    ask(session, id, RollCallQuery { names, last_seen, stale, ..RollCallQuery::default() })
+    let query = RollCallQuery { names, last_seen, stale, ..RollCallQuery::default() };
+    match ask(session, id, query.clone())? {
+        // Their positions' ages come only with the names.
+        RollCall { outside: Some(1..), outside_age_ms: None, .. } => {
+            ask(session, id, RollCallQuery { names: Some(true), ..query })
+        }
+        roll_call => Ok(roll_call),
+    }
 }
 
 /// What a wait must end with to count as a success, besides a roll call that is settled.
@@ -196,6 +203,17 @@ fn list_released(roll_call: &RollCall) -> Result<()> {
     table(["DEVICE", "STATE", "ANSWER"], roll_call.released.iter().map(row))
 }
 
+fn tell_of_outsiders(ages_ms: &[Option<u64>]) -> Result<()> {
+    let Some(&oldest) = ages_ms.iter().max_by_key(|age_ms| age_ms.unwrap_or(u64::MAX)) else { return Ok(()) };
+    let positions = match oldest {
+        Some(_) => format!("The oldest of their positions here is from {} ago.", age(oldest)),
+        None => {
+            format!("This node has no dated position of {} of them.", ages_ms.iter().filter(|it| it.is_none()).count())
+        }
+    };
+    line(format_args!("{} more say that they are outside the area, by their own fixes. {positions}", ages_ms.len()))
+}
+
 pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
     let RollCall { applied, targets, accepted, command, pending, released, .. } = roll_call;
     let known = if roll_call.stale || roll_call.partial.is_some() { " that this node knows of" } else { "" };
@@ -208,6 +226,7 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
     } else {
         line(format_args!("{applied} of {targets} devices{known} {have} {deed}the order; {accepted} accepted."))?;
     }
+    tell_of_outsiders(roll_call.outside_age_ms.as_deref().unwrap_or_default())?;
     match command.state {
         CommandState::Standing => {}
         CommandState::Cancelled if pending.is_empty() && released.iter().all(|it| it.had_cancellation) => {

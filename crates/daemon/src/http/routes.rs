@@ -150,6 +150,8 @@ routes! {
     GET "/v1/summary": Summary { 0: query } => OK Summary;
     /// Issue a command from a unit
     POST "/v1/commands": Issue { key: key, command: body } => CREATED Issued;
+    /// Whom a command would be for. It gives no order
+    POST "/v1/commands/preview": Preview { 0: body } => OK Preview;
     /// Cancel a command, on its issuer or a unit above it
     POST "/v1/commands/{id}/cancel": Cancel { id: id, key: key } => OK Cancelled;
     /// The commands that bind a unit or anything in it

@@ -102,6 +102,7 @@ async fn every_request_survives_the_trip() {
         {"positions": {}},
         {"summary": {"unit": "ic"}},
         {"issue": {"command": {"kind": "notice", "target": "ic", "text": "hello"}}},
+        {"preview": {"kind": "evacuate", "area": {"type": "Polygon", "coordinates": [[[1, 2], [3, 4], [5.5, 0]]]}}},
         {"cancel": {"id": id, "key": "k"}},
         {"commands": {"state": "all"}},
         {"roll_call": {"id": id, "query": {"names": true, "wait": 2.0}}},

@@ -1,10 +1,12 @@
 //! What clients' reads and writes share: names and ids, errors, and whether this node may answer.
 
+mod audience;
 mod clashes;
 mod names;
 mod scope;
 mod units;
 
+pub use audience::{Whereabout, show_area};
 use echelon_api::{ApiError, ErrorCode, Reply};
 use echelon_crdt::Time;
 use echelon_incident::Incident;

@@ -3,7 +3,7 @@
 use echelon_api::{
     self as api, ApiError, Capabilities, CommandKind, CommandState, ErrorCode, EventClass, NewEvent, Position, Readings,
 };
-use echelon_crdt::{Action, Body, CommandId, Entry, MILLISECOND, Point, StreamId, Time, Values};
+use echelon_crdt::{Action, Body, CommandId, Entry, IdSet, MILLISECOND, Point, StreamId, Time, Values};
 use echelon_incident::{NodeId, ReadingKind, name};
 
 use super::Lookup;
@@ -31,7 +31,7 @@ pub fn position(point: Point) -> Position {
     Position { lat: degrees(point.lat), lon: degrees(point.lon) }
 }
 
-fn parse_position(Position { lat, lon }: Position) -> Outcome<Point> {
+pub(super) fn parse_position(Position { lat, lon }: Position) -> Outcome<Point> {
     if !(lat.abs() <= 90.0 && lon.abs() <= 180.0) {
         return Err(bad_request(format!(
             "position {lat}, {lon} is not on Earth; lat is within ±90 and lon within ±180"
@@ -56,6 +56,12 @@ fn not_in_catalogue<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a 
 impl Lookup<'_> {
     pub fn name(&self, node: NodeId) -> String {
         self.replica.name(node)
+    }
+
+    pub fn sorted_names(&self, devices: &IdSet) -> Vec<String> {
+        let mut names = Vec::from_iter(devices.iter().flat_map(|device| self.replica.names_on_roll(NodeId(device))));
+        names.sort();
+        names
     }
 
     pub fn find(&self, name: &str) -> Outcome<NodeId> {
@@ -128,14 +134,10 @@ impl Lookup<'_> {
     }
 
     pub fn describe_action(&self, action: &Action) -> (CommandKind, Option<String>) {
-        match *action {
-            Action::Evacuate => (CommandKind::Evacuate, None),
-            Action::Notice | Action::LiteralNotice | Action::Clear(_) | Action::ClearSealed(_) => {
-                (CommandKind::Notice, None)
-            }
-            Action::Reassign { to, .. } | Action::ReassignUnlisted { to, .. } => {
-                (CommandKind::Reassign, Some(self.name(to)))
-            }
+        match action.destination() {
+            Some(to) => (CommandKind::Reassign, Some(self.name(to))),
+            None if action.is_evacuation() => (CommandKind::Evacuate, None),
+            None => (CommandKind::Notice, None),
         }
     }
 
@@ -151,7 +153,23 @@ impl Lookup<'_> {
         };
         let (issuer, target) = (self.name(id.issuer()), self.name(entry.header.target));
         let (id, text) = (self.command_name(id), body.text.clone());
-        api::Command { id, issuer, kind, target, text, to, state, unmoved: None, note, doubts: Vec::new() }
+        let targets = entry.list().into_iter().flat_map(|list| list.iter().map(|node| self.name(NodeId(node))));
+        let (target_names, area, doubts) = (targets.collect(), entry.area().map(super::show_area), Vec::new());
+        api::Command {
+            id,
+            issuer,
+            kind,
+            target,
+            target_names,
+            area,
+            text,
+            to,
+            state,
+            spared: false,
+            unmoved: None,
+            note,
+            doubts,
+        }
     }
 
     pub fn age_ms(&self, at: Option<Time>) -> Option<u64> {

@@ -1,6 +1,7 @@
 //! Which reads a node may answer: none while it catches up, and only of the units in its view.
 
 use echelon_api::{ApiError, Doubt, ErrorCode, Stale};
+use echelon_crdt::{CommandId, Entry, IdSet};
 use echelon_incident::NodeId;
 
 use super::Lookup;
@@ -38,6 +39,22 @@ impl Lookup<'_> {
     pub fn staleness(&self, unit: NodeId) -> (bool, Vec<String>) {
         let unheard = self.unheard(unit);
         (!self.progress.ready || !unheard.is_empty() || self.saver.unread.is_some(), unheard)
+    }
+
+    /// A reply's `stale` and `unheard`, over all that an order names.
+    pub fn staleness_of_order(&self, id: CommandId, entry: &Entry) -> (bool, Vec<String>) {
+        let scope = |target| {
+            let unit = self.replica.unit_of(target);
+            if self.incident.tree.may_command(id.issuer(), unit) { unit.0 } else { id.issuer().0 }
+        };
+        let (mut stale, mut unheard) = (false, Vec::new());
+        for unit in self.replica.targets_of(entry).map(scope).collect::<IdSet>().iter() {
+            let (is_stale, mut names) = self.staleness(NodeId(unit));
+            names.retain(|name| !unheard.contains(name));
+            stale |= is_stale;
+            unheard.extend(names);
+        }
+        (stale, unheard)
     }
 
     /// For the replies that have no `stale`, and for the maydays.

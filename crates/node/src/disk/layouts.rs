@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Guess, Header, IdSet, IssuedAt, Lineage,
-    Location, Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stamp, Stat, StreamId,
-    Sweep, Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
+    Action, Audience, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Guess, Header, IdSet, IssuedAt,
+    Lineage, Location, Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stamp, Stat,
+    StreamId, Sweep, Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
 use echelon_incident::layout::{Decode, Encode, Result, Tail, encode_list, layouts};
 use echelon_incident::{Amendment, Amounts, Ban, Edit, Heritage, Newcomer, NodeId, RadioSignature};
@@ -58,6 +58,7 @@ layouts! { Stored:
         4 = Clear { 0: Box<Signature> },
         5 = LiteralNotice,
         6 = ClearSealed { 0: Box<([u8; 8], Signature)> },
+        7 = Narrowed { is_evacuation: bool, audience: Arc<Audience> },
     }
     struct Cancel { by: NodeId, signature: Signature }
     struct Said { version: u32, is_unable: bool, by: Lineage }

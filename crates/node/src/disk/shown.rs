@@ -60,6 +60,7 @@ impl HeldReply {
             Reply::Tallies(list) => list.tallies.iter_mut().flat_map(|each| &mut each.age_ms).for_each(add),
             Reply::RollCall(call) => {
                 call.last_seen.iter_mut().flat_map(|seen| &mut seen.age_ms).flatten().for_each(add);
+                call.outside_age_ms.iter_mut().flatten().flatten().for_each(add);
             }
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, Time, TrackId};
+use echelon_crdt::{CommandId, Entry, IdSet, Time, TrackId};
 use echelon_incident::NodeId;
 use echelon_link::Ask;
 
@@ -91,7 +91,7 @@ fn command(key: Key) -> Option<(CommandId, Part)> {
 pub(super) fn evacuating_issuers(replica: &Replica, outbox: &Outbox) -> BTreeSet<NodeId> {
     let is_evacuation = |&(id, part): &(CommandId, Part)| {
         let body = replica.commands().get(&id).and_then(Entry::standing);
-        part == Part::Body && body.is_some_and(|body| body.action == Action::Evacuate)
+        part == Part::Body && body.is_some_and(|body| body.action.is_evacuation())
     };
     outbox.queued(Class::Orders).filter_map(command).filter(is_evacuation).map(|(id, _)| id.issuer()).collect()
 }

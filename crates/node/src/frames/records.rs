@@ -164,11 +164,14 @@ impl Records<'_> {
         // Among orders it would hold up those that stand, so a unit gets it with the next comparison.
         let is_for_roll_call = || {
             may_lead_to_issuer
+                || (entry.list().is_some()
+                    && exchange.interest.is_device()
+                    && exchange.interest.wants_ended_body(self.replica, id))
                 || !(exchange.interest.is_device() || exchange.outbox.is_queued(Class::Orders, Key::Command(id, part)))
         };
         let needs_ended_body = || match (part, &exchange.interest) {
             (Part::Cancel, side) => side.wants_words_with_cancel(self.replica, id, entry),
-            (_, side) => !side.is_device() || side.may_have_lost_entry(self.replica, id, entry),
+            (_, side) => !side.is_device() || side.wants_ended_body(self.replica, id),
         };
         let is_only_said = self.replica.is_only_said_expired(id);
         let signed = match part {

@@ -13,7 +13,6 @@ use echelon_crdt::{
 use echelon_incident::{NodeId, Topology};
 
 use super::Replica;
-use super::tree::is_evacuation;
 use crate::replica::repack::repack;
 
 /// Whether a unit has a node in it, as far as a crew there goes.
@@ -56,7 +55,15 @@ impl Replica {
         if self.amendments.current_radio(target) == device {
             tree.is_unit(id.issuer()) && contains(tree, id.issuer(), crew, crew)
         } else {
-            tree.is_unit(target) && contains(tree, target, crew, crew) && contains(tree, id.issuer(), target, crew)
+            let is_on = |list: &IdSet| {
+                let mut by_other_chains = list.iter().map(NodeId).take_while(|_| tree.unsaved_moves().next().is_some());
+                tree.lineage(crew).chain(self.amendments.with_predecessors(device)).any(|node| list.contains(node.0))
+                    || by_other_chains.any(|unit| contains(tree, unit, crew, crew))
+            };
+            tree.is_unit(target)
+                && contains(tree, target, crew, crew)
+                && contains(tree, id.issuer(), target, crew)
+                && entry.list().is_none_or(is_on)
         }
     }
 
@@ -72,7 +79,7 @@ impl Replica {
     /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away,
     /// and a call sign that it has moved itself until that confirms it, as a failing disk may lose it after the move.
     pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
-        if is_evacuation(entry) {
+        if entry.is_evacuation() {
             return self.is_within_by(Topology::may_contain_by, id, entry, device, crew);
         }
         let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
@@ -93,10 +100,14 @@ impl Replica {
             && (is_within || (tree.may_command(id.issuer(), crew) && follows()))
     }
 
-    /// All that it binds now.
+    /// All that it binds now. Only a device itself can tell that it is outside an area, so that makes no difference here.
     pub fn bound_by(&self, id: CommandId, entry: &Entry) -> IdSet {
         let target = self.amendments.current_radio(entry.header.target);
-        let members = if is_evacuation(entry) { self.on_the_ground_in(target) } else { self.members(target) };
+        let members = |node| if entry.is_evacuation() { self.on_the_ground_in(node) } else { self.members(node) };
+        let members = match entry.list() {
+            Some(_) => IdSet::union(self.targets_of(entry).map(members)).intersection(&members(target)),
+            None => members(target),
+        };
         if self.tree().is_unit(target) && !entry.is_reassignment() && self.tree().may_command(id.issuer(), target) {
             return members;
         }
@@ -147,6 +158,7 @@ impl Replica {
             Some(at) => _ = self.expiries.insert((at, id)),
             None => {}
         }
+        self.outsiders.orders.extend(joined.area().map(|_| id));
         if joined.cancel.is_some() {
             self.cancelled.entry(id).or_insert(now);
         }
@@ -181,6 +193,7 @@ impl Replica {
         self.recount_command(id);
         before.expires_at().into_iter().for_each(|at| _ = self.expiries.remove(&(at, id)));
         self.commands.remove(&id);
+        self.outsiders.orders.remove(&id);
         Some(before)
     }
 

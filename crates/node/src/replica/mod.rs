@@ -10,12 +10,14 @@ mod issuer_notes;
 pub mod limits;
 mod mayday_text;
 mod maydays;
+mod outsiders;
 mod past;
 pub(crate) mod repack;
 mod retree;
 mod silences;
 mod start_order;
 mod summary;
+mod targets;
 mod tree;
 mod watermarks;
 
@@ -36,6 +38,7 @@ pub use interest::{Guests, Interest};
 use issuer_notes::IssuerNotes;
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
 pub use maydays::{Call, Cleared, Maydays, is_sound_clearing};
+use outsiders::Outsiders;
 use past::Past;
 pub use past::{FEW_STARTS, Unfolding};
 pub use silences::Silences;
@@ -115,6 +118,7 @@ pub struct Replica {
     pub secondhand: BTreeSet<CommandId>,
     sweeps: Sweeps,
     pub receipts: BTreeMap<CommandId, Receipts>,
+    outsiders: Outsiders,
     pub gaps: Gaps,
     /// The standing commands by target, each with the unit in whose digest it counts.
     standing: BTreeMap<(NodeId, CommandId), Option<NodeId>>,
@@ -158,6 +162,7 @@ impl Replica {
             commands: CommandLog::new(),
             secondhand: BTreeSet::new(),
             receipts: BTreeMap::new(),
+            outsiders: Outsiders::default(),
             gaps: Gaps::default(),
             standing: BTreeMap::new(),
             cancelled: BTreeMap::new(),
@@ -321,6 +326,7 @@ impl Replica {
     pub fn add_present(&mut self, devices: &IdSet) -> bool {
         let new = devices.minus(&self.present);
         self.present.join(&new);
+        self.note_returned_outsiders(&new);
         new.iter().for_each(|device| self.recount(NodeId(device)));
         !new.is_empty()
     }
@@ -330,6 +336,7 @@ impl Replica {
         self.present = self.present.minus(devices);
         devices.iter().for_each(|device| self.recount(NodeId(device)));
         self.reviewed_at = now;
+        self.review_returned_outsiders();
         !devices.is_empty()
     }
 

@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod model;
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet};
+use echelon_crdt::{CommandId, Entry, IdSet};
 use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId, name};
 
 use super::{Interest, Replica};
@@ -52,17 +52,13 @@ impl Interest {
     /// Whether it is an evacuation that binds someone there by such a chain.
     pub(super) fn is_bound_on_paper(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let tree = replica.tree();
-        tree.unsaved_moves().next().is_some() && is_evacuation(entry) && {
+        tree.unsaved_moves().next().is_some() && entry.is_evacuation() && {
             let unit = replica.unit_of(replica.amendments.current_radio(entry.header.target));
             let is_behind = |(crew, _)| tree.may_contain_by(id.issuer(), unit, crew);
             (tree.may_contain(id.issuer(), unit) || tree.unsaved_moves().any(is_behind))
                 && tree.moving_out_of(unit).chain([unit]).any(|unit| self.holds_commands_of(tree, unit))
         }
     }
-}
-
-pub fn is_evacuation(entry: &Entry) -> bool {
-    entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate)
 }
 
 impl Surroundings<'_> {
@@ -121,7 +117,7 @@ impl Replica {
 
     /// Those of them that a command binds, if it is an evacuation that has not expired.
     pub fn leaving_under(&self, id: CommandId, entry: &Entry) -> IdSet {
-        let leaving = if is_evacuation(entry) && !entry.expired { self.leaving() } else { IdSet::default() };
+        let leaving = if entry.is_evacuation() && !entry.expired { self.leaving() } else { IdSet::default() };
         leaving.iter().filter(|&radio| self.binds(id, entry, NodeId(radio))).collect()
     }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use echelon_crdt::{Action, CommandId, Entry, IssuedAt, SECOND, StreamId, Time};
+use echelon_crdt::{CommandId, Entry, IssuedAt, SECOND, StreamId, Time};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -60,7 +60,7 @@ pub fn dates_item(replica: &Replica, now: Time, first: CommandId, is_question: b
 }
 
 fn may_be_dated_soon(entry: &Entry, started_at: Time, now: Time) -> bool {
-    let is_evacuation = entry.standing().is_some_and(|body| body.action == Action::Evacuate);
+    let is_evacuation = entry.standing().is_some_and(|body| body.action.is_evacuation());
     match entry.issued {
         IssuedAt::Known(_) => false,
         // After so long without an age, one is too unlikely to hold an evacuation for.

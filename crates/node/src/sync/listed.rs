@@ -263,7 +263,8 @@ impl Replicating<'_> {
     /// For a device that is in the target by its card, and was not at the issue as far as the issuer knew.
     fn was_surely_bound(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
         let (replica, tree) = (&*self.replica, &self.incident.tree);
-        if !tree.is_unit(entry.header.target) || entry.is_reassignment() {
+        let is_named = entry.list().is_some() && replica.targets_of(entry).any(|target| target == device);
+        if !tree.is_unit(entry.header.target) || entry.is_reassignment() || is_named {
             return true;
         }
         // A division keeps no card of another's device that is elsewhere, so it can't tell an old one from news.
@@ -278,8 +279,7 @@ impl Replicating<'_> {
 
 /// No one can move out of the incident, so `ic` needs no list for the main order, nor for one to a device. It lists only the revoked.
 pub fn needs_list(replica: &Replica, id: CommandId, entry: &Entry) -> bool {
-    let (tree, target) = (replica.tree(), entry.header.target);
-    !tree.is_post(id.issuer()) || (!tree.is_top(target) && tree.is_unit(target))
+    !replica.tree().is_post(id.issuer()) || replica.units_named_by(entry).any(|unit| !replica.tree().is_top(unit))
 }
 
 /// Those of `placed`, whose crews are known, that a command binds. One to a device lists whichever radio has that name,
@@ -288,7 +288,9 @@ pub fn to_list(replica: &Replica, id: CommandId, entry: &Entry, placed: &IdSet) 
     let target = replica.amendments.current_radio(entry.header.target);
     match needs_list(replica, id, entry) {
         false => IdSet::default(),
-        true if replica.tree().is_unit(target) => replica.bound_by(id, entry).intersection(placed),
+        true if replica.tree().is_unit(target) => {
+            IdSet::union([replica.bound_by(id, entry).intersection(placed), replica.devices_named_by(entry)])
+        }
         true => replica.members(target),
     }
 }

@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -52,7 +52,7 @@ impl Replicating<'_> {
             self.saver.mark(self.now, Row::Silences);
         }
         let rank = |(&id, entry): (&CommandId, &Entry)| {
-            let is_evacuation = entry.body.as_ref()?.action == Action::Evacuate;
+            let is_evacuation = entry.body.as_ref()?.action.is_evacuation();
             let is_marked = !self.replica.in_arrears_on(id).is_empty();
             let evidence = self.may_be_obeyed(id, entry).or(is_marked.then_some(Evidence::Guess))?;
             Some(Reverse((is_marked, !entry.expired, is_evacuation, evidence, id)))

@@ -17,8 +17,8 @@ impl Replicating<'_> {
     /// A reassignment can gain no one. A crew answers its own commands too, for the units above it.
     pub(super) fn answer_as_crew(&mut self, id: CommandId) {
         let Some(entry) = self.replica.commands().get(&id).filter(|_| self.may_answer_as_crew()) else { return };
-        let (tree, target) = (&self.incident.tree, entry.header.target);
-        if !entry.is_reassignment() && tree.is_unit(target) && tree.contains(target, self.me) {
+        let is_named = self.replica.units_named_by(entry).any(|unit| self.incident.tree.contains(unit, self.me));
+        if is_named && !entry.is_reassignment() {
             self.merge_receipts(id, Receipts::crews_rung(entry), &IdSet::of(self.me.0), None);
         }
     }

@@ -90,8 +90,16 @@ impl Interest {
     pub fn wants_ended_body(&self, replica: &Replica, id: CommandId) -> bool {
         let entry = replica.commands().get(&id).filter(|entry| entry.is_dead() && entry.body.is_some());
         entry.is_some_and(|entry| {
-            (!self.is_device() && self.wants_body(replica, id, entry)) || self.may_have_lost_entry(replica, id, entry)
+            (!self.is_device() && self.wants_body(replica, id, entry))
+                || self.may_have_lost_entry(replica, id, entry)
+                // Only the list shows a device which of the receipts it shares.
+                || (entry.list().is_some() && self.has_leaver_of(replica, id))
         })
+    }
+
+    fn has_leaver_of(&self, replica: &Replica, id: CommandId) -> bool {
+        let listed = |rung| Some(self.share_of_receipts(replica, id, rung, replica.receipts.get(&id)?.rung(rung)?));
+        Receipts::LISTS.into_iter().filter_map(listed).any(|leavers| !leavers.is_empty())
     }
 
     /// Whether it is cancelled, and a device on that side has shown it or has yet to confirm that it will not. A start may have

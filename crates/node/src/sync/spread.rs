@@ -8,7 +8,7 @@
 //! cancellation goes ahead alone. Units that lack an ended command's body get that later, in one item with its end, so
 //! that they can give its roll call.
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, SECOND, Time};
 use echelon_incident::{NodeId, Tier, Topology};
 
 use super::Replicating;
@@ -98,7 +98,7 @@ impl Replicating<'_> {
             is_issuer_below || source.is_none_or(|id| self.peers.get(&id).is_some_and(|peer| peer.is_attached()));
         let is_fresh = part == Part::Cancel || entry.issued.time() > now - FRESH_FOR.at(self.replica.path_period);
         let has_spares = self.incident.settings.neighbours;
-        let is_evacuation = entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate);
+        let is_evacuation = entry.is_evacuation();
         // A cancellation may have to follow a device that has left.
         let is_for_us = self.replica.scope(id.issuer(), &entry.header).is_some() && part != Part::Cancel;
         let class_up = match is_issuer_below {
@@ -173,13 +173,15 @@ impl Replicating<'_> {
         let now = self.now;
         // A team that returns applies its backlog over some seconds, and a whole roll call is far shorter than its parts.
         let gathers = rung == Receipts::APPLIED && self.incident.tree.tier(self.me) < Tier::Crew;
+        // One who has come into an area counts as outside it until this arrives.
         let late = self
             .replica
             .commands()
             .get(&id)
+            .filter(|entry| entry.area().is_none())
             .filter(|entry| gathers && entry.issued.time() < now - LATE_AFTER.at(self.replica.path_period));
         let are_last = late.filter(|_| class_up != Class::Archive).map(|entry| {
-            let awaited = self.replica.members(entry.header.target).intersection(self.route.interest.members());
+            let awaited = self.replica.members_of_targets(entry).intersection(self.route.interest.members());
             let applied = self.replica.receipts[&id].rung(rung).expect("they have been merged");
             !awaited.minus(applied).iter().any(|device| self.replica.is_present(NodeId(device)))
         });
@@ -227,10 +229,8 @@ impl Replicating<'_> {
     }
 
     fn class_of_awaited(&self, id: CommandId) -> Class {
-        let is_routine = |entry: &Entry| {
-            self.replica.issued_by(id, self.now) < self.now - AWAITED_FOR
-                && entry.body.as_ref().is_none_or(|body| body.action != Action::Evacuate)
-        };
+        let is_routine =
+            |entry: &Entry| self.replica.issued_by(id, self.now) < self.now - AWAITED_FOR && !entry.is_evacuation();
         if self.replica.commands().get(&id).is_some_and(is_routine) { Class::Roster } else { Class::Urgent }
     }
 }

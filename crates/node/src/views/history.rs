@@ -3,13 +3,14 @@
 use echelon_api::{
     CursorQuery, Doubt, Event, EventClass, Events, EventsQuery, Inbox, InboxEntry, PAGE_EVENTS_DEFAULT, PAGE_EVENTS_MAX,
 };
-use echelon_crdt::{IdSet, Incarnation, TrackId};
+use echelon_crdt::{Audience, IdSet, Incarnation, TrackId};
 use echelon_incident::NodeId;
 
 use super::View;
 use super::given::Given;
 use super::page::Page;
 use crate::client::position;
+use crate::client::show_area;
 use crate::client::{Outcome, bad_request};
 use crate::coding::{hex, parse_hex};
 use crate::disk::{Counts, Logged, Table};
@@ -64,7 +65,9 @@ impl View<'_> {
             let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
             let (entry_type, reason) = line.kind.shown();
             let doubts = self.doubts_of_entry(&line);
-            entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, reason, doubts });
+            let area =
+                if let Some(Audience::Area(area)) = line.action.audience() { Some(show_area(area)) } else { None };
+            entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, area, reason, doubts });
             entries.has_room()
         })?;
         // No other start may take it for a place among the entries that this one has shown unsaved.

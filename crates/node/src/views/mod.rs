@@ -14,6 +14,7 @@ mod overview;
 mod page;
 mod picture;
 mod posts;
+mod preview;
 mod record;
 mod revisions;
 mod roll_call;
@@ -150,6 +151,7 @@ impl Serving<'_> {
             Request::Summary(query) => self.view.summary(query).map(Reply::Summary).map(Read::from),
             Request::Commands(query) => self.view.list_commands(query).map(Reply::Commands).map(Read::from),
             Request::Summaries(query) => self.view.summaries(query).map(Reply::Summaries).map(Read::from),
+            Request::Preview(command) => self.view.preview(command),
             Request::Whereabouts(query) => self.view.whereabouts(query),
             Request::Tallies(query) => self.view.tallies(query).map(Reply::Tallies).map(Read::from),
             Request::Maydays(_)

@@ -41,6 +41,17 @@ impl View<'_> {
 
     pub(super) fn show_command(&self, (id, entry, body): Listed) -> Command {
         let command = Command { doubts: self.doubts_of_order(id, entry), ..self.describe(id, entry, body) };
+        if self.is_device && entry.standing().is_some_and(|body| body.action.audience().is_some()) {
+            let note = match self.own.is_spared(id, entry) {
+                _ if self.own.inbox.has(id) => None,
+                _ if !self.replica.binds(id, entry, self.me) => Some("It is not for this radio."),
+                true => {
+                    Some("This radio is outside its area. It will show the order if it comes near, or loses its fix.")
+                }
+                false => None,
+            };
+            return Command { spared: note.is_some(), note: note.map(str::to_owned), ..command };
+        }
         let Some((unmoved, to)) = self.unmoved(id, entry).zip(command.to.as_ref()) else { return command };
         let crew = self.name(self.replica.crew_of(self.me));
         let note = match unmoved {

@@ -121,7 +121,7 @@ impl View<'_> {
         let unordered = self.sort_newest_first(&mut commands);
         self.keep_a_share_of_each(&mut commands);
         commands.sort_by_key(|(_, entry, body)| match body.action {
-            Action::Evacuate if !entry.is_dead() => 0,
+            _ if body.action.is_evacuation() && !entry.is_dead() => 0,
             Action::Reassign { .. } | Action::ReassignUnlisted { .. } if !entry.is_dead() => 1,
             _ => 2,
         });
@@ -142,6 +142,7 @@ impl View<'_> {
                 unable: roll.unable.len(),
                 pending: self.replica.head_count(&roll.pending),
                 left: self.replica.head_count(&roll.left),
+                outside: entry.area().map(|_| roll.outside.len()),
                 released: self.replica.head_count(&roll.released),
                 maybe_left: roll.maybe_left.len(),
                 maybe_targets: roll.maybe_targets.len(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use echelon_api::{ApiError, Commands, CommandsQuery, ErrorCode, ReadingSummary, StateFilter, Summary, UnitQuery};
-use echelon_crdt::{Action, Body, CommandId, Entry, Totals};
+use echelon_crdt::{Body, CommandId, Entry, Totals};
 
 use super::View;
 use crate::client::Outcome;
@@ -88,6 +88,10 @@ impl View<'_> {
         let listed = |id: CommandId| {
             let command @ (_, entry, _) = self.in_full(id)?;
             let binds = match replica.scope(id.issuer(), &entry.header) {
+                Some(scope) if entry.list().is_some() && !tree.contains(unit, scope) => {
+                    let is_related = |to| tree.contains(unit, replica.unit_of(to)) || tree.contains(to, unit);
+                    tree.contains(scope, unit) && replica.targets_of(entry).any(is_related)
+                }
                 Some(scope) => {
                     tree.contains(unit, scope) || (tree.is_unit(entry.header.target) && tree.contains(scope, unit))
                 }
@@ -105,9 +109,7 @@ impl View<'_> {
                 .filter(|(_, entry)| entry.is_dead())
                 .filter_map(|(&id, _)| listed(id))
                 .collect();
-            past.sort_by_key(|(_, entry, body)| {
-                std::cmp::Reverse((body.action == Action::Evacuate, entry.issued.time()))
-            });
+            past.sort_by_key(|(_, entry, body)| std::cmp::Reverse((body.action.is_evacuation(), entry.issued.time())));
             commands.extend(past.into_iter().take(PAST_COMMANDS_MAX));
         }
         commands.retain(|&(id, ..)| !replica.is_void_twin(id));

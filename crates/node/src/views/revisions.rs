@@ -19,6 +19,8 @@ pub(super) struct Revising {
     cannot_save: bool,
     /// Of the evacuations that a device keeps out of its inbox.
     withheld: u64,
+    /// Of those who may have gone into an area unheard, and of whether this device can tell that it is outside one.
+    outsiders: u64,
     review_at: Time,
 }
 
@@ -86,6 +88,12 @@ impl Revising {
         self.counts.status += u64::from(std::mem::replace(&mut self.cannot_save, cannot_save) != cannot_save);
         let withheld = sources.withheld_evacuations().map(|(id, ..)| fingerprint(&id)).fold(0, u64::wrapping_add);
         self.counts.status += u64::from(std::mem::replace(&mut self.withheld, withheld) != withheld);
+        if replica.orders_to_areas().next().is_some() {
+            let outsiders = fingerprint(&(replica.doubted_outsiders(), sources.own.has_recent_fix(sources.now)));
+            let has_changed = std::mem::replace(&mut self.outsiders, outsiders) != outsiders;
+            self.counts.roll_calls += u64::from(has_changed);
+            self.counts.commands += u64::from(has_changed && sources.is_device);
+        }
         self.counts.roster += u64::from(has_new_reach);
         self.counts.commands += u64::from(has_new_reach);
         self.counts.roll_calls += u64::from(has_new_reach);

@@ -24,6 +24,8 @@ pub(super) struct Roll {
     pub maybe_targets: IdSet,
     /// Of the pending and those who have left, the ones whose radios showed the command while their disks failed.
     pub shown_unsaved: IdSet,
+    /// Those whose word that they are outside its area still holds. They are in no other list.
+    pub outside: IdSet,
 }
 
 impl Roll {
@@ -48,10 +50,21 @@ impl Roll {
             maybe_left,
             maybe_targets,
             shown_unsaved,
+            outside,
         } = self;
-        for list in
-            [applied, accepted, unable, pending, left, targets, released, maybe_left, maybe_targets, shown_unsaved]
-        {
+        for list in [
+            applied,
+            accepted,
+            unable,
+            pending,
+            left,
+            targets,
+            released,
+            maybe_left,
+            maybe_targets,
+            shown_unsaved,
+            outside,
+        ] {
             *list = list.intersection(devices);
         }
     }
@@ -91,9 +104,9 @@ impl View<'_> {
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
         let mut bound = replica.bound_by(id, entry).intersection(&replica.on_the_ground_in(target));
         bound.join(&released.iter().filter(|&radio| replica.binds(id, entry, NodeId(radio))).collect());
-        bound.join(&replica.members_of_rivals(target));
+        replica.targets_of(entry).for_each(|target| _ = bound.join(&replica.members_of_rivals(target)));
         let listed = rung(Receipts::LISTED);
-        let named = match tree.is_device(target) {
+        let mut named = match tree.is_device(target) {
             true => IdSet::union([&replica.members(target), &released]),
             false => on_roll(&IdSet::union([replica.amendments.successors_of(&listed), listed])),
         };
@@ -120,6 +133,16 @@ impl View<'_> {
         for (heir, receipts) in inherited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {
             let answer = replica.amendments.with_predecessors(heir).filter_map(|radio| receipts.answer(radio)).last();
             answer.into_iter().for_each(|is_unable| roll.answered(heir, is_unable));
+        }
+        if entry.area().is_some() {
+            let unshown = bound.minus(&roll.applied).minus(&rung(Receipts::SHOWN)).minus(&released);
+            let said = rung(Receipts::OUTSIDE).intersection(&unshown);
+            // Until it has a cancellation, it may still go in and be shown the order.
+            roll.outside = match entry.cancel {
+                Some(_) => said.intersection(&rung(Receipts::ENDED)).minus(&replica.amendments.contested()),
+                None => replica.still_outside(entry, &said),
+            };
+            (bound, named) = (bound.minus(&roll.outside), named.minus(&roll.outside));
         }
         let own_targets = IdSet::union([&bound, &named, &roll.applied]);
         roll.applied.join(&inherited);
@@ -156,7 +179,8 @@ impl View<'_> {
         roll.released = released.intersection(&roll.targets);
         roll.maybe_left = IdSet::union([maybe, possible, self.undated_leavers(id, entry)])
             .minus(&roll.targets)
-            .minus(&roll.maybe_targets);
+            .minus(&roll.maybe_targets)
+            .minus(&roll.outside);
         if !replica.own_interest().holds_roll_call(replica, id) {
             roll.keep_only(&replica.placed_in(self.me));
         }

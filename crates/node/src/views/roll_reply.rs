@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_api::{Answer, LastSeen, Released, Reply, RollCall, RollCallQuery};
-use echelon_crdt::{CommandId, IdSet, Join, Receipts, fingerprint};
+use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -23,12 +23,17 @@ struct RollRows {
     call: RollCall,
     /// The unable, left, pending, applied and accepted. Each name has its place in `sightings`, if it is there.
     lists: [(IdSet, Places); 5],
+    /// Those who are to be named as outside, and their positions' ages by name.
+    outside: (IdSet, BTreeMap<(String, NodeId), Option<u64>>),
     has_all_names: bool,
     sightings: Option<Sightings>,
 }
 
 impl Rows for RollRows {
     fn add(&mut self, view: &View, device: NodeId) {
+        if self.outside.0.contains(device.0) {
+            self.outside.1.insert((view.name(device), device), view.last_position(device).1);
+        }
         let lists = self.lists.iter_mut().enumerate().filter(|(_, (devices, _))| devices.contains(device.0));
         for (list, (_, names)) in lists {
             let sightings = self.sightings.as_mut().filter(|_| list < SOUGHT_LISTS);
@@ -43,7 +48,11 @@ impl Rows for RollRows {
         let [unable, left, pending, applied, accepted] =
             self.lists.map(|(_, names)| names.into_keys().map(|(name, _)| name).collect());
         let [applied_names, accepted_names] = [applied, accepted].map(|names| self.has_all_names.then_some(names));
-        Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, last_seen, ..self.call })
+        let outside = self.outside.1.into_iter().map(|((name, _), age_ms)| (name, age_ms));
+        let (outside_names, outside_age_ms) =
+            (self.has_all_names && self.call.outside.is_some()).then(|| outside.unzip()).unzip();
+        let call = RollCall { outside_names, outside_age_ms, ..self.call };
+        Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, last_seen, ..call })
     }
 }
 
@@ -83,12 +92,6 @@ impl Sightings {
 }
 
 impl View<'_> {
-    fn sorted_names(&self, devices: &IdSet) -> Vec<String> {
-        let mut names = Vec::from_iter(devices.iter().flat_map(|device| self.replica.names_on_roll(NodeId(device))));
-        names.sort();
-        names
-    }
-
     fn show_released(&self, id: CommandId, roll: &Roll) -> Vec<Released> {
         let answers = [(&roll.accepted, Answer::Accepted), (&roll.unable, Answer::Unable)];
         let show = |(radio, device): (NodeId, String)| {
@@ -120,7 +123,9 @@ impl View<'_> {
         let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
         let receipts: u64 = receipts.map(|(_, devices)| devices.len()).sum();
         let possible = id.and_then(|id| self.replicator.possible_targets(id));
-        fingerprint(&(self.replica.moves, self.revisions.status, state, answers, receipts, possible, self.horizon()))
+        let doubted = entry.and_then(Entry::area).map(|_| self.replica.doubted_outsiders());
+        let counts = (self.replica.moves, self.revisions.status, state, answers, receipts);
+        fingerprint(&(counts, possible, doubted, self.horizon()))
     }
 
     /// With `may_wait`, gives `None` while it is the same as that of `query.after`, which it sets if there is none.
@@ -131,7 +136,7 @@ impl View<'_> {
         let mut command = self.show_command((id, entry, body));
         let earlier_radios = self.replica.amendments.predecessors_of(&roll.targets);
         command.doubts.extend(self.clash_doubts(&IdSet::union([&roll.targets, &earlier_radios])));
-        let (stale, unheard) = self.staleness(self.replica.scope(id.issuer(), &entry.header).unwrap_or(id.issuer()));
+        let (stale, unheard) = self.staleness_of_order(id, entry);
         let released = self.show_released(id, &roll);
         let partial = self.sight_of_roll_call(id, entry);
         let next = digest(fingerprint(&(&roll, &released, command.state, &command.doubts, stale, &unheard, &partial)));
@@ -150,12 +155,15 @@ impl View<'_> {
             unable: Vec::new(),
             pending: Vec::new(),
             left: Vec::new(),
+            outside: entry.area().map(|_| roll.outside.len()),
             released,
             shown_unsaved: self.sorted_names(&roll.shown_unsaved),
             maybe_left: self.sorted_names(&roll.maybe_left),
             maybe_targets: self.sorted_names(&roll.maybe_targets),
             applied_names: None,
             accepted_names: None,
+            outside_names: None,
+            outside_age_ms: None,
             last_seen: None,
             next,
             stale,
@@ -163,11 +171,12 @@ impl View<'_> {
             partial,
         };
         let has_all_names = query.names.unwrap_or(false);
-        let [applied, accepted] = if has_all_names { [roll.applied, roll.accepted] } else { Default::default() };
+        let [applied, accepted, outside] =
+            if has_all_names { [roll.applied, roll.accepted, roll.outside] } else { Default::default() };
         let lists = [roll.unable, roll.left, roll.pending, applied, accepted].map(|devices| (devices, BTreeMap::new()));
-        let mut named = IdSet::default();
+        let (mut named, outside) = (outside.clone(), (outside, BTreeMap::new()));
         lists.iter().for_each(|(devices, _)| _ = named.join(devices));
         let sightings = (query.last_seen == Some(true)).then(Sightings::default);
-        Ok(Some(Read::listing(Lane::RollCall, named, RollRows { call, lists, has_all_names, sightings })))
+        Ok(Some(Read::listing(Lane::RollCall, named, RollRows { call, lists, outside, has_all_names, sightings })))
     }
 }

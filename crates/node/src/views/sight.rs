@@ -165,12 +165,14 @@ impl View<'_> {
     /// A roll call that is neither stale nor partial names everyone whom a crew of the target had heard join by this long ago.
     /// Each crew's answer is later than the issue, and each watermark follows the cards of its time.
     pub(super) fn targets_age_ms(&self, id: CommandId, entry: &Entry) -> Option<u64> {
-        let (tree, target) = (&self.incident.tree, entry.header.target);
-        if !tree.is_unit(target) || entry.is_reassignment() || target == self.me && tree.is_crew(target) {
+        let tree = &self.incident.tree;
+        if entry.is_reassignment()
+            || self.replica.units_named_by(entry).all(|unit| unit == self.me && tree.is_crew(unit))
+        {
             return Some(0);
         }
-        let watermark =
-            self.replica.watermarks.of_all(tree.units_of_tier(target, Tier::Crew).intersection(self.replica.reach()));
+        let crews = IdSet::union(self.replica.units_named_by(entry).map(|unit| tree.units_of_tier(unit, Tier::Crew)));
+        let watermark = self.replica.watermarks.of_all(crews.intersection(self.replica.reach()));
         self.age_ms(watermark.max(id.earliest(self.replica.commands(), self.now)))
     }
 
@@ -188,16 +190,20 @@ impl View<'_> {
         }
         let (mut sources, mut lost, mut awaited) = (IdSet::default(), Vec::new(), Vec::new());
         // No one can leave the incident, so a post's order to everyone needs no word from that post.
-        let needs_issuer = !(tree.is_top(target) && tree.is_post(self.me)) || entry.is_reassignment();
+        let needs_issuer =
+            !(tree.is_top(target) && tree.is_post(self.me)) || entry.is_reassignment() || entry.list().is_some();
         if needs_issuer && (tree.is_unit(target) || tree.contains(self.me, issuer)) {
             sources.insert(issuer.0);
             lost.extend(self.is_out_of_reach(issuer).then_some(issuer));
         }
-        if tree.is_unit(target) && !entry.is_reassignment() {
-            sources.insert_all(&tree.units_in(target));
-            lost.extend((target != issuer && self.is_cut_off(target)).then_some(target));
-            lost.extend(self.hiding_radios_within(target));
-            awaited = self.yet_to_answer(id, entry, target);
+        let is_under_another =
+            |unit| entry.list().is_some_and(|all| tree.lineage(unit).skip(1).any(|it| all.contains(it.0)));
+        let units = self.replica.units_named_by(entry);
+        for unit in units.filter(|&unit| !entry.is_reassignment() && !is_under_another(unit)) {
+            sources.insert_all(&tree.units_in(unit));
+            lost.extend((unit != issuer && self.is_cut_off(unit)).then_some(unit));
+            lost.extend(self.hiding_radios_within(unit));
+            awaited.extend(self.yet_to_answer(id, entry, unit));
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         let mut behind = self.behind(&sources);

@@ -139,7 +139,7 @@ impl Drafting<'_> {
             }
             None => {
                 let (kind, target) = (CommandKind::Notice, self.name(id.device()));
-                let notice = NewCommand { kind, target, text, to: None, expires_s: Some(NOTICE_EXPIRES_S) };
+                let notice = NewCommand { expires_s: Some(NOTICE_EXPIRES_S), ..NewCommand::new(kind, target, text) };
                 let (clearing, action) = self.unit_clearing(id, reason);
                 (clearing, Some(self.draft_command(draft, &notice, id.device(), Some(action))?.id))
             }

@@ -114,7 +114,9 @@ impl Drafting<'_> {
         // A radio that has saved its retirement takes only the orders that had been waiting for it.
         let has_gone = replica.tree().is_retired(self.me) && !replica.leaving().contains(self.me.0);
         let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
-        let binds = |id, entry: &Entry| replica.binds(id, entry, self.me) && !void.contains(&id) && counts(id);
+        let binds = |id, entry: &Entry| {
+            replica.binds(id, entry, self.me) && !self.own.is_spared(id, entry) && !void.contains(&id) && counts(id)
+        };
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)
     }
@@ -134,7 +136,7 @@ impl Drafting<'_> {
     pub(super) fn surely_binds(&self, id: CommandId) -> bool {
         let entry = &self.replica.commands()[&id];
         let binds_anywhere = self.incident.tree.is_post(id.issuer())
-            && [self.incident.tree.top(), self.me].contains(&entry.header.target);
+            && entry.targets().any(|target| [self.incident.tree.top(), self.me].contains(&target));
         let was_placed = self.own.card.decided().earliest.is_some();
         (binds_anywhere || was_placed) && !entry.is_reassignment()
     }

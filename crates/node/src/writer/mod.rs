@@ -3,6 +3,7 @@
 //!
 //! [`Drafting`] works them out for the next batch, and [`Writing`] gives them effect once that is saved.
 
+mod areas;
 mod bans;
 mod cancellations;
 mod clearings;
@@ -67,7 +68,9 @@ impl Writing<'_> {
         match effect {
             Effect::Track(update) => {
                 self.sync.counters.events_saved += update.samples.len() as u64;
+                let fix = update.track.snapshot.fix;
                 self.sync.merge_update(update, None);
+                self.own_fix_was_saved(fix);
             }
             Effect::Critical(id, sample) => {
                 self.sync.counters.events_saved += 1;
@@ -108,6 +111,7 @@ impl Writing<'_> {
     }
 
     pub fn tick(&mut self) {
+        self.judge_areas();
         self.lose_patience();
         self.outrun_lost_cards();
         self.seek_proof();
@@ -141,6 +145,7 @@ impl Writing<'_> {
             Change::Reminded(ref card, by) => return self.check_reminder(card, by),
             _ => return,
         }
+        self.judge_areas();
         self.own.inbox_may_grow = true;
     }
 

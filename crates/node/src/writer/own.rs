@@ -9,6 +9,7 @@ use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Receipts, Time};
 use crate::client::Outcome;
 
 use super::LateEntries;
+use super::areas::Areas;
 use super::own_card::OwnCard;
 use super::patience::Patience;
 use crate::disk::{InboxLine, LineKind};
@@ -25,6 +26,7 @@ pub struct Own {
 
     pub inbox: Inbox,
     pub(super) patience: Patience,
+    pub(super) areas: Areas,
     pub late: LateEntries,
     /// The commands in the inbox for which a twin's entry stands.
     pub unshown: BTreeSet<CommandId>,
@@ -127,6 +129,7 @@ impl Own {
             | Summaries(_)
             | Whereabouts(_)
             | Record(_)
+            | Preview(_)
             | Tallies(_) => false,
         }
     }

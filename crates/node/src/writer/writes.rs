@@ -8,14 +8,14 @@ use echelon_api::{
     NewEvent, Reply, Request, TEXT_BYTES_MAX, is_mayday_kind,
 };
 use echelon_crdt::{
-    Action, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join, Movers, Note,
-    Receipts, Sample, Stamp, Track, fingerprint,
+    Action, Area, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join, Movers,
+    Note, Receipts, Sample, Stamp, Track, fingerprint,
 };
-use echelon_incident::{NodeId, Topology};
+use echelon_incident::NodeId;
 
 use super::Draft;
 use super::Drafting;
-use crate::client::{Measured, check_length};
+use crate::client::{Measured, Whereabout, check_length};
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Logged, Row, put, put_mayday, put_receipts};
 use crate::replica::Call;
@@ -146,34 +146,25 @@ impl Drafting<'_> {
         Ok(self.emitted(id.event(number), class, ignored))
     }
 
-    /// A name that was given to several radios means each of them that this unit may command. The reply is for the latest.
+    /// If the name was given to several radios, the reply is for the latest.
     fn draft_order(&self, draft: &mut Draft, command: &NewCommand) -> Outcome<Issued> {
-        if self.is_device {
-            return Err(ApiError::new(
-                ErrorCode::WrongTier,
-                "a device can't issue commands; call the node of a unit above the target",
-            ));
-        }
+        let addressees = self.addressees(command)?;
         check_length("text", &command.text, TEXT_BYTES_MAX)?;
         if command.expires_s == Some(0) {
             return Err(bad_request(
                 "expires_s is 0; give at least 1, or leave it out for a command that stands until cancelled",
             ));
         }
-        let named = self.find_target(&command.target)?;
-        let mut targets = Vec::from_iter(self.replica.rivals(named).iter().map(NodeId).chain([named]));
-        let is_under =
-            if command.kind == CommandKind::Evacuate { Topology::may_contain } else { Topology::may_command };
-        targets.retain(|&target| is_under(&self.incident.tree, self.me, self.replica.unit_of(target)));
-        let last = targets.pop().ok_or_else(|| self.outside_authority(named))?;
+        let (action, mut targets) = (addressees.action(command.kind), addressees.targets);
+        let last = targets.pop().expect("an order has a target");
         // With no key to make them twins, they take the id that the first will have.
         if !targets.is_empty() && draft.write.is_empty() {
             draft.write = fingerprint(&self.next_command(draft).0).to_be_bytes().into();
         }
         for target in targets {
-            self.draft_command(draft, command, target, None)?;
+            self.draft_command(draft, command, target, action.clone())?;
         }
-        self.draft_command(draft, command, last, None)
+        self.draft_command(draft, command, last, action)
     }
 
     /// Its id, and the commands that it follows.
@@ -184,30 +175,17 @@ impl Drafting<'_> {
             .map_or_else(|| self.replicator.issuing(self.replica, self.me, self.incarnation).next(), follow)
     }
 
-    /// Any device may have moved in, for all that a node knows that has not heard everyone around it.
-    fn outside_authority(&self, target: NodeId) -> ApiError {
-        let (name, me) = (self.name(target), self.name(self.me));
-        match self.incident.tree.is_device(target) && self.staleness(self.me).0 {
-            true => self
-                .cannot_tell(&format!("whether {name} is under it"), "give the order to a unit, or from a unit above"),
-            false => ApiError::new(
-                ErrorCode::Forbidden,
-                format!("{name} is not under {me}; issue the command from a unit above it"),
-            ),
-        }
-    }
-
-    /// `clearing` is the action of a notice that carries a mayday's clearing.
+    /// `action` is for an order that has an audience, or that carries a mayday's clearing.
     pub(super) fn draft_command(
         &self,
         draft: &mut Draft,
         command: &NewCommand,
         target: NodeId,
-        clearing: Option<Action>,
+        action: Option<Action>,
     ) -> Outcome<Issued> {
         let action = match (command.kind, &command.to) {
-            (CommandKind::Evacuate, None) => Action::Evacuate,
-            (CommandKind::Notice, None) => match clearing {
+            (CommandKind::Evacuate, None) => action.unwrap_or(Action::Evacuate),
+            (CommandKind::Notice, None) => match action {
                 Some(action) => action,
                 None if parse_clearing(target, &command.text).is_some() => Action::LiteralNotice,
                 None => Action::Notice,
@@ -238,15 +216,15 @@ impl Drafting<'_> {
     }
 
     pub(super) fn issued(&self, id: CommandId, entry: &Entry) -> Issued {
-        let devices = Some(
-            IdSet::union([
-                self.replica.bound_by(id, entry),
-                self.replica.members_of_rivals(entry.header.target),
-                self.replica.leaving_under(id, entry),
-            ])
-            .len(),
-        );
-        Issued { id: self.command_name(id), issuer: self.name(self.me), devices }
+        let in_target = self.replica.addressed_by(id, entry);
+        let (mut devices, mut others_inside) = (in_target.len(), None);
+        if let Some(area) = entry.area().map(Area::on_ground) {
+            let is = |whereabout, device| self.whereabout(NodeId(device), &area) == whereabout;
+            devices -= in_target.iter().filter(|&device| is(Whereabout::Outside, device)).count() as u64;
+            let others = self.replica.members(self.me).minus(&in_target);
+            others_inside = Some(self.sorted_names(&others.iter().filter(|&it| is(Whereabout::Inside, it)).collect()));
+        }
+        Issued { id: self.command_name(id), issuer: self.name(self.me), devices: Some(devices), others_inside }
     }
 
     /// Each device that is in the target now, with a version above its card's and above every reassignment known of it.

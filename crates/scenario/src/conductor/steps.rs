@@ -171,11 +171,9 @@ impl Conductor {
             self.graph.plan_move(target, crew);
         }
         let command = NewCommand {
-            kind: step.kind,
-            target: self.name(self.tree().scope(target)),
-            text,
             to: to.map(|crew| self.name(crew)),
             expires_s: Some(step.expires_s),
+            ..NewCommand::new(step.kind, self.name(self.tree().scope(target)), text)
         };
         let by = step.cancel_by.as_ref().map_or(issuer, |unit| desk(self.tree(), unit));
         let cancel = step.cancel_after_s.map(|after_s| (due + micros(after_s), by));

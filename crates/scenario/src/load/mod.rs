@@ -190,11 +190,8 @@ impl Traffic {
         let rank = rng.sample(Zipf::new(targets.len() as f64, self.load.skew).ok()?) as usize;
         let (_, &mut target, _) = targets.select_nth_unstable_by_key(rank - 1, |node| self.ranks[node.0 as usize]);
         let command = NewCommand {
-            kind: CommandKind::Notice,
-            target: tree.name(target),
-            text: self.command_text(rng, TEXT_BYTES),
-            to: None,
             expires_s: Some(NOTICE_STANDS_S),
+            ..NewCommand::new(CommandKind::Notice, tree.name(target), self.command_text(rng, TEXT_BYTES))
         };
         let cancel_after = rng.random_bool(self.load.cancel_share).then(|| rng.random_range(0..=CANCEL_WITHIN));
         Some((issuer, Wish::Issue { command, cancel_after }))

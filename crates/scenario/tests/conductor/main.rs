@@ -107,12 +107,13 @@ impl StandIns {
                         to,
                         reason: None,
                         doubts: Vec::new(),
+                        area: None,
                     }];
                     let inbox =
                         Reply::Inbox(Inbox { entries, next: unique.clone(), rewound: false, doubts: Vec::new() });
                     outcomes.push((self.inbox_polls.remove(&target).unwrap(), Outcome::Reply(inbox)));
                 }
-                Reply::Issued(Issued { id: unique, issuer: name, devices: None })
+                Reply::Issued(Issued { id: unique, issuer: name, devices: None, others_inside: None })
             }
             Request::Enrol { device, .. } => {
                 let (device, crew, key) = (device.device, "d1-s2-c1".to_owned(), "secret".to_owned());

@@ -6,6 +6,7 @@ mod api_reads;
 mod api_sight;
 mod api_waking;
 mod api_writes;
+mod audiences;
 mod authentic;
 mod authentic_relay;
 mod authentic_roster;

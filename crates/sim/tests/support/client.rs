@@ -17,7 +17,7 @@ pub fn fix(lat: f64) -> NewEvent {
 
 pub fn evacuation(target: &str) -> NewCommand {
     let text = "go to the safety zone".to_owned();
-    NewCommand { kind: CommandKind::Evacuate, target: target.to_owned(), text, to: None, expires_s: None }
+    NewCommand::new(CommandKind::Evacuate, target, text)
 }
 
 pub fn notice(target: &str) -> NewCommand {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use echelon_api::{Mayday, Position};
+use echelon_api::{Area, Mayday, Position};
 use jiff::{SignedDuration, Timestamp};
 
 use super::xml::Element;
@@ -10,6 +10,10 @@ use crate::fingerprint;
 
 const UNKNOWN: u32 = 9_999_999;
 const MEMBER: &str = "a-f-G-U-C";
+const SHAPE: &str = "u-d-f";
+/// Opacity, red, green and blue.
+const RED: u32 = 0xff_ff_00_00;
+const FAINT_RED: u32 = 0x40_ff_00_00;
 /// A marker is stale once its fix is this old: the time after which a silent device is no longer present.
 const FRESH: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -124,13 +128,41 @@ pub fn cancel(mayday: &Mayday, now: Timestamp) -> String {
     event(&alert_uid(mayday), "b-a-o-can", lasting(now, FRESH), mayday.position, vec![emergency])
 }
 
+/// A closed shape, as an app draws one by hand. It has no holes, as few apps can show them.
+pub fn area(order: &str, area: &Area, label: &str, text: &str, now: Timestamp) -> String {
+    let outline = area.coordinates.first().map_or(&[][..], Vec::as_slice);
+    let corners = outline.iter().map(|[lon, lat]| Element::new("link").set("point", format!("{lat},{lon}")));
+    let value = |name, value: i32| Element::new(name).set("value", value);
+    let style = [
+        value("strokeColor", RED.cast_signed()),
+        value("strokeWeight", 4),
+        value("fillColor", FAINT_RED.cast_signed()),
+        Element::new("contact").set("callsign", label),
+        Element::new("labels_on").set("value", "true"),
+        Element::new("remarks").text(text),
+    ];
+    let mean = |axis: usize| outline.iter().skip(1).map(|point| point[axis] / (outline.len() - 1) as f64).sum();
+    let middle = Position { lat: mean(1), lon: mean(0) };
+    event(&area_uid(order), SHAPE, lasting(now, DAY), Some(middle), corners.chain(style).collect())
+}
+
+pub fn erase_area(order: &str, now: Timestamp) -> String {
+    let shape = Element::new("link").set("uid", area_uid(order)).set("type", SHAPE).set("relation", "none");
+    event(&area_uid(order), "t-x-d-d", lasting(now, FRESH), None, vec![shape, Element::new("__forcedelete")])
+}
+
+fn area_uid(order: &str) -> String {
+    format!("echelon-{}-area", fingerprint(order))
+}
+
 fn alert_uid(mayday: &Mayday) -> String {
     format!("echelon-{}-9-1-1", fingerprint(&mayday.id))
 }
 
-/// Whether it is the uid of an alert, chat or contact that a gateway made, or of this device's marker.
+/// Whether it is the uid of an alert, area, chat or contact that a gateway made, or of this device's marker.
 pub fn is_own_uid(uid: &str, device: &str) -> bool {
-    let alert = uid.strip_prefix("echelon-").and_then(|rest| rest.strip_suffix("-9-1-1"));
+    let alert =
+        uid.strip_prefix("echelon-").and_then(|rest| rest.strip_suffix("-9-1-1").or(rest.strip_suffix("-area")));
     let contact = uid.trim_start_matches("GeoChat.").strip_prefix("Echelon-").and_then(|rest| rest.split('.').next());
     let is_fingerprint = |text: &str| text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
     alert.or(contact).is_some_and(is_fingerprint) || uid == device_uid(device)

@@ -161,6 +161,9 @@ pub mod tests {
             unmoved: None,
             note: None,
             doubts: Vec::new(),
+            area: None,
+            spared: false,
+            target_names: Vec::new(),
         }
     }
 

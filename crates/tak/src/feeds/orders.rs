@@ -36,7 +36,9 @@ async fn or_lose_sight<T>(gateway: &Gateway, result: Result<T, CallError>) -> Op
 }
 
 fn binds(status: &Status, order: &Command) -> bool {
-    order.target == status.node || status.chain.iter().any(|up| up.unit == order.target)
+    let is_ours = |target: &String| *target == status.node || status.chain.iter().any(|up| up.unit == *target);
+    !order.spared
+        && if order.target_names.is_empty() { is_ours(&order.target) } else { order.target_names.iter().any(is_ours) }
 }
 
 /// What the node says of its commands.
@@ -211,7 +213,7 @@ impl Inbox {
 }
 
 async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Result<Option<Command>, CallError> {
-    let InboxEntry { entry_type, id, issuer, kind, text, to, .. } = entry.clone();
+    let InboxEntry { entry_type, id, issuer, kind, text, to, area, .. } = entry.clone();
     match entry_type {
         EntryType::Cancelled => {
             let (target, state) = (device.into(), CommandState::Cancelled);
@@ -220,6 +222,9 @@ async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Re
                 issuer,
                 kind,
                 target,
+                target_names: Vec::new(),
+                area,
+                spared: false,
                 text,
                 to,
                 state,

@@ -69,7 +69,7 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
             () = std::future::ready(()), if told.pass.is_some() => told.some_markers(),
             _ = markers_due.tick() => {
                 told.begin_pass(0);
-                vec![write::contact(&gateway.contact(), handset.now())]
+                [vec![write::contact(&gateway.contact(), handset.now())], told.standing_areas()].concat()
             }
             _ = markers.changed() => {
                 told.begin_pass(told.generation);
@@ -221,11 +221,25 @@ impl<'a> Told<'a> {
             let unmoved = unmoved.map(|unmoved| format!(" {unmoved:?}")).unwrap_or_default();
             let subject = format!("{id} {state:?}{unmoved}{again}");
             chats.push(self.chat(&subject, &words::order(order, &book, self.gateway.is_device())));
+            chats.extend(self.area(order));
             self.track(id, order.stands());
             self.shown.insert(id.clone());
         }
         self.shown.retain(|id| self.orders.as_ref().is_some_and(|known| known.contains_key(id)));
         chats
+    }
+
+    fn area(&self, order: &Order) -> Option<String> {
+        let (Command { id, text, area, .. }, now) = (&order.command, self.handset.now());
+        let (area, label) = (area.as_ref()?, words::area_label(&order.command));
+        Some(if order.stands() { write::area(id, area, &label, text, now) } else { write::erase_area(id, now) })
+    }
+
+    /// Again, as a holder can delete a shape or drag it by accident.
+    fn standing_areas(&self) -> Vec<String> {
+        let book = self.gateway.feeds.orders.borrow();
+        let shown = book.orders.iter().filter(|order| order.stands() && self.shown.contains(&order.command.id));
+        shown.filter_map(|order| self.area(order)).collect()
     }
 
     /// They are direct chats too.

@@ -195,7 +195,10 @@ impl Muster<'_> {
             Step::Address { unit, to, .. } => change(unit, None, Some(to.to_string())),
             Step::Reassign { device: target, to, .. } => {
                 let (kind, text) = (CommandKind::Reassign, String::new());
-                Request::Issue { command: NewCommand { kind, target, text, to: Some(to), expires_s: None }, key: None }
+                Request::Issue {
+                    command: NewCommand { to: Some(to), ..NewCommand::new(kind, target, text) },
+                    key: None,
+                }
             }
             Step::MissingUnit { unit, .. } if self.args.remove_missing => {
                 Request::RetireUnit { name: unit, retirement: Retirement::default(), key: None }

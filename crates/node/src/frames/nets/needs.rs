@@ -17,7 +17,7 @@ impl Exchange {
     /// Those on this side that an order is for. A side also holds its strike team's other orders.
     fn targets_of(&self, replica: &Replica, entry: &Entry) -> IdSet {
         let target = entry.header.target;
-        let all = if replica.tree().is_unit(target) { replica.members(target) } else { IdSet::of(target.0) };
+        let all = if replica.tree().is_unit(target) { replica.members_of_targets(entry) } else { IdSet::of(target.0) };
         all.intersection(self.interest.members())
     }
 
@@ -37,9 +37,10 @@ impl Exchange {
     pub(super) fn has_answered_order(&self, replica: &Replica) -> bool {
         let Some(id) = self.on_net.as_ref().and_then(|on_net| on_net.last_order) else { return true };
         let awaits_receipts = |entry: &Entry| {
-            let applied = replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::APPLIED));
-            let is_awaited =
-                |device| applied.is_none_or(|all| !all.contains(device)) && replica.is_present(NodeId(device));
+            let answers = [Receipts::APPLIED, Receipts::OUTSIDE].map(|rung| replica.receipts.get(&id)?.rung(rung));
+            let is_awaited = |device| {
+                answers.iter().flatten().all(|all| !all.contains(device)) && replica.is_present(NodeId(device))
+            };
             !self.interest.is_device() && !entry.is_dead() && self.targets_of(replica, entry).iter().any(is_awaited)
         };
         !self.outbox.has_any(Class::Orders, |key| matches!(key, Key::Command(other, _) if other == id))

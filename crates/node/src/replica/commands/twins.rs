@@ -46,9 +46,11 @@ impl Replica {
     /// A token is short, so it alone proves nothing.
     fn say_the_same(&self, one: &Entry, other: &Entry) -> bool {
         let gist = |body: &Body| (body.token, std::mem::discriminant(&body.action), body.action.destination());
-        let name = |entry: &Entry| echelon_incident::name::lower(&self.name(entry.header.target));
+        let name = |node| echelon_incident::name::lower(&self.name(node));
+        let names = |entry: &Entry| BTreeSet::from_iter(entry.targets().map(name));
         one.body.as_deref().zip(other.body.as_deref()).is_some_and(|(a, b)| gist(a) == gist(b) && a.text == b.text)
-            && (one.header.target == other.header.target || name(one) == name(other))
+            && (one.is_evacuation(), one.area()) == (other.is_evacuation(), other.area())
+            && (one.targets().eq(other.targets()) || names(one) == names(other))
     }
 
     /// Whether a list shows another in its place: the first of those that stand, or else the first.

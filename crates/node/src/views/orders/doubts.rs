@@ -1,7 +1,7 @@
 //! What a node says when it can't tell whether an order has ended. Each doubt lasts only until it can.
 
 use echelon_api::Doubt;
-use echelon_crdt::{Action, CommandId, Entry};
+use echelon_crdt::{CommandId, Entry};
 use echelon_incident::NodeId;
 
 use super::Listed;
@@ -22,7 +22,10 @@ impl Sources<'_> {
     pub(in crate::views) fn withheld_evacuations(&self) -> impl Iterator<Item = Listed<'_>> {
         let held = self.replicator.hearsay().withheld(self.now).filter(|&id| self.is_device && !self.own.inbox.has(id));
         held.filter_map(|id| self.in_full(id)).filter(|&(id, entry, body)| {
-            body.action == Action::Evacuate && !entry.is_dead() && self.replica.binds(id, entry, self.me)
+            body.action.is_evacuation()
+                && !entry.is_dead()
+                && self.replica.binds(id, entry, self.me)
+                && !self.own.is_spared(id, entry)
         })
     }
 }
@@ -37,6 +40,7 @@ impl View<'_> {
             self.expiry_unconfirmed(id),
             self.unconfirmed(id, entry),
             self.maybe_late(id),
+            self.maybe_outside(id, entry),
             self.not_sent_to_namesake(id, entry),
             unseen,
         ]
@@ -106,6 +110,13 @@ impl View<'_> {
         let text = "This order may have expired, or may still stand. The units have lost it, and only a radio says that \
                     it has expired. It is sent to no one meanwhile, so give it again if it should stand.";
         self.replica.is_only_said_expired(id).then(|| Doubt::new("expiry_unconfirmed", text))
+    }
+
+    fn maybe_outside(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
+        let text = "This order is for an area, and this radio has no fix from the last minute, so it can't tell where you are. \
+                    Act on it unless you are sure that you are outside.";
+        let is_blind = entry.area().is_some() && !entry.is_dead() && !self.own.has_recent_fix(self.now);
+        (is_blind && self.own.inbox.has(id)).then(|| Doubt::new("maybe_outside", text))
     }
 
     fn maybe_late(&self, id: CommandId) -> Option<Doubt> {

@@ -7,7 +7,7 @@
 
 use echelon_api::{ApiError, EventClass, NewCommand, NewEvent, NewUnit, Reply, Request, Revoked};
 use echelon_crdt::{CommandId, fingerprint};
-use echelon_incident::{NodeId, name};
+use echelon_incident::name;
 
 use super::{KeyHash, reused_key};
 use crate::client::Outcome;
@@ -71,11 +71,9 @@ impl Drafting<'_> {
             .filter(|(id, _)| id.stream.incarnation != self.incarnation)
             .filter_map(|(&id, entry)| Some((id, entry, entry.body.as_deref()?)))
             .find(|(id, entry, body)| has_mark(&Statement::of_command(*id, &entry.header, body), &body.signature))?;
-        let is_named =
-            |name: &str, node: NodeId| self.find(name).ok() == Some(self.replica.amendments.current_radio(node));
         let is_same = (order.kind, &order.text, order.expires_s)
             == (self.describe_action(&body.action).0, &body.text, entry.header.expires_s)
-            && is_named(&order.target, entry.header.target)
+            && self.is_same_audience(order, entry.header.target, body.action.audience())
             && order.to.as_deref().map(|to| self.find(to).ok()) == body.action.destination().map(Some);
         Some(if is_same { Ok(Reply::Issued(self.issued(id, entry))) } else { Err(reused_key()) })
     }

@@ -1,0 +1,49 @@
+//! Orders to a list and to an area, on five tiers of real processes.
+
+mod common;
+
+use common::{DEVICE, Incident};
+use serde_json::{Value, json};
+
+const MATE: &str = "d1-s1-c1-u2";
+const NEIGHBOUR: &str = "d1-s1-c2-u1";
+const UNLOCATED: &str = "d1-s1-c2-u2";
+
+/// As a desktop GIS exports a layer on Windows: with a byte order mark and altitudes, as a set of one polygon, and clockwise.
+fn export(ring: Value) -> String {
+    let feature =
+        json!({"type": "Feature", "properties": {}, "geometry": {"type": "MultiPolygon", "coordinates": [[ring]]}});
+    format!("\u{feff}{:#}", json!({"type": "FeatureCollection", "name": "drainage", "features": [feature]}))
+        .replace('\n', "\r\n")
+}
+
+#[test]
+fn an_area_and_a_list_are_previewed_evacuated_and_confirmed() {
+    let incident = Incident::whole();
+    let [a, b, c, d] = [[-121.3, 39.4, 0.0], [-121.3, 39.6, 0.0], [-121.2, 39.6, 0.0], [-121.2, 39.4, 0.0]];
+    let [area, bow_tie] = ["area.geojson", "bow-tie.geojson"].map(|name| incident.path(name));
+    std::fs::write(&area, export(json!([a, b, c, d, a]))).unwrap();
+    std::fs::write(&bow_tie, export(json!([a, c, b, d, a]))).unwrap();
+    let (area, bow_tie) = (area.display(), bow_tie.display());
+    for (device, lat) in [(DEVICE, 39.5), (MATE, 39.7), (NEIGHBOUR, 39.5)] {
+        incident.ok(&format!("emit --node {device} --position {lat},-121.25"));
+    }
+    incident.until("positions", |map| map["features"].as_array().unwrap().len() == 3);
+
+    let preview = incident.json(&format!("order evacuate ic --area {area} --preview"));
+    assert_eq!((&preview["inside"], &preview["maybe_inside"]), (&json!([DEVICE, NEIGHBOUR]), &json!([UNLOCATED])));
+    incident.refused(&format!("order evacuate ic --area {bow_tie}"), "crosses itself");
+    assert_eq!(incident.json("orders")["commands"], json!([]));
+
+    let shown = incident.ok(&format!("order evacuate d1-s1-c1 drainage --area {area} --wait"));
+    for part in ["1 of 1", "1 more say that they are outside", &format!("not in d1-s1-c1 (1):\n{NEIGHBOUR}")] {
+        assert!(shown.contains(part), "{shown}");
+    }
+    let shown = incident.ok(&format!("order notice d1-s1-c2 lunch --and {DEVICE} --wait"));
+    assert!(shown.contains("3 of 3"), "{shown}");
+    assert_eq!(incident.json(&format!("inbox {MATE}"))["entries"], json!([]));
+
+    incident.ok(&format!("emit --node {MATE} --position 39.5,-121.25"));
+    let inbox = incident.until(&format!("inbox {MATE}"), |inbox| inbox["entries"][0]["text"] == "drainage");
+    assert_eq!(inbox["entries"][0]["area"]["coordinates"][0][2], json!(c[..2]));
+}

@@ -1,0 +1,73 @@
+//! Whose word that it is outside an order's area can still be taken.
+//!
+//! A device says that once, and confirms the order as soon as it is bound. So its word holds only while such a receipt could
+//! have come: not while it is silent, nor just after it returns, as word of its presence can overtake the receipt.
+
+use std::collections::BTreeSet;
+
+use echelon_crdt::{Area, CommandId, Entry, IdSet, Receipts, SECOND, Time};
+use echelon_incident::NodeId;
+
+use super::Replica;
+
+/// By then, whatever a device did in its absence has crossed.
+const RECEIPT_TAKES: Time = 60 * SECOND;
+
+#[derive(Default)]
+pub struct Outsiders {
+    /// The orders to areas that the replica holds.
+    pub(super) orders: BTreeSet<CommandId>,
+    /// Those who have lately become present, after saying that they are outside one. Each waits for a position of that time or later.
+    returned: Vec<(Time, IdSet)>,
+}
+
+impl Replica {
+    pub fn orders_to_areas(&self) -> impl Iterator<Item = (CommandId, &Entry, &Area)> {
+        let entries = self.outsiders.orders.iter().filter_map(|id| self.commands.get_key_value(id));
+        entries.filter_map(|(&id, entry)| Some((id, entry, entry.area()?)))
+    }
+
+    fn said_outside(&self) -> IdSet {
+        IdSet::union(self.outsiders.orders.iter().filter_map(|id| self.receipts.get(id)?.rung(Receipts::OUTSIDE)))
+    }
+
+    /// These have become present.
+    pub(super) fn note_returned_outsiders(&mut self, devices: &IdSet) {
+        let returned = self.said_outside().intersection(devices);
+        self.outsiders.returned.extend((!returned.is_empty()).then_some((self.reviewed_at, returned)));
+    }
+
+    /// At every tick.
+    pub(super) fn review_returned_outsiders(&mut self) {
+        let mut returned = std::mem::take(&mut self.outsiders.returned);
+        if returned.is_empty() {
+            return;
+        }
+        let areas = Vec::from_iter(self.orders_to_areas().map(|(id, _, area)| (id, area.on_ground())));
+        returned.retain_mut(|(at, devices)| {
+            let is_accounted_for = |device| {
+                let fix = self.latest(device).1.fix.filter(|fix| fix.at >= Some(*at));
+                let mut unconfirmed = areas.iter().filter(|&&(id, _)| !self.has_receipt(id, Receipts::APPLIED, device));
+                fix.is_some_and(|fix| unconfirmed.all(|(_, area)| !area.takes_in(fix.point)))
+            };
+            *devices = devices.iter().filter(|&device| !is_accounted_for(NodeId(device))).collect();
+            !devices.is_empty() && self.reviewed_at < *at + RECEIPT_TAKES
+        });
+        self.outsiders.returned = returned;
+    }
+
+    /// Those who have said that they are outside some area, and may have gone in unheard.
+    pub fn doubted_outsiders(&self) -> IdSet {
+        let absent = self.said_outside().minus(&self.present).minus(&IdSet::of(self.me.0));
+        IdSet::union(self.outsiders.returned.iter().map(|(_, devices)| devices).chain([&absent]))
+    }
+
+    /// Those of `said` whose word holds. Silence says nothing of an order that had expired when they were last heard.
+    pub fn still_outside(&self, entry: &Entry, said: &IdSet) -> IdSet {
+        let expired_at = entry.expires_at().filter(|_| entry.expired);
+        let absent = said.minus(&self.present);
+        let outlasted = |&device: &u32| self.heard_at(NodeId(device)) > expired_at;
+        let outlasted = if expired_at.is_some() { absent.iter().filter(outlasted).collect() } else { IdSet::default() };
+        said.minus(&self.doubted_outsiders().minus(&outlasted)).minus(&self.amendments.contested())
+    }
+}

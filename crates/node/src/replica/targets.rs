@@ -1,0 +1,38 @@
+//! Whom an order names, whether it has one target or a list.
+
+use echelon_crdt::{CommandId, Entry, IdSet};
+use echelon_incident::NodeId;
+
+use super::Replica;
+
+impl Replica {
+    /// The units that it names, and the devices by their present radios.
+    pub fn targets_of(&self, entry: &Entry) -> impl Iterator<Item = NodeId> {
+        entry.targets().map(|target| self.amendments.current_radio(target))
+    }
+
+    pub fn units_named_by(&self, entry: &Entry) -> impl Iterator<Item = NodeId> {
+        entry.targets().filter(|&target| self.tree().is_unit(target))
+    }
+
+    /// Whichever radios on the roster have those names, wherever they are.
+    pub fn devices_named_by(&self, entry: &Entry) -> IdSet {
+        IdSet::union(self.targets_of(entry).filter(|&it| self.tree().is_device(it)).map(|device| self.members(device)))
+    }
+
+    pub fn members_of_targets(&self, entry: &Entry) -> IdSet {
+        match entry.list() {
+            Some(list) => {
+                let devices = self.on_roster(&list.intersection(&self.tree().devices()));
+                IdSet::union(self.units_named_by(entry).map(|unit| self.members(unit)).chain([devices]))
+            }
+            None => self.members(entry.header.target),
+        }
+    }
+
+    /// All that a new order is for, with its twins, if they are in any area that it has.
+    pub fn addressed_by(&self, id: CommandId, entry: &Entry) -> IdSet {
+        let namesakes = entry.targets().map(|target| self.members_of_rivals(target));
+        IdSet::union(namesakes.chain([self.bound_by(id, entry), self.leaving_under(id, entry)]))
+    }
+}
