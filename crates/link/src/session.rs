@@ -302,7 +302,12 @@ impl<T> Session<T> {
 
     /// How long it has gone unconfirmed, beyond the two round trips by which a working link's last confirmation can lag.
     pub fn unconfirmed_for(&self, now: Time) -> Time {
-        now - self.confirmed_at() - 2 * self.estimate.round_trip().unwrap_or(0)
+        now - self.confirmed_at() - 2 * self.estimate.round_trip().unwrap_or(0).max(self.estimate.period)
+    }
+
+    /// Whether the peer has shown that it heard our last frame.
+    pub fn is_all_confirmed(&self) -> bool {
+        self.outgoing.unconfirmed().0 == 0
     }
 
     /// How long past its usual wait the peer has left our frames unanswered.

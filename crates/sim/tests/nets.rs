@@ -91,8 +91,7 @@ fn devices_whose_receipts_die_with_their_head_dial_its_next_start() {
 }
 
 #[test]
-#[should_panic(expected = "after 60 s with a path")]
-fn open_devices_of_four_crews_on_one_slow_channel_show_as_present() {
+fn devices_of_four_crews_on_one_slow_channel_show_as_present() {
     let shared = "{ at_s = 0, do = 'share_channel', nodes = { tier = 'crew', count = 4 } }";
     for key_up_ms in [1, 10, 30, 60, 100, 150] {
         play(&format!("key_up_ms = {key_up_ms}"), &[shared]);

@@ -1,37 +1,29 @@
 //! One radio's part in a net: when it may send, and how much.
 
+mod caller;
+mod station;
+
 use echelon_incident::{NetSettings, NodeId, Role};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::floor::Floor;
-use crate::frame::{Call, Frame, Letter};
-use crate::load::{Load, Packed};
+use self::caller::REST;
+use self::station::BLIND_KNOCK_PERIOD;
+use crate::burst::Burst;
+use crate::floor::{Floor, caller_name};
+use crate::frame::{Frame, Letter};
+use crate::load::Load;
 use crate::parts::Parts;
 use crate::roll::{Reply, Roll};
-use crate::timing::Timing;
-use crate::{LONG_AGO, MILLISECOND, SECOND, Size, Time};
+use crate::timing::{Size, Timing};
+use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
-/// How long an idle caller rests between rounds.
-const REST: Time = 330 * MILLISECOND;
 /// The standby calls once it has heard nothing of the head's rounds for this long.
 const HEAD_SILENT_AFTER: Time = 1_800 * MILLISECOND;
-/// A child takes another net for its own once it has not heard its own for this long, for each caller that it hears.
+/// A child takes another net for its own once it has not heard its own for this long, or for far longer if they share a channel.
 const NET_LEFT_AFTER: Time = 3 * SECOND;
-/// A station that hears no call knocks about this often even so.
-const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
-/// A burst has so many frames of letters. With their copies it stays within the 2 kB that any modem queues.
-const BURST_FRAMES: usize = 4;
-const BURST_FRAMES_WITH_COPIES: usize = 8;
-/// If letters that were to be sent as one have come out different.
-const BURST_FRAMES_MAX: usize = 9;
-/// An order has to wait for a long turn to end, so only a backlog gets one.
-const OVERFLOWS_FOR_LONG_TURN: u8 = 3;
-/// A station takes one door in so many, by how often it has knocked in vain. The highest suits two whole crews that move at once.
-const KNOCK_ODDS: [u32; 9] = [1, 1, 1, 2, 3, 5, 8, 3, 8];
+const NET_LEFT_AFTER_MAX: Time = 25 * SECOND;
 const PERIOD_STEP: Time = 250 * MILLISECOND;
-/// After so many turns in a row with nothing heard, someone is likely to be talking, and the radio keeps all that it is given.
-const HUSHED_AFTER_TURNS: usize = 10;
 
 /// How much the owner wants the air.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,11 +31,25 @@ pub enum Need {
     /// Whatever it has can wait for a routine turn.
     #[default]
     None,
+    /// It could use air that no one else wants.
+    Spare,
     Soon,
     /// A mayday, say. A station knocks at once.
     Urgent,
     /// A caller cuts into the round.
     Order,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Slot {
+    /// The start of a caller's burst, and each later part of a long one.
+    Burst,
+    Sequel,
+    /// It has no room at all.
+    Knock,
+    /// A station's turn that is shorter than it wished, for a roll call.
+    Brief,
+    Turn,
 }
 
 /// Leave to send now. Fill its load, and give it to [`Access::send`].
@@ -52,8 +58,13 @@ pub struct Grant {
     pub load: Load,
     /// Whose round it is.
     pub caller: NodeId,
-    /// For a station's turn, its size. A knock has no room at all.
-    pub size: Option<Size>,
+    pub slot: Slot,
+    /// Whether a caller should keep its burst short, as it has had more of the air than its stations, and they are waiting.
+    pub is_tight: bool,
+    /// For a station, how long it lasts.
+    length: Time,
+    /// For a caller, whether it is for an order, and the turns that follow if the burst ends with it.
+    is_order: bool,
     turns: Option<Vec<(NodeId, Size)>>,
 }
 
@@ -72,8 +83,8 @@ pub struct Access {
     home: NodeId,
     net: NodeId,
     caller: NodeId,
-    /// When a call of that net was last heard, and when anything of its head's rounds was.
-    called_at: Time,
+    /// When the radio seems to have left that net, unless it hears more of it, and when it last heard anything of its head's rounds.
+    leaves_at: Time,
     head_heard_at: Time,
     need: Need,
     is_lost: bool,
@@ -86,10 +97,14 @@ pub struct Access {
     turn_had_at: Time,
     sent_until: Time,
     wish: Size,
-    /// Whether our last turn asked for another.
-    has_asked: bool,
-    /// How many turns in a row have been too small.
-    overflows: u8,
+    backlog_bytes: usize,
+    /// How soon our last turn asked for another.
+    asked: Need,
+    /// How many doors the last call had, and whether it was for receipts.
+    doors: u8,
+    is_roll_call: bool,
+    /// How many of the standby's calls we have heard since any frame of the head's.
+    calls_without_head: u8,
     /// How often we have knocked since our last turn.
     knocks: u32,
     blind_knock_at: Time,
@@ -100,12 +115,17 @@ pub struct Access {
     /// When our last burst has left the air, and when its round ends.
     burst_until: Time,
     round_until: Time,
-    /// The longest turn of that round.
-    longest_turn: Time,
-    /// The turns that we have given since anyone was heard.
+    /// When a round last had several doors.
+    doors_at: Time,
+    /// When we last had air to spare, and whether the last call said that this was long ago.
+    rested_at: Time,
+    is_crowded: bool,
+    /// By how much our bursts have been longer than the turns, while stations have been waiting.
+    owed: Time,
+    /// When anyone was last heard, and the turns that we have given since.
+    heard_at: Time,
     unheard_turns: usize,
-    /// The parts of a long letter that did not fit in its burst.
-    sequel: Vec<Packed>,
+    burst: Burst,
 }
 
 impl Access {
@@ -119,7 +139,7 @@ impl Access {
             home,
             net: home,
             caller: home,
-            called_at: now,
+            leaves_at: now + timing.scaled(NET_LEFT_AFTER),
             head_heard_at: now,
             need: Need::None,
             is_lost: false,
@@ -128,20 +148,27 @@ impl Access {
             next_door: None,
             turn_had_at: now,
             sent_until: now,
-            wish: Size::Full,
-            has_asked: false,
-            overflows: 0,
+            wish: Size::FRAME,
+            backlog_bytes: 0,
+            asked: Need::None,
+            doors: 1,
+            is_roll_call: false,
+            calls_without_head: 0,
             knocks: 0,
             blind_knock_at: now + timing.scaled(BLIND_KNOCK_PERIOD),
             period: timing.scaled(SECOND),
-            roll: Roll::new(timing, timing.scaled(routine)),
+            roll: Roll::new(timing, routine),
             // It listens first, as its standby may be calling.
             floor: Floor::new(timing, now + timing.scaled(random.random_range(REST / 2..2 * REST))),
             burst_until: LONG_AGO,
             round_until: now,
-            longest_turn: 0,
+            doors_at: now,
+            rested_at: now,
+            is_crowded: false,
+            owed: 0,
+            heard_at: now,
             unheard_turns: 0,
-            sequel: Vec::new(),
+            burst: Burst::default(),
             random,
         }
     }
@@ -164,8 +191,28 @@ impl Access {
         self.period
     }
 
+    /// Whether the net has long had no air to spare.
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
     pub fn set_need(&mut self, need: Need) {
         self.need = need;
+    }
+
+    /// How many bytes of letters a station expects to have for its next turn.
+    pub fn set_backlog(&mut self, bytes: usize) {
+        self.backlog_bytes = bytes;
+    }
+
+    /// The share of frames that are lost between this caller and its stations.
+    pub fn loss(&self) -> f64 {
+        self.roll.loss()
+    }
+
+    /// How long so many bytes are on the air.
+    pub fn air_time(&self, bytes: usize) -> Time {
+        self.timing.air(bytes)
     }
 
     /// Whether this child wants turns from the standby, as its head does not serve it.
@@ -176,7 +223,7 @@ impl Access {
     /// The longest letter that a full frame takes, whoever it is from and to.
     pub fn letter_bytes(&self) -> usize {
         let far = NodeId((1 << 21) - 1);
-        Load::new(1, self.timing.frame_bytes - Frame { net: far, from: far, ..self.frame() }.length()).room(Some(far))
+        Load::new(1, self.timing.frame_bytes, Frame { net: far, from: far, ..self.frame() }.length()).room(Some(far))
     }
 
     /// Gives turns to a station that has yet to ask for one.
@@ -220,30 +267,46 @@ impl Access {
     }
 
     fn stands_in_at(&self) -> Time {
-        self.head_heard_at + self.timing.scaled(HEAD_SILENT_AFTER) * (self.floor.callers() - 1).max(1)
+        self.head_heard_at + self.timing.scaled(HEAD_SILENT_AFTER) * (1 + 2 * self.floor.callers_beside(self.net))
     }
 
     /// `None` for what is not a frame of ours. A child only joins a net whose head `may_serve` it.
     pub fn hear(&mut self, now: Time, bytes: &[u8], may_serve: impl Fn(NodeId) -> bool) -> Option<Heard> {
         let frame = Frame::parse(bytes)?;
-        let has_left = now - self.called_at > self.timing.scaled(NET_LEFT_AFTER).max(2 * self.period);
+        let has_left = now > self.leaves_at;
         if self.role == Role::Child && frame.call.is_some() && (frame.net == self.home || has_left) {
             let net = if may_serve(frame.net) { frame.net } else { self.net };
             if std::mem::replace(&mut self.net, net) != net {
-                (self.turn_had_at, self.knocks) = (LONG_AGO, 0);
+                (self.turn_had_at, self.knocks, self.calls_without_head) = (LONG_AGO, 0, 0);
             }
         }
         let (is_ours, until) = (frame.net == self.net, now + Time::from(frame.taken) * self.timing.step());
-        let is_in_our_round = is_ours && frame.call.is_none() && now <= self.round_until;
+        if is_ours && (frame.role != Role::Child || frame.taken > 0) {
+            let wait =
+                self.timing.scaled(NET_LEFT_AFTER).max(self.period) * (1 + 2 * self.floor.callers_beside(self.net));
+            self.leaves_at = now + wait.min(NET_LEFT_AFTER_MAX);
+        }
+        let is_in_our_round = is_ours && frame.call.is_none() && frame.role != Role::Head && now <= self.round_until;
         if !is_in_our_round {
             self.floor.taken_until = self.floor.taken_until.max(until);
         }
         if is_ours && (frame.role == Role::Head || (frame.taken > 0 && now > self.round_until + self.period)) {
             self.head_heard_at = now;
         }
-        self.unheard_turns = 0;
+        if is_ours && frame.role == Role::Head && self.role != Role::Head {
+            self.calls_without_head = 0;
+            self.roll.keep_only_lost();
+            if self.roll.present() == 0 {
+                self.burst.cut();
+            }
+        }
+        (self.heard_at, self.unheard_turns) = (now, 0);
         if let Some(call) = &frame.call {
-            self.floor.hear_call(now, caller_name(&frame), call.next == Some(self.name()), self.random.random());
+            self.floor.hear_call(now, caller_name(&frame), call.next, self.name(), self.random.random());
+            // A standby that does not know that its head is there leaves it no pause, so the head takes its last door.
+            if is_ours && self.role == Role::Head && call.next.is_none() {
+                self.floor.take_at(until - self.timing.door() - 2 * self.timing.delay);
+            }
             // Whoever has cut in, the rest of the last round is void.
             self.turn = None;
             if is_ours && self.role != Role::Head {
@@ -269,73 +332,10 @@ impl Access {
         caller_name(&self.frame())
     }
 
-    /// Finds our turn in a call, or else its door.
-    fn follow(&mut self, now: Time, caller: NodeId, call: &Call) {
-        (self.called_at, self.period) = (now, Time::from(call.period.max(1)) * PERIOD_STEP);
-        self.caller = caller;
-        self.put_off_blind_knock(now);
-        let place = call.turns.iter().position(|&(station, _)| station == self.me);
-        let before = call.turns[..place.unwrap_or(call.turns.len())].iter();
-        let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + Time::from(call.gap_ms) * MILLISECOND).sum();
-        let is_eager = place.is_none() && self.need >= Need::Urgent && self.knocks == 0 && call.doors > 1;
-        let door = if place.is_none() && !is_eager { self.random.random_range(0..call.doors.max(1)) } else { 0 };
-        let wait = wait + Time::from(door) * (self.timing.door() + Time::from(call.gap_ms) * MILLISECOND);
-        let at = now + Time::from(call.lead_ms) * MILLISECOND + wait;
-        self.next_door = is_eager.then(|| at + self.timing.door() + Time::from(call.gap_ms) * MILLISECOND);
-        // The first turn may have begun just before the call's last copy is heard.
-        self.turn = (at >= self.sent_until).then(|| (at, place.map(|place| call.turns[place].1), caller));
-    }
-
-    fn put_off_blind_knock(&mut self, now: Time) {
-        let wait = self.timing.scaled(BLIND_KNOCK_PERIOD).max(2 * self.period);
-        self.blind_knock_at = now + self.random.random_range(wait..2 * wait);
-    }
-
-    fn wants_door(&self, at: Time) -> bool {
-        let waited = at - self.turn_had_at;
-        match self.need {
-            Need::Urgent | Need::Order => true,
-            Need::Soon if !self.has_asked => waited > self.period,
-            Need::Soon => waited > 3 * self.period,
-            Need::None => waited > self.timing.scaled(3 * SECOND) + 3 * self.period,
-        }
-    }
-
-    /// When we next begin a round.
-    fn round_at(&self) -> Option<Time> {
-        let from = match self.role {
-            Role::Child => return None,
-            Role::Standby if self.net == self.me => return None,
-            Role::Standby if self.roll.present() == 0 => self.stands_in_at(),
-            Role::Standby | Role::Head => LONG_AGO,
-        };
-        let is_busy = self.need > Need::None || self.roll.is_pressing(self.round_until) || self.floor.callers() > 1;
-        let rest = match () {
-            () if self.need == Need::Order => return Some(from.max(self.burst_until)),
-            () if self.is_hushed() => self.timing.scaled(REST) + self.floor.jitter(),
-            () if is_busy || self.has_sequel() => 0,
-            () => self.timing.scaled(REST) + self.floor.jitter() / 4,
-        };
-        Some(self.floor.free_at(self.round_until).max(self.round_until + rest).max(from))
-    }
-
-    fn has_sequel(&self) -> bool {
-        !self.sequel.is_empty()
-    }
-
-    /// Sends no more of a long letter that is under way.
-    pub fn drop_sequel(&mut self) {
-        self.sequel = Vec::new();
-    }
-
-    fn is_hushed(&self) -> bool {
-        self.unheard_turns >= HUSHED_AFTER_TURNS + self.roll.in_round()
-    }
-
     /// When [`Self::grant`] may next give something.
     pub fn due(&self) -> Time {
         let turn = self.turn.filter(|&(at, size, _)| size.is_some() || self.wants_door(at)).map(|(at, ..)| at);
-        let other = if self.role == Role::Child { self.blind_knock_at } else { self.round_at().unwrap_or(Time::MAX) };
+        let other = if self.is_lost { self.blind_knock_at } else { self.round_at().unwrap_or(Time::MAX) };
         turn.map_or(other, |at| at.min(other))
     }
 
@@ -344,38 +344,20 @@ impl Access {
             // Too late a start would spoil the next turn too.
             Some((at, Some(size), caller)) if now - at < self.timing.scaled(40 * MILLISECOND) => (caller, Some(size)),
             Some((at, None, caller)) if now - at < self.timing.door() && self.knocks_now(at) => (caller, None),
-            _ if self.round_at().is_some_and(|at| at <= now) => (self.me, None),
-            _ if self.role == Role::Child && self.blind_knock_at <= now => (self.net, None),
+            _ if self.round_at().is_some_and(|at| at <= now) => return Some(self.grant_burst(now)),
+            _ if self.is_lost && self.blind_knock_at <= now => (self.net, None),
             _ => return None,
         };
-        let (frames, bytes) = match size {
-            Some(size) => self.timing.frames(size),
-            None if caller == self.me && (self.need == Need::Order || !(self.is_hushed() || self.has_sequel())) => {
-                (BURST_FRAMES, self.timing.frame_bytes)
+        let (slot, length) = match size {
+            Some(size) if self.is_roll_call && size < self.wish.min(Size::FRAME) => {
+                (Slot::Brief, self.timing.turn(size))
             }
-            None => (0, self.timing.frame_bytes),
+            Some(size) => (Slot::Turn, self.timing.turn(size)),
+            None => (Slot::Knock, self.timing.door()),
         };
-        if caller == self.me && now < self.round_until {
-            self.unheard_turns = 0;
-            self.roll.excuse(now - self.longest_turn);
-        }
-        Some(Grant { load: Load::new(frames, bytes - self.frame().length()), caller, size, turns: None })
-    }
-
-    /// Many may want one door, so knocks that bring no turn make the next less likely, for a while.
-    fn knocks_now(&mut self, at: Time) -> bool {
-        let odds = KNOCK_ODDS[(self.knocks as usize).min(KNOCK_ODDS.len() - 2 + self.knocks as usize % 2)];
-        self.wants_door(at) && self.random.random_ratio(1, odds)
-    }
-
-    /// For a round of ours, settles who has a turn in it. Those stations take all that is not acknowledged by then for lost.
-    pub fn plan(&mut self, now: Time, grant: &mut Grant) -> Vec<NodeId> {
-        // A station that answered in the middle of a long letter would seem to have lost it.
-        let is_long = grant.load.frames() > BURST_FRAMES_WITH_COPIES && grant.load.has_parts();
-        let is_midway = is_long || (self.sequel.len() > BURST_FRAMES_WITH_COPIES && grant.load.is_empty());
-        let mut turns = if grant.caller == self.me && !is_midway { self.roll.plan(now) } else { Vec::new() };
-        turns.truncate(if self.is_hushed() { 2 } else { usize::MAX });
-        grant.turns.insert(turns).iter().map(|&(station, _)| station).collect()
+        let (frames, bytes) = size.map_or((0, self.timing.frame_bytes), |size| self.timing.frames(size));
+        let load = Load::new(frames, bytes, self.frame().length());
+        Some(Grant { load, caller, slot, is_tight: false, length, is_order: false, turns: None })
     }
 
     fn frame(&self) -> Frame {
@@ -383,104 +365,22 @@ impl Access {
             net: self.net,
             from: self.me,
             role: self.role,
-            wish: if self.need >= Need::Urgent && self.overflows == 0 { Size::Short } else { self.wish },
-            has_more: self.need > Need::None,
+            wish: self.wish,
+            need: self.need,
             is_lost: self.is_lost,
+            is_first: false,
             taken: 0,
             call: None,
             letters: Vec::new(),
         }
     }
 
-    /// The frames to hand to the radio, all at once. `has_rest` is whether anything found no room.
-    pub fn send(&mut self, now: Time, mut grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
-        if grant.caller == self.me {
-            if grant.turns.is_none() {
-                self.plan(now, &mut grant);
-            }
-            return self.call(now, grant.load, grant.turns.unwrap_or_default());
+    /// The frames to hand to the radio, all at once. `has_rest` is whether anything found no room in a station's turn.
+    pub fn send(&mut self, now: Time, grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
+        match grant.slot {
+            Slot::Burst | Slot::Sequel => self.send_burst(now, grant),
+            Slot::Knock | Slot::Brief | Slot::Turn => self.send_turn(now, grant, has_rest),
         }
-        self.put_off_blind_knock(now);
-        self.sent_until = now + grant.size.map_or(self.timing.door(), |size| self.timing.turn(size));
-        let is_light = grant.load.bytes() + self.frame().length() < self.timing.frames(Size::Medium).1;
-        if grant.size > Some(Size::Short) {
-            self.overflows = if has_rest { self.overflows.saturating_add(1) } else { 0 };
-        }
-        self.wish = match grant.size {
-            Some(Size::Short) | None => self.wish,
-            Some(_) if self.overflows >= OVERFLOWS_FOR_LONG_TURN => Size::Long,
-            Some(_) if has_rest => Size::Full,
-            Some(_) if is_light => Size::Medium,
-            Some(_) => Size::Full,
-        };
-        let mut frames = vec![Frame { has_more: grant.size.is_none() || self.need > Need::None, ..self.frame() }];
-        self.knocks += 1;
-        // A first knock for something urgent is made again at the next door.
-        let next_door = self.next_door.take().filter(|_| grant.size.is_none() && self.knocks == 1);
-        self.turn = next_door.filter(|&at| at > now).map(|at| (at, None, grant.caller));
-        if let Some(size) = grant.size {
-            (self.turn_had_at, self.knocks) = (now, 0);
-            frames[0].has_more |= has_rest && size > Size::Short;
-            self.has_asked = frames[0].has_more;
-            if !grant.load.is_empty() {
-                let count = if grant.load.fits_twice() { 2 } else { grant.load.first_frames() };
-                let packed = grant.load.into_frames().take(count);
-                frames = packed.map(|letters| Frame { letters, ..frames[0].clone() }).collect();
-            }
-        }
-        self.stamp(now, frames, 0, self.floor.taken_until)
-    }
-
-    fn call(&mut self, now: Time, load: Load, turns: Vec<(NodeId, Size)>) -> Vec<Vec<u8>> {
-        let (timing, gap) = (self.timing, self.roll.gap());
-        let next = self.floor.hand_on(now, self.name(), self.random.random());
-        self.period = (self.roll.rotation() * self.floor.callers()).max(self.roll.wait);
-        let period = u8::try_from(self.period / PERIOD_STEP + 1).unwrap_or(u8::MAX);
-        let doors = 1 + u8::from(turns.len() > 3 || turns.is_empty()) + self.roll.doors_for_newcomers(now);
-        // Until the true lead is known, one that is as long on the air stands in for it.
-        let call = Call { lead_ms: 1 << 13, gap_ms: (gap / MILLISECOND) as u8, period, doors, next, turns };
-        let count =
-            if load.has_parts() { 0 } else { load.first_frames() }.clamp(BURST_FRAMES_WITH_COPIES, BURST_FRAMES_MAX);
-        if !load.is_empty() {
-            let kept = if load.has_parts() { usize::MAX } else { count };
-            self.sequel = load.into_frames().take(kept).collect();
-        }
-        let later = self.sequel.split_off(self.sequel.len().min(count));
-        let packed = std::mem::replace(&mut self.sequel, later);
-        if self.has_sequel() {
-            // Stations must not take the wait for a failure of their head.
-            self.roll.wait = self.roll.wait.max(5 * self.roll.rotation() / 2);
-        }
-        let with_call = |letters| {
-            let frame = Frame { letters, call: Some(call.clone()), ..self.frame() };
-            if frame.length() <= timing.frame_bytes { frame } else { Frame { call: None, ..frame } }
-        };
-        let mut frames: Vec<Frame> = packed.into_iter().map(with_call).collect();
-        let copies = match call.turns.len() {
-            _ if self.is_hushed() => 1,
-            _ if next.is_some() => 3,
-            0 => 1,
-            1..=3 => 2,
-            _ => 3,
-        };
-        let carried = frames.iter().filter(|frame| frame.call.is_some()).count();
-        frames.extend((carried..copies).map(|_| with_call(Vec::new())));
-
-        // If we cut in, our radio waits for the turn that is on the air, and the next station's waits for us.
-        let hole = match () {
-            () if now < self.round_until => self.longest_turn,
-            () if now < self.floor.taken_until => timing.turn(Size::Full),
-            () => 0,
-        };
-        let air: Time = frames.iter().map(|frame| timing.air(frame.length().max(Frame::BYTES_MIN))).sum();
-        let ends = now + timing.key_up + air;
-        let door = self.roll.call(now, &call.turns, ends + hole + 2 * timing.delay);
-        (self.burst_until, self.round_until) =
-            (ends + 2 * hole, door + Time::from(doors) * (timing.door() + gap) + hole / 2);
-        self.longest_turn = call.turns.iter().map(|&(_, size)| timing.turn(size)).max().unwrap_or(0);
-        self.unheard_turns += call.turns.len();
-        self.turn = None;
-        self.stamp(now, frames, ends + hole + timing.delay, self.round_until)
     }
 
     /// Has each frame say how long after it the first turn begins, and the round ends.
@@ -497,9 +397,4 @@ impl Access {
         };
         frames.into_iter().map(stamp).collect()
     }
-}
-
-/// A relay may call on one channel both as a head and as a standby, so each role has a name of its own.
-fn caller_name(frame: &Frame) -> NodeId {
-    NodeId(frame.net.0 << 1 | u32::from(frame.role == Role::Standby))
 }

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Role};
 
+use crate::frame::Frame;
 use crate::timing::Timing;
 use crate::{MILLISECOND, SECOND, Time};
 
@@ -16,12 +17,19 @@ const RIVALS_MAX: usize = 64;
 /// By then, two frames of the caller that was named would have been heard.
 const HANDED_OVER_WITHIN: Time = 300 * MILLISECOND;
 
+/// A relay may call on one channel both as a head and as a standby, so each role has a name of its own.
+pub(crate) fn caller_name(frame: &Frame) -> NodeId {
+    NodeId(frame.net.0 << 1 | u32::from(frame.role == Role::Standby))
+}
+
 pub(crate) struct Floor {
     timing: Timing,
     /// The other callers, and when each was last heard to call.
     rivals: BTreeMap<NodeId, Time>,
     /// When the last round of another's ends.
     pub taken_until: Time,
+    /// The caller that the last call named, and who made that call.
+    named: Option<(NodeId, NodeId)>,
     is_ours_next: bool,
     /// From 0 to 1, drawn again for each round.
     luck: f64,
@@ -29,11 +37,24 @@ pub(crate) struct Floor {
 
 impl Floor {
     pub fn new(timing: Timing, taken_until: Time) -> Self {
-        Self { timing, rivals: BTreeMap::new(), taken_until, is_ours_next: true, luck: 0.0 }
+        Self { timing, rivals: BTreeMap::new(), taken_until, named: None, is_ours_next: true, luck: 0.0 }
     }
 
     pub fn callers(&self) -> Time {
         self.rivals.len() as Time + 1
+    }
+
+    /// Those of other nets.
+    pub fn callers_beside(&self, net: NodeId) -> Time {
+        self.rivals.keys().filter(|name| name.0 >> 1 != net.0).count() as Time
+    }
+
+    /// A standby that lets its round go by has no more to do.
+    fn pass_on(&mut self, from: NodeId, next: Option<NodeId>) {
+        let last = std::mem::replace(&mut self.named, next.map(|next| (next, from)));
+        if let Some((named, _)) = last.filter(|&(named, by)| named.0 & 1 == 1 && ![named, by].contains(&from)) {
+            self.rivals.remove(&named);
+        }
     }
 
     fn forget_stopped(&mut self, now: Time) {
@@ -41,18 +62,27 @@ impl Floor {
         self.rivals.retain(|_, at| now - *at < lasts);
     }
 
-    pub fn hear_call(&mut self, now: Time, from: NodeId, is_ours_next: bool, luck: f64) {
+    pub fn hear_call(&mut self, now: Time, from: NodeId, next: Option<NodeId>, me: NodeId, luck: f64) {
+        self.pass_on(from, next);
         self.forget_stopped(now);
         if self.rivals.len() < RIVALS_MAX || self.rivals.contains_key(&from) {
             self.rivals.insert(from, now);
         }
-        (self.is_ours_next, self.luck) = (is_ours_next, luck);
+        (self.is_ours_next, self.luck) = (next == Some(me), luck);
+    }
+
+    pub fn take_at(&mut self, at: Time) {
+        (self.taken_until, self.is_ours_next) = (at, true);
     }
 
     /// For a round of ours. Returns who is next.
     pub fn hand_on(&mut self, now: Time, me: NodeId, luck: f64) -> Option<NodeId> {
         self.forget_stopped(now);
+        // Our own last call is no copy of this one.
+        self.named = self.named.map(|(named, _)| (named, named));
+        self.pass_on(me, None);
         let next = self.rivals.range(me..).chain(&self.rivals).map(|(&id, _)| id).next();
+        self.pass_on(me, next);
         (self.is_ours_next, self.luck) = (next.is_none(), luck);
         next
     }

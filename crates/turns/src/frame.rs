@@ -3,7 +3,11 @@
 use echelon_incident::{NodeId, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::Size;
+use crate::Need;
+use crate::timing::Size;
+
+/// In place of its role.
+const LOST_CHILD: u8 = 3;
 
 /// Sealed bytes for one station, or with no addressee for all who can read them.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,6 +36,10 @@ pub(crate) struct Call {
     pub period: u8,
     /// How many follow the turns.
     pub doors: u8,
+    /// Whether the caller has long had no air to spare.
+    pub is_crowded: bool,
+    /// Whether short turns are for receipts alone.
+    pub is_roll_call: bool,
     /// The caller that has the channel after this round.
     pub next: Option<NodeId>,
     pub turns: Vec<(NodeId, Size)>,
@@ -43,11 +51,13 @@ pub(crate) struct Frame {
     pub net: NodeId,
     pub from: NodeId,
     pub role: Role,
-    /// The turn that the sender would like next, and whether it would like that soon.
+    /// The turn that the sender would like next, and how soon.
     pub wish: Size,
-    pub has_more: bool,
+    pub need: Need,
     /// Whether the sender's head is not serving it, so that the standby should.
     pub is_lost: bool,
+    /// Whether it begins a station's turn.
+    pub is_first: bool,
     /// How long the round lasts from when this frame is heard, in steps.
     pub taken: u8,
     pub call: Option<Call>,
@@ -96,20 +106,40 @@ impl Call {
     fn write(&self, bytes: &mut Vec<u8>) {
         let mut last = 0;
         let step = |&(station, size): &(NodeId, Size)| {
-            (i64::from(station.0) - std::mem::replace(&mut last, station.0.into())) << 2 | size as i64
+            (i64::from(station.0) - std::mem::replace(&mut last, station.0.into())) << Size::BITS | i64::from(size.0)
         };
         let steps: Vec<i64> = self.turns.iter().map(step).collect();
-        put(bytes, (self.lead_ms, self.gap_ms, self.period, self.doors, code(self.next), steps));
+        put(
+            bytes,
+            (
+                self.lead_ms,
+                self.gap_ms,
+                self.period,
+                self.doors << 2 | u8::from(self.is_roll_call) << 1 | u8::from(self.is_crowded),
+                code(self.next),
+                steps,
+            ),
+        );
     }
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
-        let (lead_ms, gap_ms, period, doors, next, steps): (_, _, _, _, _, Vec<i64>) = take(bytes)?;
+        let (lead_ms, gap_ms, period, doors, next, steps): (_, _, _, u8, _, Vec<i64>) = take(bytes)?;
         let mut last = 0u32;
         let turn = |step: i64| {
-            last = last.wrapping_add((step >> 2) as u32);
-            (NodeId(last), Size::ALL[(step & 3) as usize])
+            last = last.wrapping_add((step >> Size::BITS) as u32);
+            (NodeId(last), Size(step as u8 & Size::MAX.0))
         };
-        Some(Self { lead_ms, gap_ms, period, doors, next: node(next), turns: steps.into_iter().map(turn).collect() })
+        let (doors, is_roll_call, is_crowded) = (doors >> 2, doors & 2 == 2, doors & 1 == 1);
+        Some(Self {
+            lead_ms,
+            gap_ms,
+            period,
+            doors,
+            is_crowded,
+            is_roll_call,
+            next: node(next),
+            turns: steps.into_iter().map(turn).collect(),
+        })
     }
 }
 
@@ -119,10 +149,12 @@ impl Frame {
     const CHECK_BYTES: usize = 2;
 
     fn unpadded(&self) -> Vec<u8> {
-        let flags = u8::from(self.has_more) | u8::from(self.is_lost) << 1 | u8::from(self.call.is_some()) << 2;
         // With an odd first byte, no modem takes it for AX.25.
-        let mut bytes = vec![1 | (self.role as u8) << 1 | (self.wish as u8) << 3 | flags << 5];
-        put(&mut bytes, (self.net, self.from, self.taken));
+        let role = if self.is_lost { LOST_CHILD } else { self.role as u8 };
+        let first = 1 | role << 1 | u8::from(self.call.is_some()) << 3 | self.wish.0 << 4;
+        let flags = (self.need.min(Need::Urgent) as u64) << 1 | u64::from(self.is_first);
+        let mut bytes = vec![first];
+        put(&mut bytes, (u64::from(self.net.0) << 3 | flags, self.from, self.taken));
         self.call.iter().for_each(|call| call.write(&mut bytes));
         self.letters.iter().for_each(|(letter, part)| letter.write(*part, &mut bytes));
         bytes
@@ -142,16 +174,18 @@ impl Frame {
 
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (mut bytes, _) = bytes.split_last_chunk().filter(|&(body, sum)| check(body) == *sum)?;
-        let (first, net, from, taken): (u8, _, _, _) = take(&mut bytes)?;
-        let [is_ours, has_more, is_lost, has_call] = [0, 5, 6, 7].map(|bit| first >> bit & 1 == 1);
-        let role = *Role::ALL.get(usize::from(first >> 1 & 3)).filter(|_| is_ours)?;
+        let (first, flags, from, taken): (u8, u64, _, _) = take(&mut bytes)?;
+        let (net, is_first) = (NodeId((flags >> 3) as u32), flags & 1 == 1);
+        let need = [Need::None, Need::Spare, Need::Soon, Need::Urgent][(flags >> 1 & 3) as usize];
+        let [is_ours, has_call] = [0, 3].map(|bit| first >> bit & 1 == 1);
+        let role = is_ours.then_some(first >> 1 & 3)?;
+        let (is_lost, role) = (role == LOST_CHILD, *Role::ALL.get(usize::from(role)).unwrap_or(&Role::Child));
         let call = if has_call { Some(Call::read(&mut bytes)?) } else { None };
         let mut letters = Vec::new();
         while let Some(head) = take::<u64>(&mut bytes).and_then(|head| head.checked_sub(1)) {
             let part = if head & 1 == 1 { Some(take(&mut bytes)?) } else { None };
             letters.push((Letter { to: node(head >> 1), bytes: take::<&[u8]>(&mut bytes)?.to_vec() }, part));
         }
-        let wish = Size::ALL[usize::from(first >> 3 & 3)];
-        Some(Self { net, from, role, wish, has_more, is_lost, taken, call, letters })
+        Some(Self { net, from, role, wish: Size(first >> 4), need, is_lost, is_first, taken, call, letters })
     }
 }

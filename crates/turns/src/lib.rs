@@ -4,10 +4,11 @@
 //! that follow, and ends with a *door*: a short turn in which anyone may *knock* to ask for a real one. An order does not wait for
 //! the round to end. Callers that share a channel hand it to each other by name.
 //!
-//! Nothing is queued here but the rest of a long letter. [`Access`] gives a [`Grant`] of air, and its owner fills that with *letters* at once. Nothing here is
+//! Nothing is queued here but the rest of a long burst. [`Access`] gives a [`Grant`] of air, and its owner fills that with *letters* at once. Nothing here is
 //! authenticated either, so a forged frame can waste air as a jammer can, and nothing more may rest on it.
 
 mod access;
+mod burst;
 mod floor;
 mod frame;
 mod load;
@@ -15,12 +16,11 @@ mod parts;
 mod roll;
 mod timing;
 
-pub use access::{Access, Grant, Heard, Need};
+pub use access::{Access, Grant, Heard, Need, Slot};
 pub use frame::Letter;
 pub use load::Load;
 pub use parts::PARTS_MAX;
 pub use roll::Reply;
-pub use timing::Size;
 
 /// Microseconds on the owner's clock.
 pub type Time = i64;

@@ -3,21 +3,22 @@
 use echelon_incident::NodeId;
 
 use crate::frame::{Letter, Part};
-use crate::parts::cut;
+use crate::parts::{cut, enough};
+use crate::timing::RADIO_HEADER_BYTES;
 
 /// The most that an address, a length and a part's numbering take.
 const WRAPPING_BYTES_MAX: usize = 11;
-/// The radio's header and our own.
-const FRAME_OVERHEAD_BYTES: usize = 37;
 
 pub(crate) type Packed = Vec<(Letter, Option<Part>)>;
 
 /// The letters of one transmission.
 #[derive(Debug)]
 pub struct Load {
-    /// How many frames were granted, and the room for letters in each.
-    frames_max: usize,
+    /// The air that was granted, without any copies, and the room for letters in a frame.
+    granted_bytes: usize,
     frame_room: usize,
+    /// What each frame takes on the air beside its letters.
+    overhead_bytes: usize,
     /// The frames with each letter's first copy, then those with second copies, and so on. Each has the room that is left.
     passes: Vec<Vec<(Packed, usize)>>,
 }
@@ -28,29 +29,39 @@ fn first_open(frames: &[(Packed, usize)], to: Option<NodeId>) -> usize {
 }
 
 impl Load {
-    pub(crate) fn new(frames_max: usize, frame_room: usize) -> Self {
-        Self { frames_max, frame_room, passes: vec![Vec::new()] }
+    pub(crate) fn new(frames: usize, frame_bytes: usize, header_bytes: usize) -> Self {
+        let (frame_room, overhead_bytes) = (frame_bytes - header_bytes, header_bytes + RADIO_HEADER_BYTES);
+        Self {
+            granted_bytes: frames * (frame_room + overhead_bytes),
+            frame_room,
+            overhead_bytes,
+            passes: vec![Vec::new()],
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.passes[0].is_empty()
     }
 
-    /// How many of the granted frames have nothing in them yet.
-    pub fn frames_left(&self) -> usize {
-        self.frames_max.saturating_sub(self.passes[0].len())
+    fn used_bytes(&self) -> usize {
+        self.bytes() + self.first_frames() * self.overhead_bytes
     }
 
-    /// For a caller, whose burst may always take one frame more for what must go.
-    pub fn make_room(&mut self) {
-        self.frames_max = self.frames_max.max(self.passes[0].len() + 1);
+    /// How many more full frames the grant has air for.
+    pub fn frames_left(&self) -> usize {
+        self.granted_bytes.saturating_sub(self.used_bytes()) / (self.frame_room + self.overhead_bytes)
+    }
+
+    /// For a caller, whose burst may always take so many frames more.
+    pub fn make_room(&mut self, frames: usize) {
+        self.granted_bytes = self.used_bytes() + frames * (self.frame_room + self.overhead_bytes);
     }
 
     /// The longest letter to this addressee that still fits in one frame.
     pub fn room(&self, to: Option<NodeId>) -> usize {
-        let frames = &self.passes[0];
+        let (frames, air) = (&self.passes[0], self.granted_bytes.saturating_sub(self.used_bytes()));
         let left = frames[first_open(frames, to)..].iter().map(|&(_, left)| left).max().unwrap_or(0);
-        let room = if self.frames_left() > 0 { self.frame_room } else { left };
+        let room = left.min(air).max(self.frame_room.min(air.saturating_sub(self.overhead_bytes)));
         let room = room.saturating_sub(Letter { to, bytes: Vec::new() }.length(None));
         // From 128 on, its length takes another byte.
         room - usize::from(room >= 128)
@@ -65,11 +76,26 @@ impl Load {
         self.frame_room - WRAPPING_BYTES_MAX
     }
 
-    /// Further copies go in frames of their own, as far as the transmission has room for them.
+    /// Further copies go in frames of their own.
     pub fn add(&mut self, letter: Letter, copies: usize) {
-        let copies = match letter.length(None) > self.frame_room {
-            true => cut(&letter, self.part_bytes(), copies),
-            false => vec![vec![(letter, None)]; copies],
+        let frames = copies * self.frames_for(&letter);
+        self.spread(letter, frames);
+    }
+
+    /// Adds as many copies or parts as leave each station this risk of missing the letter, if each frame has this chance of being lost.
+    pub fn add_surely(&mut self, letter: Letter, loss: f64, risk: f64) {
+        let frames = enough(self.frames_for(&letter), loss, risk);
+        self.spread(letter, frames);
+    }
+
+    fn frames_for(&self, letter: &Letter) -> usize {
+        if letter.length(None) > self.frame_room { letter.bytes.len().div_ceil(self.part_bytes()) } else { 1 }
+    }
+
+    fn spread(&mut self, letter: Letter, frames: usize) {
+        let copies = match self.frames_for(&letter) {
+            1 => vec![vec![(letter, None)]; frames],
+            _ => cut(&letter, self.part_bytes(), frames),
         };
         self.passes.resize(self.passes.len().max(copies.len()), Vec::new());
         for (frames, parts) in self.passes.iter_mut().zip(copies) {
@@ -93,20 +119,16 @@ impl Load {
 
     /// Whether a station's turn is long enough for a second copy of all that it has.
     pub fn fits_twice(&self) -> bool {
-        2 * self.bytes() + FRAME_OVERHEAD_BYTES <= self.frame_room || (self.first_frames() == 1 && self.frames_max > 1)
+        2 * self.used_bytes() <= self.granted_bytes
     }
 
-    /// With all copies.
-    pub(crate) fn frames(&self) -> usize {
-        self.passes.iter().map(Vec::len).sum()
-    }
-
-    pub(crate) fn has_parts(&self) -> bool {
-        self.passes[0].iter().flat_map(|(packed, _)| packed).any(|(_, part)| part.is_some())
+    /// With all copies and headers.
+    pub fn air_bytes(&self) -> usize {
+        self.passes.iter().flatten().map(|(_, left)| self.overhead_bytes + self.frame_room - left).sum()
     }
 
     /// How much of the granted frames is filled.
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.passes[0].iter().map(|(_, left)| self.frame_room - left).sum()
     }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use echelon_incident::NodeId;
 
 use crate::frame::Frame;
-use crate::timing::Timing;
-use crate::{LONG_AGO, MILLISECOND, SECOND, Size, Time};
+use crate::timing::{Size, Timing};
+use crate::{LONG_AGO, MILLISECOND, Need, SECOND, Time};
 
 /// Anyone can claim any name, so the roll is bounded.
 const STATIONS_MAX: usize = 512;
@@ -16,9 +16,22 @@ const ABSENT_AFTER_MISSES: u8 = 9;
 const ABSENT_PERIOD: Time = 8 * SECOND;
 const FORGOTTEN_AFTER_MISSES: u8 = 14;
 /// The turns of one round take no longer than this, so that a door is never far off.
-const TURNS_FOR: Time = 620 * MILLISECOND;
+const TURNS_FOR: Time = 750 * MILLISECOND;
+/// A routine turn with its acknowledgment takes about so many bytes of air. With the turns that are lost, all stations' take
+/// under half of the time if they are this many times as far apart as they are long.
+const ROUTINE_TURN_BYTES: usize = 90;
+const ROUTINE_SPACING: Time = 4;
+/// A frame with an acknowledgment, and one with receipts too.
+const ACKNOWLEDGMENT_BYTES: usize = 26;
+const RECEIPT_BYTES: usize = 40;
+/// What a turn takes in the frame that calls it, with the caller's acknowledgment.
+const CALLING_BYTES: usize = 21;
 const NEWCOMERS_WITHIN: Time = 4 * SECOND;
 const FEW_ANSWERS: usize = 5;
+/// The losses that a broadcast allows for, which rest on the last 200 turns or so. A station that loses more is better served by letters.
+const LOSS_MIN: f64 = 0.1;
+const LOSS_MAX: f64 = 0.5;
+const LOSS_KEPT: f64 = 0.995;
 const WAIT_MAX: Time = 10 * SECOND;
 const GUARD_MIN: Time = 2 * MILLISECOND;
 const GUARD_MAX: Time = 120 * MILLISECOND;
@@ -37,15 +50,15 @@ pub enum Reply {
 
 struct Station {
     heard_at: Time,
-    /// When it was last heard in more than a short turn, and the size of its last turn.
+    /// When it was last heard in a turn as long as it wished, and the size of its last turn.
     served_at: Time,
     size: Size,
     called_at: Time,
     /// The turns that it has been given since it was last heard.
     misses: u8,
     wish: Size,
-    has_more: bool,
-    is_urgent: bool,
+    need: Need,
+    is_lost: bool,
     /// The answer that it owes, and until when receipts are likely to follow.
     owes: Option<Reply>,
     watched_until: Time,
@@ -63,7 +76,7 @@ impl Station {
     }
 
     fn is_pressing(&self, now: Time) -> bool {
-        self.is_answering(now) || (self.is_present() && (self.has_more || self.owes > Some(Reply::InTime)))
+        self.is_answering(now) || (self.is_present() && (self.need > Need::None || self.owes > Some(Reply::InTime)))
     }
 }
 
@@ -74,15 +87,28 @@ pub(crate) struct Roll {
     stations: BTreeMap<NodeId, Station>,
     /// How far from their times turns have lately been heard.
     jitter: Time,
+    /// Of the recent turns of stations that had not just missed one, how many were heard from their first frame on.
+    turns_heard: (f64, f64),
     /// When a station was last heard that had been absent, or unknown.
     newcomer_at: Time,
     /// How long those who wanted a turn have lately had to wait.
     pub wait: Time,
+    /// Whether the last round had no room for some who were due.
+    has_left_some: bool,
 }
 
 impl Roll {
     pub fn new(timing: Timing, routine: Time) -> Self {
-        Self { timing, routine, stations: BTreeMap::new(), jitter: 0, newcomer_at: LONG_AGO, wait: 0 }
+        Self {
+            timing,
+            routine,
+            stations: BTreeMap::new(),
+            jitter: 0,
+            turns_heard: (13.0, 20.0),
+            newcomer_at: LONG_AGO,
+            wait: 0,
+            has_left_some: false,
+        }
     }
 
     pub fn add(&mut self, id: NodeId) {
@@ -91,12 +117,12 @@ impl Roll {
                 heard_at: LONG_AGO,
                 called_at: LONG_AGO,
                 misses: 0,
-                wish: Size::Full,
-                has_more: false,
-                is_urgent: false,
+                wish: Size::FRAME,
+                need: Need::None,
+                is_lost: false,
                 owes: None,
                 served_at: LONG_AGO,
-                size: Size::Short,
+                size: Size::FRAME,
                 watched_until: LONG_AGO,
                 turn_at: None,
             });
@@ -107,26 +133,32 @@ impl Roll {
         self.stations.remove(&id);
     }
 
+    /// For a standby whose head is calling.
+    pub fn keep_only_lost(&mut self) {
+        self.stations.retain(|_, station| station.is_lost);
+    }
+
     pub fn hear(&mut self, now: Time, frame: &Frame, length: usize) {
         if self.misses(frame.from).is_none() {
             self.newcomer_at = now;
         }
         self.add(frame.from);
         let Some(station) = self.stations.get_mut(&frame.from) else { return };
+        if frame.is_first && station.misses == 1 && station.turn_at.is_some() {
+            self.turns_heard.0 += 1.0;
+        }
         (station.heard_at, station.misses) = (now, 0);
         if station.turn_at.is_some_and(|at| at <= now) {
             station.owes = None;
-            station.served_at = if station.size > Size::Short { now } else { station.served_at };
+            station.served_at = if station.size >= station.wish.min(Size::FRAME) { now } else { station.served_at };
         }
-        // No one wants a short turn, so to ask for one is to ask for a full one ahead of the others.
-        (station.is_urgent, station.has_more) = (frame.wish == Size::Short, frame.has_more);
-        station.wish = if station.is_urgent { Size::Full } else { frame.wish };
+        (station.wish, station.need, station.is_lost) = (frame.wish, frame.need, frame.is_lost);
         let error = station
             .turn_at
             .take_if(|at| *at <= now)
             .map(|at| (now - at - self.timing.key_up - self.timing.air(length)).abs());
         // A frame that is further out has waited for a carrier, or was a knock.
-        if let Some(error) = error.filter(|&error| error < GUARD_MAX && !frame.letters.is_empty()) {
+        if let Some(error) = error.filter(|&error| error < GUARD_MAX && frame.is_first) {
             self.jitter += (error.min(2 * self.jitter + 4 * GUARD_MIN) - self.jitter) / 8;
         }
     }
@@ -152,27 +184,36 @@ impl Roll {
         self.stations.values().filter(|station| station.is_present()).count()
     }
 
-    /// How many turns of the last round have not been heard, or not yet.
-    pub fn in_round(&self) -> usize {
-        self.stations.values().filter(|station| station.turn_at.is_some()).count()
-    }
-
     pub fn is_pressing(&self, now: Time) -> bool {
         self.stations.values().any(|station| station.is_pressing(now))
+    }
+
+    /// Whether the stations want more air than the last round gives them.
+    pub fn has_waiting(&self) -> bool {
+        let has_backlog = |it: &Station| it.misses <= 2 && it.need >= Need::Soon && it.wish > Size::FRAME;
+        self.has_left_some || self.stations.values().any(has_backlog)
     }
 
     pub fn is_answering(&self, now: Time) -> bool {
         self.stations.values().any(|station| station.is_answering(now))
     }
 
+    /// A turn is also missed when all the copies of its call are, which is about one miss in seven.
+    pub fn loss(&self) -> f64 {
+        (0.86 * (1.0 - self.turns_heard.0 / self.turns_heard.1)).clamp(LOSS_MIN, LOSS_MAX)
+    }
+
     /// People come in groups.
-    pub fn doors_for_newcomers(&self, now: Time) -> u8 {
-        if now - self.newcomer_at < self.timing.scaled(NEWCOMERS_WITHIN) { 5 } else { 0 }
+    pub fn expects_newcomers(&self, now: Time) -> bool {
+        now - self.newcomer_at < self.timing.scaled(NEWCOMERS_WITHIN)
+    }
+
+    pub fn guard(&self) -> Time {
+        GUARD_MIN + (3 * self.jitter).min(GUARD_MAX)
     }
 
     pub fn gap(&self) -> Time {
-        let guard = GUARD_MIN + (3 * self.jitter).min(GUARD_MAX);
-        guard.max(GUARD_MIN + self.timing.key_up.min(CUTTING_IN_MAX)) / MILLISECOND * MILLISECOND
+        self.guard().max(GUARD_MIN + self.timing.key_up.min(CUTTING_IN_MAX)) / MILLISECOND * MILLISECOND
     }
 
     /// How long a full turn for everyone takes.
@@ -189,52 +230,100 @@ impl Roll {
         }
     }
 
-    /// The turns of the next round. Those who have waited longest go first, and a roll call puts the routine off.
-    pub fn plan(&mut self, now: Time) -> Vec<(NodeId, Size)> {
+    /// For a net on which no one has been heard for a while: two stations at a time.
+    pub fn sound(&self) -> Vec<(NodeId, Size)> {
+        let present = self.stations.iter().filter(|(_, station)| station.is_present());
+        let mut all = Vec::from_iter(present.map(|(&id, station)| (station.called_at, id)));
+        all.sort_unstable();
+        all.into_iter().take(2).map(|(_, id)| (id, self.timing.size_for(RECEIPT_BYTES, true))).collect()
+    }
+
+    /// The turns of the next round. Those who have waited longest go first, and a roll call puts the routine off. The channel
+    /// is shared by so many `callers`.
+    pub fn plan(&mut self, now: Time, callers: Time, has_air_to_spare: bool) -> Vec<(NodeId, Size)> {
         self.stations.retain(|_, station| station.misses < FORGOTTEN_AFTER_MISSES);
-        let is_roll_call = self.is_answering(now);
-        let routine = if is_roll_call { 2 * self.routine + SECOND } else { self.routine };
+        let (timing, gap) = (self.timing, self.gap());
+        let all_routine = self.present() as Time * (timing.key_up + timing.air(ROUTINE_TURN_BYTES) + gap);
+        let routine = self.routine.max(ROUTINE_SPACING * all_routine * callers);
         let answering = self.stations.values().filter(|station| station.is_answering(now)).count();
+        let routine = if answering > 0 { routine + 2 * SECOND } else { routine };
         // With so few, a turn that holds two copies costs less than another round.
-        let for_receipts = if answering <= FEW_ANSWERS { Size::Medium } else { Size::Short };
+        let for_receipts = timing.size_for(RECEIPT_BYTES, answering <= FEW_ANSWERS);
+        let is_brevity_worth_it = timing.key_up < timing.air(ROUTINE_TURN_BYTES);
+        let shortest = timing.size_for(ACKNOWLEDGMENT_BYTES, false);
+        // A call costs as much as a turn or two, so those who are nearly due share one.
+        let is_due = |station: &Station| station.misses == 0 && now - station.served_at >= routine;
+        let early = if self.stations.values().any(is_due) { routine / 4 } else { 0 };
         let turn = |(&id, station): (&NodeId, &Station)| {
-            let size = match () {
-                () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some(Size::Short)?,
-                () if station.is_answering(now) && !station.has_more && now - station.served_at < 2 * routine => {
-                    for_receipts
+            let (waited, modest) = (now - station.served_at, station.wish.min(Size::FRAME));
+            let (rank, size) = match () {
+                () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((2, shortest))?,
+                () if station.is_answering(now)
+                    && station.need < Need::Urgent
+                    && waited < 2 * routine
+                    && is_brevity_worth_it =>
+                {
+                    (0, for_receipts)
                 }
-                () if station.is_answering(now) => station.wish.min(Size::Full),
-                () if station.has_more || now - station.served_at >= routine => station.wish,
-                () if station.owes == Some(Reply::Full) => station.wish.min(Size::Full),
-                () => (station.owes == Some(Reply::Acknowledgment)).then_some(Size::Short)?,
+                () if station.is_answering(now) => (0, modest.max(for_receipts)),
+                () if station.owes == Some(Reply::Full) => (1, station.wish.max(Size::FRAME)),
+                () if station.need >= Need::Soon => (1, station.wish),
+                () if station.need == Need::Spare && has_air_to_spare && answering == 0 => {
+                    (1 + u8::from(waited < routine), station.wish)
+                }
+                () if waited >= routine - if station.misses > 0 { routine / 4 } else { early } => {
+                    (1, if station.need == Need::Spare { modest } else { station.wish })
+                }
+                () => (station.owes == Some(Reply::Acknowledgment)).then_some((1, modest))?,
+            };
+            // One that may have gone is given less and less.
+            let size = match station.misses {
+                0..2 => size,
+                2..5 => size.min(Size::FRAME),
+                _ => size.min(for_receipts),
             };
             // One that has lost a turn keeps its place for another try.
             let since = if station.misses == 1 { station.heard_at } else { station.called_at };
-            Some((since - if station.is_urgent { self.routine } else { 0 }, id, size))
+            Some((rank, since - if station.need == Need::Urgent { self.routine } else { 0 }, id, size))
         };
         let mut due: Vec<_> = self.stations.iter().filter_map(turn).collect();
         due.sort_unstable();
-        let (mut left, gap) = (self.timing.scaled(TURNS_FOR), self.gap());
-        let fits = |&(_, size): &(NodeId, Size)| {
-            let has_room = left > 0;
-            left -= self.timing.turn(size) + gap;
-            has_room
+        let backlogs = due.iter().filter(|(.., size)| *size > Size::FRAME).count();
+        let (mut left, longest) = (timing.scaled(TURNS_FOR), Size(Size::MAX.0 + 1 - backlogs.clamp(1, 3) as u8));
+        let fit = |(.., id, size): (u8, Time, NodeId, Size)| {
+            let size = (left > 0).then_some(size.min(longest))?;
+            left -= timing.turn(size) + gap;
+            Some((id, size))
         };
-        due.into_iter().map(|(_, id, size)| (id, size)).take_while(fits).collect()
+        let wanted = due.iter().filter(|(rank, ..)| *rank < 2).count();
+        let turns =
+            Vec::from_iter(due.into_iter().map_while(fit).take(answering.max(timing.frame_bytes / CALLING_BYTES)));
+        self.has_left_some = turns.len() < wanted;
+        turns
     }
 
-    /// `first` is when the first turn should be heard to begin. Returns the same for the door.
-    pub fn call(&mut self, now: Time, turns: &[(NodeId, Size)], first: Time) -> Time {
+    /// The longest of this round's turns that has yet to end.
+    pub fn longest_turn_after(&self, time: Time) -> Time {
+        let turns =
+            self.stations.values().filter_map(|station| Some((station.turn_at?, self.timing.turn(station.size))));
+        turns.filter(|&(at, length)| at + length > time).map(|(_, length)| length).max().unwrap_or(0)
+    }
+
+    /// `first` is when the first turn should be heard to begin. Returns the same for the door. Only a turn that `is_fair` can be missed.
+    pub fn call(&mut self, now: Time, turns: &[(NodeId, Size)], first: Time, is_fair: bool) -> Time {
         let (mut at, gap) = (first, self.gap());
         self.wait -= self.wait / 32;
         self.stations.values_mut().for_each(|station| station.turn_at = None);
-        for &(id, size) in turns {
+        for (place, &(id, size)) in turns.iter().enumerate() {
             if let Some(station) = self.stations.get_mut(&id) {
-                if station.misses == 0 && station.has_more {
+                if station.misses == 0 && station.need >= Need::Soon {
                     self.wait += ((now - station.heard_at).min(WAIT_MAX) - self.wait) / 8;
                 }
-                (station.called_at, station.turn_at, station.size) = (now, Some(at), size);
-                station.misses += 1;
+                (station.called_at, station.turn_at, station.size) = (now + place as Time, Some(at), size);
+                if station.misses == 0 && is_fair {
+                    self.turns_heard = (self.turns_heard.0 * LOSS_KEPT, self.turns_heard.1 * LOSS_KEPT + 1.0);
+                }
+                station.misses += u8::from(is_fair);
             }
             at += self.timing.turn(size) + gap;
         }

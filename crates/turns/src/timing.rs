@@ -6,22 +6,19 @@ use crate::frame::Frame;
 use crate::{MILLISECOND, Time};
 
 /// What a radio adds to each frame.
-const RADIO_HEADER_BYTES: usize = 28;
+pub(crate) const RADIO_HEADER_BYTES: usize = 28;
 
-/// How much a turn holds.
+/// The lengths of the turns that hold less than a full frame.
+const SMALL_TURN_BYTES: [usize; 11] = [26, 37, 46, 56, 68, 82, 98, 112, 130, 150, 170];
+
+/// How much a turn holds: one of those lengths, or from one to five full frames.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Size {
-    /// An acknowledgment and a receipt.
-    Short,
-    /// A few readings, or a mayday.
-    Medium,
-    Full,
-    /// Several full frames.
-    Long,
-}
+pub(crate) struct Size(pub u8);
 
 impl Size {
-    pub(crate) const ALL: [Self; 4] = [Self::Short, Self::Medium, Self::Full, Self::Long];
+    pub const BITS: u32 = 4;
+    pub const FRAME: Self = Self(SMALL_TURN_BYTES.len() as u8);
+    pub const MAX: Self = Self((1 << Self::BITS) - 1);
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -52,20 +49,18 @@ impl Timing {
 
     /// How many frames a turn holds, and of what length.
     pub fn frames(&self, size: Size) -> (usize, usize) {
-        match size {
-            // The key-up would cost more than all that a small turn saves.
-            Size::Medium if self.is_slow_to_key_up() => (1, self.frame_bytes),
-            Size::Full if self.is_slow_to_key_up() => (2, self.frame_bytes),
-            Size::Long if self.is_slow_to_key_up() => (6, self.frame_bytes),
-            Size::Short => (1, 50),
-            Size::Medium => (1, 120),
-            Size::Full => (1, self.frame_bytes),
-            Size::Long => (4, self.frame_bytes),
+        match SMALL_TURN_BYTES.get(usize::from(size.0)) {
+            Some(&bytes) => (1, bytes),
+            None => (usize::from(size.0 - Size::FRAME.0) + 1, self.frame_bytes),
         }
     }
 
-    fn is_slow_to_key_up(&self) -> bool {
-        self.key_up > self.air(self.frame_bytes)
+    /// The shortest turn for so many bytes of frames. It has room for a second copy if that is asked for, or costs little beside the key-up.
+    pub fn size_for(&self, bytes: usize, goes_twice: bool) -> Size {
+        let goes_twice = bytes <= self.frame_bytes && (goes_twice || 2 * self.air(bytes) < self.key_up);
+        let bytes = if goes_twice { (2 * bytes + RADIO_HEADER_BYTES).min(2 * self.frame_bytes) } else { bytes };
+        let holds = |&size: &Size| self.frames(size).0 * self.frames(size).1 >= bytes;
+        (0..Size::MAX.0).map(Size).find(holds).unwrap_or(Size::MAX)
     }
 
     pub fn turn(&self, size: Size) -> Time {

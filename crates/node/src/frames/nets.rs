@@ -4,27 +4,25 @@
 //! a station acknowledges the caller's in every turn. Whatever is unacknowledged by then goes again.
 
 mod broadcasts;
+mod bulletin;
+mod bursts;
 mod letters;
 mod needs;
+mod turns;
 
-use echelon_crdt::{MILLISECOND, SECOND, Time};
+use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_link::{Address, Transmit};
-use echelon_turns::{Grant, Need, Size};
+use echelon_turns::{Grant, Slot};
 
-use self::letters::Takes;
 use super::Framing;
 use crate::Output;
-use crate::peer::{Class, Net, Peer, share_net};
+use crate::peer::{Class, Key, Net, Peer, share_net};
 
-/// A child turns to the standby once its head has given it neither a letter nor a proper turn for this long, and three periods more.
-const LOST_AFTER: Time = 6 * SECOND;
+/// A child turns to the standby once its head has given it no letter for this long, and four periods more.
+const LOST_AFTER: Time = 8 * SECOND;
 /// A standby spends no more of its turns on a child that has not answered for this long.
 const GONE_AFTER: Time = 15 * SECOND;
-/// How long a roll call may keep all else off a caller's bursts. What is urgent may have a station's turns for twice that.
-const BULK_HELD_FOR: Time = 2_500 * MILLISECOND;
-/// Broadcasts of the roster leave so many frames of a burst for letters.
-const FRAMES_FOR_LETTERS: usize = 2;
 
 /// One transmission that is being filled.
 struct Sending<'a> {
@@ -32,8 +30,17 @@ struct Sending<'a> {
     grant: Grant,
     /// The neighbours that it can reach, those that have gone longest without a letter first.
     peers: Vec<NodeId>,
-    /// Those whose acknowledgment is in only one frame of it.
-    acknowledged_once: Vec<NodeId>,
+    /// Those that have a letter in two of its frames.
+    told_twice: Vec<NodeId>,
+    /// Those that have a hello in it.
+    dialled: Vec<NodeId>,
+    /// The bytes of its letters that held nothing but readings and the like.
+    routine_bytes: usize,
+}
+
+/// Whether a spare link would only carry it as a second copy.
+fn is_second_copy(key: Key) -> bool {
+    matches!(key, Key::Command(..) | Key::Receipts(..) | Key::Gap(_))
 }
 
 impl Framing<'_> {
@@ -56,9 +63,10 @@ impl Framing<'_> {
 
     /// After each letter that is proved to be a neighbour's.
     pub fn note_letter(&mut self, role: Role, id: NodeId) {
+        let is_crowded = self.peers.nets.iter().filter_map(|nets| nets.get(role)).any(|net| net.access.is_crowded());
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let on_net = exchange.on_net.get_or_insert_default();
-        on_net.heard_on = Some(role);
+        (on_net.heard_on, on_net.is_crowded) = (Some(role), is_crowded);
         if !exchange.outbox.has_any(Class::Orders, |_| true) {
             on_net.order_bursts = 0;
         }
@@ -87,7 +95,14 @@ impl Framing<'_> {
             self.review_net(net);
             if let Some(grant) = net.access.grant(now) {
                 let peers = self.peers_on(net, Some(grant.caller));
-                self.fill_grant(Sending { net, grant, peers, acknowledged_once: Vec::new() });
+                self.fill_grant(Sending {
+                    net,
+                    grant,
+                    peers,
+                    told_twice: Vec::new(),
+                    dialled: Vec::new(),
+                    routine_bytes: 0,
+                });
                 self.review_net(net);
             }
         }
@@ -105,7 +120,7 @@ impl Framing<'_> {
         }
         if net.role == Role::Child {
             let standby = self.incident.tree.ring_next(net.access.net()).and_then(|id| self.peers.get(&id));
-            let is_unserved = self.now - net.served_at > LOST_AFTER + 3 * net.access.period();
+            let is_unserved = self.now - net.served_at > LOST_AFTER + 4 * net.access.period();
             net.access.set_lost(is_unserved || standby.is_some_and(|peer| peer.is_upstream));
         }
         let need = self.need_of_net(net, true);
@@ -124,7 +139,9 @@ impl Framing<'_> {
 
     fn peers_on(&self, net: &Net, caller: Option<NodeId>) -> Vec<NodeId> {
         let head = net.access.net();
-        let standby = (net.role == Role::Child).then(|| self.incident.tree.ring_next(head)).flatten();
+        let standby = (net.role == Role::Child && self.incident.settings.neighbours)
+            .then(|| self.incident.tree.ring_next(head))
+            .flatten();
         let is_there = |id: NodeId| match net.role {
             Role::Child => [Some(head), standby, caller].contains(&Some(id)),
             Role::Head => net.access.misses(id).is_some(),
@@ -150,14 +167,20 @@ impl Framing<'_> {
     }
 
     fn fill_grant(&mut self, mut sending: Sending) {
-        sending.peers.iter().for_each(|&id| self.drop_lapsed_offers(id));
-        let has_rest = match sending.grant.size {
-            Some(size) => self.fill_turn(&mut sending, size),
-            None => {
-                self.fill_burst(&mut sending);
-                false
-            }
-        };
+        // While the head is silent, what was offered to the standby is the only copy.
+        if !sending.net.stands_in
+            && (sending.net.role != Role::Child || sending.grant.caller == sending.net.access.net())
+        {
+            sending.peers.iter().for_each(|&id| self.drop_lapsed_offers(id));
+        }
+        let slot = sending.grant.slot;
+        let has_rest = matches!(slot, Slot::Brief | Slot::Turn) && self.fill_turn(&mut sending);
+        if matches!(slot, Slot::Burst | Slot::Sequel) {
+            self.fill_burst(&mut sending);
+        } else {
+            let bytes = self.backlog_bytes(&sending);
+            sending.net.access.set_backlog(bytes);
+        }
         let Sending { net, grant, peers, .. } = sending;
         let need = self.need_of_net(net, false);
         net.access.set_need(need);
@@ -167,92 +190,6 @@ impl Framing<'_> {
         for id in peers {
             let due = self.endpoint.session(id).and_then(|session| session.fate_due());
             self.peers.get_mut(&id).zip(due).into_iter().for_each(|(peer, due)| peer.wake_at = peer.wake_at.min(due));
-        }
-    }
-
-    /// Returns whether anything found no room.
-    fn fill_turn(&mut self, sending: &mut Sending, size: Size) -> bool {
-        let (caller, peers) = (sending.grant.caller, sending.peers.clone());
-        // A standby may have a private link to its head.
-        let is_to_caller = peers.contains(&caller);
-        if is_to_caller {
-            self.give_up(caller);
-        }
-        if caller == sending.net.access.net() && size > Size::Short {
-            sending.net.served_at = sending.net.served_at.max(self.now);
-        }
-        self.add_handshakes(sending);
-        let outbox = self.peers.get(&caller).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
-        let is_urgent = outbox.is_some_and(|it| it.has_waiting(Class::Maydays) || it.has_waiting(Class::Urgent));
-        let goes_twice =
-            is_to_caller && is_urgent && size > Size::Short && self.now - sending.net.bulk_at < 2 * BULK_HELD_FOR;
-        let has_gone = goes_twice && self.try_letter(sending, caller, Takes::Urgent, false, Some(2)).is_some();
-        if has_gone && sending.grant.load.fits_twice() && self.need_of_net(sending.net, false) < Need::Urgent {
-            return self.need_of_net(sending.net, false) > Need::None;
-        }
-        if size > Size::Short {
-            sending.net.bulk_at = self.now;
-        }
-        // What is for the other unit is rare, and the caller's could fill every turn.
-        if size > Size::Short {
-            let is_starved =
-                |id: &&NodeId| **id != caller && self.now - self.letter_at(**id) > 2 * sending.net.access.period();
-            let starved: Vec<NodeId> = peers.iter().filter(is_starved).copied().collect();
-            starved.into_iter().for_each(|id| _ = self.add_due_letter(sending, id, Takes::All));
-        }
-        if is_to_caller {
-            self.add_letter(sending, caller, if size > Size::Short { Takes::All } else { Takes::Urgent }, !has_gone);
-        }
-        for id in peers.iter().copied().filter(|_| size > Size::Short) {
-            while self.add_due_letter(sending, id, Takes::All) {}
-        }
-        self.need_of_net(sending.net, false) > Need::None || peers.iter().any(|&id| self.has_readings(id))
-    }
-
-    fn fill_burst(&mut self, sending: &mut Sending) {
-        let (now, peers) = (self.now, sending.peers.clone());
-        if sending.grant.load.frames_left() == 0 {
-            return;
-        }
-        for &id in &peers {
-            // An order has so many copies that one unheard turn more likely means that the answer was lost.
-            let has_orders =
-                self.peers[&id].exchange.as_ref().is_some_and(|with| with.outbox.has_any(Class::Orders, |_| true));
-            let is_silent = has_orders && matches!(sending.net.access.misses(id), Some(2 | 4 | 7));
-            if is_silent || sending.net.access.has_answered(id) {
-                self.give_up(id);
-            }
-        }
-        let has_orders = self.add_orders(sending);
-        let is_lean = has_orders || sending.net.access.is_in_roll_call(now);
-        let is_lean = is_lean && now - sending.net.bulk_at < BULK_HELD_FOR + sending.net.access.period();
-        if !(has_orders && is_lean) {
-            self.add_handshakes(sending);
-        }
-        if !is_lean {
-            sending.net.bulk_at = now;
-            self.align_summaries(sending);
-            let is_in_bulk =
-                sending.grant.load.frames_left() > FRAMES_FOR_LETTERS && !has_orders && self.has_bulk(sending);
-            let classes = [Class::Maydays, Class::Urgent, Class::Roster, Class::Archive];
-            let is_cut_short = |class| {
-                (is_in_bulk && class == Class::Roster) || self.add_broadcasts(sending, class, FRAMES_FOR_LETTERS)
-            };
-            let takes = if classes.map(is_cut_short).contains(&true) { Takes::Own } else { Takes::All };
-            sending.grant.load.make_room();
-            while peers.iter().filter(|&&id| self.add_due_letter(sending, id, takes)).count() > 0 {}
-            if is_in_bulk {
-                self.add_bulk(sending);
-            }
-        }
-        let called = sending.net.access.plan(now, &mut sending.grant);
-        for id in peers {
-            let due = self.endpoint.session(id).and_then(|session| session.ack_due());
-            let due = due.or(sending.acknowledged_once.contains(&id).then_some(Time::MAX));
-            if due.is_some_and(|due| called.contains(&id) || (due <= now && !is_lean)) {
-                sending.grant.load.make_room();
-                self.add_letter(sending, id, Takes::Nothing, true);
-            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Hands the frames of a shared net to its scheduler, and the letters in them to the link layer.
 
-use echelon_crdt::{LONG_AGO, MILLISECOND, SECOND, Time};
+use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_incident::{Duplex, Radio, Role};
 use echelon_link::{Address, Incoming};
 use echelon_turns::{Access, Heard, Letter};
@@ -32,8 +32,7 @@ impl Node {
         self.endpoint.set_period(nets.radio, access.period());
         nets.all.retain(|net| net.role != role);
         nets.all.reserve_exact(1);
-        let (answers, served_at) = (Default::default(), now + JOINING_FOR);
-        nets.all.push(Net { role, access, answers, served_at, bulk_at: LONG_AGO, stands_in: false });
+        nets.all.push(Net::new(role, access, now + JOINING_FOR));
         nets.all
             .last_mut()
             .filter(|_| role == Role::Head)
@@ -60,10 +59,13 @@ impl Node {
             self.router().choose_neighbours();
         }
         for Letter { to, bytes } in letters {
-            let incoming = match to {
+            let mut incoming = match to {
                 Some(_) => self.endpoint.receive_letter(now, Address::on_net(radio, from), &bytes),
                 None => self.endpoint.receive_broadcast(now, from, &bytes),
             };
+            if let (None, Incoming::Frame { frame, .. }) = (to, &mut incoming) {
+                frame.payload = self.framer().share_of_broadcast(&frame.payload);
+            }
             let peer =
                 if let Incoming::Frame { peer, .. } | Incoming::Opened(peer) = incoming { Some(peer) } else { None };
             self.take_incoming(incoming);

@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 
-use echelon_crdt::{CommandId, Time};
+use echelon_crdt::{CommandId, LONG_AGO, Time};
 use echelon_incident::{Incident, NodeId, Role};
 use echelon_link::RadioId;
 use echelon_turns::{Access, Letter};
 
+use super::Exchange;
 use crate::replica::Replica;
 
 pub struct Net {
@@ -16,8 +17,15 @@ pub struct Net {
     pub answers: VecDeque<Letter>,
     /// When the net's head last sent this child anything.
     pub served_at: Time,
-    /// When a burst last took more than what is urgent.
+    /// When a station's turn last took more than what is urgent, and the bytes of readings that it usually has for one.
     pub bulk_at: Time,
+    pub usual_bytes: usize,
+    /// When a caller's last burst began, whether that was kept for a roll call, and how much longer they may be.
+    pub burst_at: Time,
+    pub is_lean: bool,
+    pub haste: Time,
+    /// When a broadcast may next take summaries.
+    pub news_at: Time,
     /// Whether this standby has begun to call its head's children.
     pub stands_in: bool,
 }
@@ -26,11 +34,27 @@ impl Net {
     /// Anyone can draw an answer, so the oldest gives way.
     const ANSWERS_MAX: usize = 32;
 
+    pub fn new(role: Role, access: Access, served_at: Time) -> Self {
+        Self {
+            role,
+            access,
+            answers: VecDeque::new(),
+            served_at,
+            bulk_at: LONG_AGO,
+            usual_bytes: 0,
+            burst_at: LONG_AGO,
+            is_lean: false,
+            haste: 0,
+            news_at: LONG_AGO,
+            stands_in: false,
+        }
+    }
+
     /// So that they need not all knock.
     pub fn invite_children(&mut self, replica: &Replica) {
         let (tree, head) = (replica.tree(), self.access.net());
         let children = if tree.is_crew(head) { replica.members(head) } else { tree.child_set(head) };
-        children.iter().for_each(|child| self.access.invite(NodeId(child)));
+        children.iter().map(NodeId).filter(|&child| !tree.is_hosted(child)).for_each(|child| self.access.invite(child));
     }
 
     pub fn answer(&mut self, to: NodeId, bytes: Vec<u8>) {
@@ -76,6 +100,14 @@ pub struct OnNet {
     pub letter_at: Time,
     /// When a caller may next tell this station who is present.
     pub presence_at: Time,
+    pub is_crowded: bool,
+}
+
+impl Exchange {
+    /// Whether the session crosses a net that has long had no air to spare.
+    pub fn is_on_busy_net(&self) -> bool {
+        self.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded)
+    }
 }
 
 impl OnNet {
@@ -91,5 +123,9 @@ impl OnNet {
 /// Whether two nodes have no link of their own, so that only a net can join them.
 pub fn share_net(incident: &Incident, one: NodeId, other: NodeId) -> bool {
     let tree = &incident.tree;
-    incident.settings.net.as_ref().is_some_and(|net| net.carries(tree.tier(one).max(tree.tier(other))))
+    let (upper, lower) = (tree.tier(one).min(tree.tier(other)), tree.tier(one).max(tree.tier(other)));
+    // A single resource or a crew directly under a division has private links.
+    incident.settings.net.as_ref().is_some_and(|net| net.carries(lower))
+        && lower as usize - upper as usize <= 1
+        && !(tree.is_hosted(one) || tree.is_hosted(other))
 }

@@ -57,7 +57,11 @@ impl Routing<'_> {
                 path: told.to_vec(),
                 beyond: Beyond {
                     is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
-                    period: if peer.is_upstream || is_device { period_below } else { period_above },
+                    period: match () {
+                        () if peer.is_upstream => period_below,
+                        () if is_attached => period_above,
+                        () => Default::default(),
+                    },
                 },
                 has_maydays: has_maydays && tree.is_device(id),
                 has_named_roster: self.route.has_named_roster && is_attached,

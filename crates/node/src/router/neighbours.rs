@@ -78,10 +78,11 @@ impl Routing<'_> {
     }
 
     pub fn review_liveness(&mut self, id: NodeId) {
+        let has_gone = self.has_gone_from_net(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_alive = self.endpoint.session(id).is_some_and(|session| {
             let limit = session.estimate().allow(DEAD_AFTER.at(Period::NONE)).max(DEAD_AFTER.at(peer.period()));
-            session.unconfirmed_for(self.now) < limit
+            session.unconfirmed_for(self.now) < limit && !has_gone
         });
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
             return;

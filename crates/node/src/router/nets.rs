@@ -17,6 +17,12 @@ impl Routing<'_> {
         head.into_iter().chain(standby.filter(|_| self.incident.settings.neighbours))
     }
 
+    /// Whether it is the head of this child's net, and only its standby calls there now.
+    pub(super) fn has_gone_from_net(&self, id: NodeId) -> bool {
+        let net = self.peers.nets.as_ref().and_then(|nets| nets.get(Role::Child));
+        net.is_some_and(|net| net.access.net() == id && net.access.is_head_gone())
+    }
+
     /// Tells each radio which net the tree puts it on.
     pub(super) fn review_nets(&mut self) {
         for net in self.peers.nets.iter_mut().flat_map(|nets| &mut nets.all) {

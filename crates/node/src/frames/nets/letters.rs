@@ -3,22 +3,26 @@
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, LETTER_OVERHEAD_BYTES_MAX};
-use echelon_turns::{Letter, Need, Reply};
+use echelon_turns::{Letter, Reply, Slot};
 
-use super::Sending;
-use super::broadcasts::{KEYS_MAX, is_shareable, owes_many_cards};
+use super::broadcasts::{is_news, owes_many_cards};
+use super::{Sending, is_second_copy};
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
 use crate::frames::{Framing, Sent};
 use crate::peer::{Class, Key, Net};
-use crate::wire::Message;
+use crate::wire::{Message, Verdict};
 
 /// An acknowledgment tells of nine frames, so no more than this many go without one.
 pub(super) const AWAITED_MAX: usize = 7;
 /// A caller sends a letter this short twice, as its loss would cost a whole turn.
-const DOUBLED_BYTES_MAX: usize = 60;
-/// Less room than this is not worth another letter.
-const ROOM_BYTES_MIN: usize = 24;
+const DOUBLED_BYTES_MAX: usize = 64;
+/// More than any letter takes.
+const KEYS_MAX: usize = 48;
+/// A verdict that so many ranges differ draws a probe for each.
+const MANY_RANGES: u32 = 4;
+/// About what a letter takes.
+const EVENTS_MAX: usize = 5;
 /// A hello that is not for the caller is answered in a later turn, if that unit is there at all.
 const HELLO_PERIODS_MAX: Time = 30 * SECOND;
 /// Each station has its own list of who is present. This keeps news of that to a tenth of the air while a division starts.
@@ -28,20 +32,20 @@ const PRESENCE_REST_MAX: Time = 15 * SECOND;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Takes {
     Nothing,
+    Presence,
     Urgent,
-    /// All but what a broadcast could take.
+    /// All but what a broadcast will take, or a spare link would only carry as a second copy.
     Own,
     All,
 }
 
-/// What the answer to a frame is worth, given what it carries.
-pub(super) fn reply_to(carried: &[Sent]) -> Reply {
-    let reply = |sent: &Sent| match sent {
-        Sent::Key(_, Key::Advert | Key::Message(_)) => Reply::Full,
-        Sent::Key(_, Key::Summary(_) | Key::MaydayFix(_)) | Sent::Presence(..) => Reply::InTime,
-        _ => Reply::Acknowledgment,
-    };
-    carried.iter().map(reply).max().unwrap_or(Reply::InTime)
+/// Whether another like it is sure to follow.
+fn is_routine(sent: &Sent) -> bool {
+    match sent {
+        Sent::Key(_, key) => key.is_periodic() || matches!(key, Key::MaydayFix(_)),
+        Sent::Receipts(..) => false,
+        Sent::Readings(_) | Sent::Backfill(..) | Sent::Presence(..) => true,
+    }
 }
 
 impl Net {
@@ -52,8 +56,29 @@ impl Net {
 }
 
 impl Framing<'_> {
-    pub(super) fn add_handshakes(&mut self, Sending { net, grant, peers, .. }: &mut Sending) {
-        let copies = if grant.size.is_none() { 2 } else { 1 };
+    /// What the answer to a frame is worth, given what it carries, and whether it went in enough copies to be fairly sure.
+    pub(super) fn reply_to(&self, id: NodeId, carried: &[Sent], is_sure: bool) -> Reply {
+        let Some(exchange) = &self.peers[&id].exchange else { return Reply::InTime };
+        let is_all_clear = |serial| {
+            let message = exchange.outbox.message(self.now, serial);
+            matches!(message, Some(Message::Verdict(it)) if it.differs == 0) && self.peers[&id].has_given_all()
+        };
+        let is_awaited = exchange.resync.is_answering()
+            || self.endpoint.session(id).is_some_and(|session| 2 * session.awaited() >= AWAITED_MAX);
+        let reply = |sent: &Sent| match *sent {
+            Sent::Key(Class::Roster, Key::Message(serial)) if is_all_clear(serial) => Reply::InTime,
+            Sent::Key(Class::Roster, Key::Message(_)) => Reply::Full,
+            Sent::Key(_, Key::Advert) if !(self.peers[&id].has_given_all() || exchange.is_on_busy_net()) => Reply::Full,
+            Sent::Key(Class::Orders, _) | Sent::Readings(_) => Reply::Acknowledgment,
+            _ if is_routine(sent) => Reply::InTime,
+            Sent::Key(_, key) if !is_awaited && (is_sure || is_news(key)) => Reply::InTime,
+            _ => Reply::Acknowledgment,
+        };
+        carried.iter().map(reply).max().unwrap_or(Reply::InTime)
+    }
+
+    pub(super) fn add_handshakes(&mut self, Sending { net, grant, peers, dialled, .. }: &mut Sending) {
+        let copies = if grant.slot == Slot::Burst { 2 } else { 1 };
         while let Some(answer) = net.answers.pop_front_if(|it| it.bytes.len() <= grant.load.room_in_parts(it.to)) {
             answer.to.into_iter().for_each(|to| net.access.expect(to, Reply::Full));
             grant.load.add(answer, copies);
@@ -64,6 +89,7 @@ impl Framing<'_> {
             let Some(bytes) = hello.map(|(hello, _)| hello.bytes).filter(fits) else { continue };
             grant.load.add(Letter { to: Some(id), bytes }, 1);
             net.access.expect(id, Reply::Full);
+            dialled.push(id);
             if let Some((due, sent)) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut()) {
                 *sent = sent.saturating_add(1);
                 let wait = (2 * net.access.period() * Time::from(1 + *sent / 6)).min(HELLO_PERIODS_MAX);
@@ -73,27 +99,32 @@ impl Framing<'_> {
     }
 
     /// Returns whether a letter was worth sending, and found room.
-    pub(super) fn add_due_letter(&mut self, sending: &mut Sending, id: NodeId, takes: Takes) -> bool {
+    pub(super) fn add_due_letter(&mut self, sending: &mut Sending, id: NodeId) -> bool {
         let owes_key = self.owes_net_key(sending, id);
         let Some((role, session)) = self.role(id).zip(self.endpoint.session(id)) else { return false };
         let Some(exchange) = &self.peers[&id].exchange else { return false };
-        let is_reserve = self.is_held_in_reserve(sending.net, id);
-        let has_records = self.need_of_peer(sending.net, id, false) > Need::None
-            || (!is_reserve && Class::ALL.into_iter().any(|class| exchange.has_fresh(class, role.is_upstream)))
-            || (role.tells_presence && exchange.presence.due_at <= self.now);
+        // A caller's acknowledgments prove the link, and take its news of who is present.
+        let is_calling = sending.grant.slot == Slot::Burst;
+        let presence_at = exchange.presence.due_at + if is_calling { 3 * sending.net.access.period() } else { 0 };
+        let has_presence = role.tells_presence && presence_at <= self.now;
         let must_go = self.letter_at(id) < self.now
-            && (self.is_probe_due(id, false)
-                || (owes_key && session.awaited() == 0)
-                || (sending.grant.size.is_some() && session.ack_due().is_some()));
-        let has_room = sending.grant.load.room(Some(id)) >= LETTER_OVERHEAD_BYTES_MAX + ROOM_BYTES_MIN;
-        (must_go || has_records)
-            && has_room
-            && session.awaited() < AWAITED_MAX
-            && self.add_letter(sending, id, takes, must_go)
+            && ((owes_key && session.awaited() == 0)
+                || (!is_calling && (self.is_probe_due(id, false) || session.ack_due().is_some())));
+        let has_readings = self.has_fresh(id, Class::Readings) || self.has_fresh(id, Class::Backfill);
+        let takes_all = has_readings || !(is_calling || self.is_held_in_reserve(sending.net, id)) || role.is_upstream;
+        if session.awaited() >= AWAITED_MAX {
+            return false;
+        }
+        let has_records = match takes_all {
+            true => Class::ALL.into_iter().any(|class| self.has_fresh(id, class)),
+            false => !self.own_keys(sending, id).is_empty(),
+        };
+        (must_go || has_records || has_presence)
+            && self.add_letter(sending, id, if takes_all { Takes::All } else { Takes::Own }, must_go)
     }
 
     /// Only a net's children get broadcasts.
-    fn owes_net_key(&mut self, sending: &Sending, id: NodeId) -> bool {
+    pub(super) fn owes_net_key(&mut self, sending: &Sending, id: NodeId) -> bool {
         let tree = &self.incident.tree;
         sending.net.role != echelon_incident::Role::Child
             && tree.tier(id) > tree.tier(self.me)
@@ -101,19 +132,24 @@ impl Framing<'_> {
     }
 
     /// What waits for a station, and no broadcast will take.
-    fn own_keys(&self, sending: &Sending, id: NodeId) -> Vec<(Class, Key)> {
-        let outbox = |id: &NodeId| Some(&self.peers[id].exchange.as_ref()?.outbox);
-        let Some(own) = outbox(&id) else { return Vec::new() };
-        let shares = |&&other: &&NodeId| other != id && self.can_share(sending, id) && self.can_share(sending, other);
-        let others: Vec<_> = sending.peers.iter().filter(shares).filter_map(outbox).collect();
+    fn own_keys(&mut self, sending: &Sending, id: NodeId) -> Vec<(Class, Key)> {
+        for class in [Class::Maydays, Class::Urgent, Class::Repair] {
+            let outbox = self.peers.exchange_mut(id).map(|with| &mut with.outbox);
+            if let Some(outbox) = outbox.filter(|outbox| outbox.waiting(class).next().is_none()) {
+                (0..EVENTS_MAX).for_each(|_| _ = outbox.next_critical(class));
+            }
+        }
+        let Some(own) = self.peers[&id].exchange.as_ref().map(|with| &with.outbox) else { return Vec::new() };
+        let (listeners, is_reserve) = (self.listeners(sending), self.is_held_in_reserve(sending.net, id));
         // It would only go on to find, range by range, the cards that it is about to be sent. But its own card waits for the first
         // verdicts, and every other net waits for that.
-        let holds_verdicts = self.replica.cards().get(&id).is_some() && owes_many_cards(own);
+        let has_backlog = owes_many_cards(own) || own.backlog(Class::Maydays).nth(KEYS_MAX).is_some();
+        let has_card = self.replica.cards().get(&id).is_some();
+        let is_held = |verdict: Verdict| has_backlog && (has_card || verdict.differs.count_ones() >= MANY_RANGES);
         let is_own = |&(class, key): &(Class, Key)| match key {
-            Key::Message(serial) => {
-                !(holds_verdicts && matches!(own.message(self.now, serial), Some(Message::Verdict(_))))
-            }
-            _ => !is_shareable(key) || !others.iter().any(|other| other.is_waiting(class, key)),
+            Key::Message(serial) => !matches!(own.message(self.now, serial), Some(Message::Verdict(it)) if is_held(it)),
+            _ if is_reserve => !is_second_copy(key),
+            _ => !self.audience(sending, &listeners, class, key).contains(&id),
         };
         let keys = |class| own.waiting(class).take(KEYS_MAX).map(move |key| (class, key));
         Class::ALL.into_iter().flat_map(keys).filter(is_own).collect()
@@ -135,16 +171,21 @@ impl Framing<'_> {
         let (now, role) = (self.now, self.role(id)?);
         let room =
             sending.grant.load.room(Some(id)).checked_sub(self.endpoint.letter_overhead_bytes(now, id)? + 1)? + 1;
+        let is_calling = sending.grant.caller == self.me;
         let is_whole = matches!(takes, Takes::Own | Takes::All);
         let owes_key = is_whole && self.owes_net_key(sending, id);
-        let is_probe = owes_key || (takes != Takes::Nothing && self.is_probe_due(id, id == sending.grant.caller));
+        let is_probe = owes_key || (!is_calling && self.is_probe_due(id, id == sending.grant.caller));
         let turn = |framing: &mut Self| {
-            let own = if takes == Takes::Own { framing.own_keys(sending, id) } else { Vec::new() };
+            let mut own = if takes == Takes::Own { framing.own_keys(sending, id) } else { Vec::new() };
             let exchange = framing.peers.exchange_mut(id)?;
             let carries = match takes {
-                Takes::Nothing => Carries::Nothing,
+                Takes::Nothing | Takes::Presence => Carries::Nothing,
                 Takes::Urgent => Carries::Urgent,
-                Takes::Own => Carries::Keys(own),
+                Takes::Own => {
+                    let lead = exchange.scheduler.shares.choose_lead(|class| own.iter().any(|&(of, _)| of == class));
+                    own.sort_by_key(|&(class, key)| (key != Key::Advert, Some(class) != lead));
+                    Carries::Keys(own)
+                }
                 Takes::All => {
                     let due = Class::ALL.map(|class| exchange.has_fresh(class, role.is_upstream));
                     Carries::All(exchange.scheduler.shares.choose_lead(|class| due[class as usize]))
@@ -153,7 +194,8 @@ impl Framing<'_> {
             let is_rested = exchange.on_net.as_ref().is_none_or(|on_net| on_net.presence_at <= now);
             // A device has little use for who is present until it knows who they are.
             let lacks_roster = exchange.interest.is_device() && owes_many_cards(&exchange.outbox);
-            let has_presence = is_whole && role.tells_presence && is_rested && !lacks_roster;
+            let may_ride = is_whole || (takes == Takes::Presence && exchange.presence.due_at <= now);
+            let has_presence = may_ride && role.tells_presence && is_rested && !lacks_roster;
             Some(Turn { carries, has_presence, is_probe, is_bulk: true, fill_bytes: Some(room), ..Turn::default() })
         };
         // The first try may only have cut a long record into pieces.
@@ -171,18 +213,19 @@ impl Framing<'_> {
             self.peers.exchange_mut(id)?.on_net.get_or_insert_default().presence_at = now + rest.min(most);
         }
         if ask > Ask::Never {
-            sending
-                .net
-                .access
-                .expect(id, reply_to(&token).max(if owes_key { Reply::Acknowledgment } else { Reply::InTime }));
+            let reply = self.reply_to(id, &token, payload.len() <= DOUBLED_BYTES_MAX / 2);
+            sending.net.access.expect(id, reply.max(if owes_key { Reply::Acknowledgment } else { Reply::InTime }));
         }
+        let is_routine = token.iter().all(is_routine);
+        let ask = if is_routine { ask.min(Ask::Later) } else { ask };
+        let has_backfill = token.iter().any(|sent| matches!(sent, Sent::Backfill(..)));
+        sending.routine_bytes += if is_routine && !has_backfill { payload.len() } else { 0 };
         let key_room = if owes_key { room.saturating_sub(payload.len()) } else { 0 };
-        let had_ack_due = self.endpoint.session(id)?.ack_due().is_some();
         let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
-        let is_doubled = sending.grant.size.is_none() && bytes.len() <= DOUBLED_BYTES_MAX;
-        sending.acknowledged_once.extend((had_ack_due && !is_doubled && copies.is_none()).then_some(id));
+        let is_doubled = is_calling && bytes.len() <= DOUBLED_BYTES_MAX;
+        sending.told_twice.extend((is_doubled || copies.is_some()).then_some(id));
         sending.grant.load.add(Letter { to: Some(id), bytes }, copies.unwrap_or(1 + usize::from(is_doubled)));
-        if takes != Takes::Nothing {
+        if is_whole || !payload.is_empty() {
             self.peers.exchange_mut(id)?.on_net.get_or_insert_default().letter_at = now;
         }
         Some(())

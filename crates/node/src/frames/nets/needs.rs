@@ -4,12 +4,16 @@ use echelon_crdt::{CommandId, Entry, IdSet, LONG_AGO, Receipts, SECOND, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_turns::Need;
 
+use super::broadcasts::{is_news, owes_many_cards};
+use super::is_second_copy;
 use crate::frames::Framing;
+use crate::frames::compose::evacuating_issuers;
 use crate::peer::{Class, Exchange, Key, Net, Part};
 use crate::replica::Replica;
 
 /// An older order is part of a backlog, and takes its turn.
 const PRESSING_FOR: Time = 10 * SECOND;
+const HASTY_ORDERS_MAX: usize = 3;
 /// A station asks its caller for an acknowledgment once it has had none for this long. That also proves it present.
 const CONFIRMED_FOR: Time = 2 * SECOND;
 
@@ -31,6 +35,13 @@ impl Exchange {
             (is_fresh && !self.targets_of(replica, entry).is_empty()).then_some(id)
         };
         self.outbox.waiting(Class::Orders).filter_map(pressing).last()
+    }
+
+    /// Cutting in and calling the roll take several times an order's own air. Only an evacuation is worth that in a backlog, or
+    /// on a crowded net.
+    pub(super) fn is_worth_haste(&self, replica: &Replica, net: &Net) -> bool {
+        !(net.access.is_crowded() || self.outbox.waiting(Class::Orders).nth(HASTY_ORDERS_MAX).is_some())
+            || !evacuating_issuers(replica, &self.outbox).is_empty()
     }
 
     /// Whether the peer has the last such order, and all on its side who are likely to confirm it have done so.
@@ -63,11 +74,12 @@ impl Exchange {
 }
 
 impl Framing<'_> {
-    /// A station learns of a loss only in its next turn, so between turns what is `unacknowledged` counts too.
+    /// A station learns of a loss only in its next turn, so between turns what is urgent counts while it is `unacknowledged`.
     pub(super) fn need_of_net(&self, net: &Net, unacknowledged: bool) -> Need {
         let of_peer = |id| {
             let need = self.need_of_peer(net, id, unacknowledged && id == net.access.net());
-            need.max(if self.is_hello_due(net, id) { Need::Soon } else { Need::None })
+            let need = need.max(if self.is_hello_due(net, id) { Need::Soon } else { Need::None });
+            if need == Need::Soon && self.is_held_in_reserve(net, id) { Need::Spare } else { need }
         };
         let answers = (!net.answers.is_empty()).then_some(Need::Soon);
         self.peers_on(net, None).into_iter().map(of_peer).chain(answers).max().unwrap_or_default()
@@ -86,22 +98,26 @@ impl Framing<'_> {
             return Need::None;
         };
         let (outbox, is_reserve) = (&exchange.outbox, self.is_held_in_reserve(net, id));
-        let has = |class: Class, that: fn(Key) -> bool| {
-            let counts =
-                |key| that(key) && !(is_reserve && matches!(key, Key::Command(..) | Key::Receipts(..) | Key::Gap(_)));
+        let has = |class: Class, that: &dyn Fn(Key) -> bool| {
+            let counts = |key| that(key) && !(is_reserve && is_second_copy(key));
             outbox.owes_criticals(class)
-                || if unacknowledged { outbox.has_any(class, counts) } else { outbox.waiting(class).any(counts) }
+                || outbox.waiting(class).any(counts)
+                || (unacknowledged && class <= Class::Urgent && outbox.has_any(class, counts))
         };
+        let is_in_hurry = peer.is_upstream || exchange.resync.is_answering() || owes_many_cards(outbox);
+        let can_wait = |key: Key| key.is_periodic() || (is_news(key) && !(is_in_hurry && matches!(key, Key::Card(_))));
         let is_new = |order| exchange.on_net.as_ref().is_none_or(|on_net| on_net.is_new(order));
-        if !is_reserve && exchange.pressing_order(self.replica, self.now).is_some_and(is_new) {
-            Need::Order
-        } else if has(Class::Maydays, |_| true) || has(Class::Urgent, |key| !matches!(key, Key::Receipts(..))) {
-            Need::Urgent
-        } else if Class::ALL
-            .into_iter()
-            .any(|class| has(class, |key| !key.is_periodic() && !matches!(key, Key::MaydayFix(_))))
+        if !is_reserve
+            && exchange.pressing_order(self.replica, self.now).is_some_and(is_new)
+            && exchange.is_worth_haste(self.replica, net)
         {
+            Need::Order
+        } else if has(Class::Maydays, &|_| true) || has(Class::Urgent, &|key| !matches!(key, Key::Receipts(..))) {
+            Need::Urgent
+        } else if Class::ALL.into_iter().any(|class| class < Class::Archive && has(class, &|key| !can_wait(key))) {
             Need::Soon
+        } else if has(Class::Archive, &|_| true) || self.has_fresh(id, Class::Backfill) {
+            Need::Spare
         } else {
             Need::None
         }
@@ -117,10 +133,9 @@ impl Framing<'_> {
             && !self.replica.amendments.shut_out().contains(self.me.0)
     }
 
-    pub(super) fn has_readings(&self, id: NodeId) -> bool {
+    pub(super) fn has_fresh(&self, id: NodeId, class: Class) -> bool {
         let peer = &self.peers[&id];
-        let has = |class| peer.exchange.as_ref().is_some_and(|with| with.has_fresh(class, peer.is_upstream));
-        has(Class::Readings) || has(Class::Backfill)
+        peer.exchange.as_ref().is_some_and(|with| with.has_fresh(class, peer.is_upstream))
     }
 
     pub(super) fn letter_at(&self, id: NodeId) -> Time {

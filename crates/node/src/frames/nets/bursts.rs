@@ -1,0 +1,131 @@
+//! What goes in a caller's burst.
+
+use echelon_crdt::{MILLISECOND, SECOND, Time};
+use echelon_incident::NodeId;
+use echelon_turns::Slot;
+
+use super::Sending;
+use super::broadcasts::Scope;
+use super::letters::Takes;
+use crate::frames::Framing;
+use crate::peer::Class;
+
+/// The copies of a fresh order that is for one station, in its first burst and in later ones.
+const FIRST_COPIES: usize = 4;
+const LATER_COPIES: usize = 2;
+/// How long after an order its stations are asked for receipts in every round, in the net's periods.
+const ROLL_CALL_PERIODS: Time = 3;
+const ROLL_CALL_MIN: Time = 4 * SECOND;
+/// How long roll calls may keep all else off the bursts, and one period more. They earn that again in twice the time.
+const HASTE_MAX: Time = 2_500 * MILLISECOND;
+/// The frames for letters, beside a broadcast.
+const LETTER_FRAMES: usize = 6;
+/// News of who is present rides on acknowledgments until they take this much of the air.
+const ACKNOWLEDGMENTS_BYTES: usize = 500;
+
+impl Framing<'_> {
+    pub(super) fn fill_burst(&mut self, sending: &mut Sending) {
+        let may_fill = sending.grant.slot == Slot::Burst && sending.grant.load.frames_left() > 0;
+        let mut is_fresh = false;
+        if may_fill {
+            self.give_up_on_stations(sending);
+            is_fresh = self.note_fresh_orders(sending);
+            if self.is_in_haste(sending, is_fresh) || is_fresh {
+                self.add_orders(sending, is_fresh);
+            }
+            if !(is_fresh && sending.net.is_lean) {
+                self.add_handshakes(sending);
+            }
+            if !sending.net.is_lean {
+                let is_tight = sending.grant.is_tight;
+                if !(is_tight || is_fresh) {
+                    self.add_due_broadcast(sending);
+                }
+                sending.grant.load.make_room(if is_tight { 1 } else { LETTER_FRAMES });
+                let peers = sending.peers.clone();
+                while peers.iter().filter(|&&id| self.add_due_letter(sending, id)).count() > 0 {}
+            }
+        }
+        if let Some(called) = sending.net.access.plan(self.now, &mut sending.grant).filter(|_| !is_fresh) {
+            self.add_acknowledgments(sending, &called);
+        }
+    }
+
+    fn give_up_on_stations(&mut self, sending: &Sending) {
+        for &id in &sending.peers {
+            // An order has so many copies that one unheard turn more likely means that the answer was lost.
+            let has_orders =
+                self.peers[&id].exchange.as_ref().is_some_and(|with| with.outbox.has_any(Class::Orders, |_| true));
+            let is_silent = has_orders && matches!(sending.net.access.misses(id), Some(2 | 4 | 7));
+            if is_silent || sending.net.access.has_answered(id) {
+                self.give_up(id);
+            }
+        }
+    }
+
+    /// Settles whether this burst is kept for an order or its roll call.
+    fn is_in_haste(&self, Sending { net, .. }: &mut Sending, is_fresh: bool) -> bool {
+        let elapsed = self.now - std::mem::replace(&mut net.burst_at, self.now);
+        let earned = if net.is_lean { -elapsed } else { elapsed / 2 };
+        net.haste = (net.haste + earned).clamp(-SECOND, HASTE_MAX + net.access.period());
+        net.is_lean = (is_fresh || net.access.is_in_roll_call(self.now)) && net.haste > 0;
+        net.is_lean
+    }
+
+    /// Begins the roll call of any order that is new. Returns whether there was one.
+    fn note_fresh_orders(&mut self, sending: &mut Sending) -> bool {
+        let until = self.now + ROLL_CALL_MIN.max(ROLL_CALL_PERIODS * sending.net.access.period());
+        let mut is_fresh = false;
+        for &id in &sending.peers {
+            let is_reserve = self.is_held_in_reserve(sending.net, id);
+            let Some(exchange) = self.peers.exchange_mut(id).filter(|_| !is_reserve) else { continue };
+            let Some(order) = exchange.pressing_order(self.replica, self.now) else { continue };
+            let is_worth_haste = exchange.is_worth_haste(self.replica, sending.net);
+            let on_net = exchange.on_net.get_or_insert_default();
+            if is_worth_haste && on_net.is_new(order) {
+                is_fresh = true;
+                sending.net.access.watch(id, until);
+            }
+            (on_net.order_bursts, on_net.last_order) = (on_net.order_bursts.saturating_add(1), Some(order));
+        }
+        is_fresh
+    }
+
+    fn add_orders(&mut self, sending: &mut Sending, is_fresh: bool) {
+        self.add_broadcast(sending, if is_fresh { Scope::FreshOrder } else { Scope::Orders });
+        sending.grant.load.make_room(1);
+        for id in sending.peers.clone() {
+            let order = self.peers[&id].exchange.as_ref().and_then(|with| with.pressing_order(self.replica, self.now));
+            if order.is_some() && !self.is_held_in_reserve(sending.net, id) && sending.grant.load.frames_left() > 0 {
+                let is_alone = is_fresh && sending.grant.load.is_empty();
+                self.try_letter(
+                    sending,
+                    id,
+                    Takes::Urgent,
+                    false,
+                    Some(if is_alone { FIRST_COPIES } else { LATER_COPIES }),
+                );
+            }
+        }
+    }
+
+    /// Each station that is called gets one, as it is about to give up what it has sent. Others do if they asked for haste.
+    fn add_acknowledgments(&mut self, sending: &mut Sending, called: &[NodeId]) {
+        let before = sending.grant.load.air_bytes();
+        for id in sending.peers.clone() {
+            let Some(session) = self.endpoint.session(id).filter(|_| !sending.told_twice.contains(&id)) else {
+                continue;
+            };
+            let is_due = match called.contains(&id) {
+                true => session.ack_due().is_some() || !(sending.net.is_lean || session.is_all_confirmed()),
+                false => !sending.net.is_lean && session.ack_due().is_some_and(|due| due < session.heard_at() + SECOND),
+            };
+            let has_room = sending.grant.load.air_bytes() - before < ACKNOWLEDGMENTS_BYTES;
+            if is_due && (has_room || called.contains(&id)) {
+                sending.grant.load.make_room(1);
+                let takes = if has_room && !sending.net.is_lean { Takes::Presence } else { Takes::Nothing };
+                self.add_letter(sending, id, takes, true);
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! What goes in a station's turn, and how long a turn it asks for next.
+
+use echelon_crdt::{SECOND, Time};
+use echelon_incident::NodeId;
+use echelon_turns::{Need, Slot};
+
+use super::Sending;
+use super::letters::Takes;
+use crate::frames::Framing;
+use crate::peer::{Class, Key};
+
+/// How long what is urgent may have a station's turns to itself.
+const URGENT_ALONE_FOR: Time = 5 * SECOND;
+/// About what a letter adds to its items, and what a hello, a card in a run and a short event take.
+const LETTER_BYTES: usize = 18;
+const HELLO_BYTES: usize = 170;
+const CARD_BYTES: usize = 16;
+const EVENT_BYTES: usize = 50;
+/// More than the longest turn takes.
+const BACKLOG_BYTES_MAX: usize = 1_500;
+
+impl Framing<'_> {
+    /// Returns whether anything found no room.
+    pub(super) fn fill_turn(&mut self, sending: &mut Sending) -> bool {
+        let (caller, peers) = (sending.grant.caller, sending.peers.clone());
+        // A standby may have a private link to its head.
+        let (is_to_caller, is_whole) = (peers.contains(&caller), sending.grant.slot == Slot::Turn);
+        if is_to_caller {
+            self.give_up(caller);
+        }
+        let outbox = self.peers.get(&caller).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
+        let is_urgent = outbox.is_some_and(|it| it.has_waiting(Class::Maydays) || it.has_waiting(Class::Urgent));
+        let is_urgent = is_urgent && (!is_whole || self.need_of_peer(sending.net, caller, false) >= Need::Urgent);
+        let goes_first = is_to_caller && is_urgent && !(is_whole && self.now - sending.net.bulk_at > URGENT_ALONE_FOR);
+        let has_gone = goes_first && self.add_letter(sending, caller, Takes::Urgent, false);
+        // A second copy of it is worth more than all the rest.
+        if has_gone && sending.grant.load.fits_twice() && self.need_of_net(sending.net, false) < Need::Urgent {
+            return false;
+        }
+        if is_whole {
+            sending.net.bulk_at = self.now;
+        }
+        self.add_handshakes(sending);
+        // What is for the other unit is rare, and the caller's could fill every turn.
+        let is_starved =
+            |id: &&NodeId| **id != caller && self.now - self.letter_at(**id) > 2 * sending.net.access.period();
+        let has_room = sending.grant.load.room(Some(caller)) >= 2 * LETTER_BYTES + sending.net.usual_bytes;
+        let starved: Vec<NodeId> = peers.iter().filter(|_| is_whole && has_room).filter(is_starved).copied().collect();
+        starved.into_iter().for_each(|id| _ = self.add_due_letter(sending, id));
+        if is_to_caller {
+            self.add_letter(sending, caller, Takes::All, !has_gone);
+        }
+        for &id in &peers {
+            while self.add_due_letter(sending, id) {}
+        }
+        let has_readings = peers.iter().any(|&id| self.has_fresh(id, Class::Readings));
+        if is_whole && !has_readings {
+            let (usual, had) = (sending.net.usual_bytes, sending.routine_bytes.min(2 * sending.net.item_bytes()));
+            sending.net.usual_bytes = if had > usual { (usual + had).div_ceil(2) } else { (7 * usual + had) / 8 };
+        }
+        has_readings || self.need_of_net(sending.net, false) > Need::Spare
+    }
+
+    /// About how many bytes of letters the next turn will have to take.
+    pub(super) fn backlog_bytes(&mut self, sending: &Sending) -> usize {
+        let net = &*sending.net;
+        let mut bytes = LETTER_BYTES + 5 * net.usual_bytes / 4;
+        bytes += net.answers.iter().map(|answer| answer.bytes.len() + 4).sum::<usize>();
+        for &id in &sending.peers {
+            let own = self.bytes_waiting_for(sending, id);
+            let is_other = id != sending.grant.caller;
+            let owes_answer = self.endpoint.session(id).is_some_and(|session| session.ack_due().is_some());
+            let key = if self.owes_net_key(sending, id) { 2 * LETTER_BYTES } else { 0 };
+            let is_due = is_other && (own + key > 0 || owes_answer || self.is_probe_due(id, false));
+            bytes += own + if is_due { LETTER_BYTES + key } else { 0 };
+            bytes += if self.is_hello_due(net, id) && !sending.dialled.contains(&id) { HELLO_BYTES } else { 0 };
+        }
+        bytes
+    }
+
+    fn bytes_waiting_for(&mut self, sending: &Sending, id: NodeId) -> usize {
+        let Some(exchange) = self.peers.exchange_mut(id) else { return 0 };
+        [Class::Maydays, Class::Urgent, Class::Repair]
+            .into_iter()
+            .for_each(|class| _ = exchange.outbox.next_waiting(class));
+        let Some(outbox) = self.peers[&id].exchange.as_ref().map(|with| &with.outbox) else { return 0 };
+        let is_reserve = self.is_held_in_reserve(sending.net, id);
+        let mut bytes = if self.has_fresh(id, Class::Backfill) { sending.net.item_bytes() / 2 } else { 0 };
+        for class in Class::ALL {
+            // A station knocks for what seems to have been lost, too.
+            let is_owed = |key: &Key| sending.grant.slot == Slot::Knock || outbox.is_waiting(class, *key);
+            let keys = outbox.queued(class).filter(is_owed).filter(|&key| !(is_reserve && super::is_second_copy(key)));
+            let (mut last, mut last_bytes) = (None, EVENT_BYTES);
+            for key in keys {
+                let is_in_run = matches!((last.replace(key), key), (Some(Key::Card(_)), Key::Card(_)));
+                last_bytes = if is_in_run { CARD_BYTES } else { self.item_bytes(id, key) };
+                bytes += last_bytes;
+                if bytes > BACKLOG_BYTES_MAX {
+                    return bytes;
+                }
+            }
+            bytes += last_bytes.max(EVENT_BYTES) * outbox.backlog(class).take(BACKLOG_BYTES_MAX / EVENT_BYTES).count();
+        }
+        bytes
+    }
+}

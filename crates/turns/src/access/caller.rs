@@ -1,0 +1,187 @@
+//! A caller's part: its burst, and the call that ends it.
+
+use echelon_incident::{NodeId, Role};
+use rand::Rng;
+
+use super::{Access, Grant, Need, PERIOD_STEP, Slot};
+use crate::frame::{Call, Frame};
+use crate::load::{Load, Packed};
+use crate::timing::Size;
+use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
+
+/// How long an idle caller rests between rounds. All of that time is doors.
+pub(super) const REST: Time = 400 * MILLISECOND;
+/// A crowd that knocks at one door is never heard, so even a busy caller opens a few this often.
+const DOORS_PERIOD: Time = 3 * SECOND;
+const DOORS_MAX: Time = 63;
+const FEW_DOORS: u8 = 4;
+const DOORS_FOR_NEWCOMERS: u8 = 8;
+/// After so many turns in a row with nothing heard, someone is likely to be talking, and the radio keeps all that it is given.
+const HUSHED_AFTER_TURNS: usize = 8;
+const HUSHED_REST_MAX: Time = SECOND;
+/// No one talks for longer. Until then, no station is taken for absent.
+const HUSHED_FOR: Time = 20 * SECOND;
+const CROWDED_AFTER: Time = 8 * SECOND;
+/// A burst has so many frames of letters, unless its owner makes room for more.
+const BURST_FRAMES: usize = 4;
+
+impl Access {
+    /// When we next begin a round, or go on with our burst.
+    pub(super) fn round_at(&self) -> Option<Time> {
+        let from = match self.role {
+            _ if self.burst.is_under_way() => return Some(self.burst_until),
+            Role::Child => return None,
+            Role::Standby if self.net == self.me => return None,
+            Role::Standby if self.roll.present() == 0 => self.stands_in_at(),
+            Role::Standby | Role::Head => LONG_AGO,
+        };
+        // Nets that share a channel get an order at the same moment, and would all cut in.
+        if self.need == Need::Order && self.floor.callers_beside(self.net) == 0 {
+            return Some(from.max(self.burst_until));
+        }
+        let rest = match () {
+            () if self.is_hushed() => {
+                self.floor.jitter() + ((self.round_until - self.heard_at) / 4).min(HUSHED_REST_MAX)
+            }
+            () if self.is_busy(self.round_until) => 0,
+            () => self.floor.jitter() / 4,
+        };
+        Some(self.floor.free_at(self.round_until).max(self.round_until + rest).max(from))
+    }
+
+    fn is_busy(&self, now: Time) -> bool {
+        self.need > Need::None || self.roll.is_pressing(now) || self.roll.has_waiting() || self.floor.callers() > 1
+    }
+
+    fn is_hushed(&self) -> bool {
+        self.unheard_turns >= HUSHED_AFTER_TURNS && self.roll.present() > 0
+    }
+
+    /// Sends no more of a long burst that is under way.
+    pub fn drop_sequel(&mut self) {
+        self.burst.cut();
+    }
+
+    pub(super) fn grant_burst(&mut self, now: Time) -> Grant {
+        let is_order = self.need == Need::Order && self.burst.may_be_cut();
+        if is_order {
+            self.burst.cut();
+        }
+        if now < self.round_until {
+            self.unheard_turns = 0;
+        }
+        // Voice silences a head too.
+        if self.stands_in(now) && self.heard_at <= self.head_heard_at {
+            self.unheard_turns = HUSHED_AFTER_TURNS;
+        }
+        let slot = if self.burst.is_under_way() { Slot::Sequel } else { Slot::Burst };
+        let frames = if is_order || (slot == Slot::Burst && !self.is_hushed()) { BURST_FRAMES } else { 0 };
+        let load = Load::new(frames, self.timing.frame_bytes, self.frame().length());
+        Grant {
+            load,
+            caller: self.me,
+            slot,
+            is_tight: self.owed > self.timing.scaled(REST),
+            length: 0,
+            is_order,
+            turns: None,
+        }
+    }
+
+    /// If our burst ends with this grant, settles who has a turn after it. Those stations take all that is not acknowledged by
+    /// then for lost.
+    pub fn plan(&mut self, now: Time, grant: &mut Grant) -> Option<Vec<NodeId>> {
+        if grant.turns.is_none() && self.burst.ends_with(&self.timing, grant.load.air_bytes(), grant.is_order) {
+            grant.turns = Some(match self.is_hushed() && !grant.is_order {
+                true => self.roll.sound(),
+                false => self.roll.plan(now, self.floor.callers(), self.need < Need::Soon),
+            });
+        }
+        Some(grant.turns.as_ref()?.iter().map(|&(station, _)| station).collect())
+    }
+
+    pub(super) fn send_burst(&mut self, now: Time, mut grant: Grant) -> Vec<Vec<u8>> {
+        self.plan(now, &mut grant);
+        let timing = self.timing;
+        // If we cut in, our radio waits for the turn that is on the air, and the next station's waits for us.
+        let hole = match () {
+            () if now < self.round_until => self.roll.longest_turn_after(now + timing.delay),
+            () if now < self.floor.taken_until && grant.slot == Slot::Burst => timing.turn(Size::FRAME),
+            () => 0,
+        };
+        self.roll.excuse(if now < self.round_until { now - hole } else { now });
+        self.turn = None;
+        let packed = self.burst.next(&timing, grant.load.into_frames(), grant.turns.is_some());
+        if let Some(turns) = grant.turns {
+            return self.call(now, packed, turns, hole);
+        }
+        let frames = Vec::from_iter(packed.into_iter().map(|letters| Frame { letters, ..self.frame() }));
+        self.burst_until = now + self.length_of(&frames) + hole + self.roll.guard();
+        self.round_until = self.burst_until;
+        self.owed += self.burst_until - now;
+        self.stamp(now, frames, 0, self.burst_until + timing.scaled(2 * REST))
+    }
+
+    fn length_of(&self, frames: &[Frame]) -> Time {
+        let air = frames.iter().map(|frame| self.timing.air(frame.length().max(Frame::BYTES_MIN)));
+        self.timing.key_up + air.sum::<Time>()
+    }
+
+    fn count_doors(&mut self, now: Time) -> u8 {
+        let resting = (self.timing.scaled(REST) / (self.timing.door() + self.roll.gap())).clamp(1, DOORS_MAX) as u8;
+        let doors = match () {
+            () if self.roll.is_answering(now) && now - self.doors_at < 2 * self.timing.scaled(DOORS_PERIOD) => 1,
+            () if self.roll.expects_newcomers(now) && now - self.doors_at >= self.timing.scaled(SECOND) => {
+                DOORS_FOR_NEWCOMERS.min(resting.max(FEW_DOORS))
+            }
+            () if self.is_hushed() || !self.is_busy(now) => resting,
+            () if now - self.doors_at >= self.timing.scaled(DOORS_PERIOD) * self.floor.callers() => FEW_DOORS,
+            () => 1,
+        };
+        self.doors_at = if doors > 1 { now } else { self.doors_at };
+        doors
+    }
+
+    fn call(&mut self, now: Time, packed: Vec<Packed>, turns: Vec<(NodeId, Size)>, hole: Time) -> Vec<Vec<u8>> {
+        let (timing, gap, is_hushed) = (self.timing, self.roll.gap(), self.is_hushed());
+        let next = self.floor.hand_on(now, self.name(), self.random.random());
+        self.period = (self.roll.rotation() * self.floor.callers()).max(self.roll.wait);
+        let period = u8::try_from(self.period / PERIOD_STEP + 1).unwrap_or(u8::MAX);
+        let doors = self.count_doors(now);
+        // A third copy saves one turn in 16.
+        let turns_for: Time = turns.iter().map(|&(_, size)| timing.turn(size) + gap).sum();
+        let copies = match () {
+            () if is_hushed => 1,
+            () if next.is_some() || self.roll.is_answering(now) || turns_for > 24 * timing.air(Frame::BYTES_MIN) => 3,
+            () => 1 + usize::from(!turns.is_empty()),
+        };
+        self.rested_at = if self.need > Need::Spare || self.roll.has_waiting() { self.rested_at } else { now };
+        self.is_crowded = now - self.rested_at > CROWDED_AFTER;
+        // Until the true lead is known, one that is as long on the air stands in for it.
+        let call = Call {
+            lead_ms: 1 << 13,
+            gap_ms: (gap / MILLISECOND) as u8,
+            period,
+            doors,
+            is_crowded: self.is_crowded,
+            is_roll_call: self.roll.is_answering(now),
+            next,
+            turns,
+        };
+        let with_call = |letters| {
+            let frame = Frame { letters, call: Some(call.clone()), ..self.frame() };
+            if frame.length() <= timing.frame_bytes { frame } else { Frame { call: None, ..frame } }
+        };
+        let mut frames: Vec<Frame> = packed.into_iter().map(with_call).collect();
+        let carried = frames.iter().filter(|frame| frame.call.is_some()).count();
+        frames.extend((carried..copies).map(|_| with_call(Vec::new())));
+
+        let (ends, is_fair) = (now + self.length_of(&frames), !is_hushed || now - self.heard_at > HUSHED_FOR);
+        let door = self.roll.call(now, &call.turns, ends + hole + 2 * timing.delay, is_fair);
+        (self.burst_until, self.round_until) =
+            (ends + 2 * hole, door + Time::from(doors) * (timing.door() + gap) + hole / 2);
+        self.owed = if self.roll.has_waiting() { (self.owed + ends - now - turns_for).max(0) } else { 0 };
+        self.unheard_turns += call.turns.len();
+        self.stamp(now, frames, ends + hole + timing.delay, self.round_until)
+    }
+}

@@ -1,0 +1,104 @@
+//! A station's part in a round: it finds its turn in the call, or knocks at a door.
+
+use echelon_incident::NodeId;
+use rand::Rng;
+
+use super::{Access, Grant, Need, PERIOD_STEP, Slot};
+use crate::frame::{Call, Frame};
+use crate::timing::Size;
+use crate::{MILLISECOND, SECOND, Time};
+
+/// A lost child that hears no call knocks about this often even so, for the standby may hear it.
+pub(super) const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
+/// How many others a station takes to want the doors, by how often it has knocked in vain. The highest suits two whole crews that
+/// move at once. The last two alternate, as the last of a crowd has the doors to itself.
+const RIVALS: [u32; 8] = [1, 1, 2, 3, 6, 10, 4, 16];
+/// With so many doors a knock is likely to be heard, and is in no mayday's way.
+const MANY_DOORS: u8 = 4;
+/// A head and its standby call in turn, with two or three copies each.
+const HEAD_GONE_AFTER_CALLS: u8 = 12;
+
+impl Access {
+    /// Whether this child has long heard the standby call, and nothing of the head. Voice would have silenced both.
+    pub fn is_head_gone(&self) -> bool {
+        self.calls_without_head >= HEAD_GONE_AFTER_CALLS
+    }
+
+    /// Finds our turn in a call, or else its door.
+    pub(super) fn follow(&mut self, now: Time, caller: NodeId, call: &Call) {
+        self.period = Time::from(call.period.max(1)) * PERIOD_STEP;
+        (self.caller, self.doors, self.is_roll_call) = (caller, call.doors.max(1), call.is_roll_call);
+        self.calls_without_head = self.calls_without_head.saturating_add((caller != self.net).into());
+        self.put_off_blind_knock(now);
+        let (place, gap) =
+            (call.turns.iter().position(|&(station, _)| station == self.me), Time::from(call.gap_ms) * MILLISECOND);
+        let before = call.turns[..place.unwrap_or(call.turns.len())].iter();
+        let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + gap).sum();
+        let is_eager = place.is_none() && self.need >= Need::Urgent && self.knocks == 0 && call.doors > 1;
+        let door = if place.is_none() { self.random.random_range(0..self.doors - u8::from(is_eager)) } else { 0 };
+        let at = now + Time::from(call.lead_ms) * MILLISECOND + wait + Time::from(door) * (self.timing.door() + gap);
+        self.next_door = is_eager.then(|| at + self.timing.door() + gap);
+        // The first turn may have begun just before the call's last copy is heard.
+        self.turn = (at >= self.sent_until).then(|| (at, place.map(|place| call.turns[place].1), caller));
+    }
+
+    fn put_off_blind_knock(&mut self, now: Time) {
+        let wait = self.timing.scaled(BLIND_KNOCK_PERIOD).max(2 * self.period);
+        self.blind_knock_at = now + self.random.random_range(wait..2 * wait);
+    }
+
+    pub(super) fn wants_door(&self, at: Time) -> bool {
+        let waited = at - self.turn_had_at;
+        match self.need {
+            Need::Urgent | Need::Order => self.asked < Need::Urgent || waited > self.period,
+            Need::Soon if self.asked < Need::Soon => {
+                (self.doors >= MANY_DOORS && !self.is_crowded) || waited > 2 * self.period
+            }
+            Need::Soon => waited > 3 * self.period,
+            Need::None | Need::Spare => waited > self.timing.scaled(3 * SECOND) + 4 * self.period,
+        }
+    }
+
+    /// Many may want one door, so knocks that bring no turn make the next less likely.
+    pub(super) fn knocks_now(&mut self, at: Time) -> bool {
+        let rivals = RIVALS[(self.knocks as usize).min(RIVALS.len() - 2 + self.knocks as usize % 2)];
+        self.wants_door(at) && self.random.random_ratio(rivals.min(self.doors.into()), rivals)
+    }
+
+    pub(super) fn send_turn(&mut self, now: Time, grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
+        let Grant { load, caller, slot, length, .. } = grant;
+        self.put_off_blind_knock(now);
+        self.sent_until = now + length;
+        // The caller gives a turn again if it hears none of it. Of a long one it hears some, and about a third must go again.
+        let likely_lost = if load.first_frames() > 1 { load.bytes() / 3 } else { 0 };
+        let (bytes, header) = (self.backlog_bytes + likely_lost, self.frame().length());
+        let bytes = bytes + header * bytes.div_ceil(self.timing.frame_bytes - header);
+        let wish = self.timing.size_for(bytes, self.need >= Need::Urgent);
+        // The backlog is only an estimate, so a turn that was too small is followed by a longer one.
+        let growth = if self.wish < Size::FRAME { Size::FRAME.0 } else { self.wish.0 + 2 };
+        self.wish = match has_rest {
+            true if length >= self.timing.turn(self.wish) && load.frames_left() == 0 => {
+                wish.max(Size(growth).min(Size::MAX))
+            }
+            true => wish.max(self.wish),
+            false => wish,
+        };
+        let wants_more = slot == Slot::Knock || (has_rest && slot == Slot::Turn) || likely_lost > 0;
+        let frame = Frame { need: self.need.max(if wants_more { Need::Soon } else { Need::None }), ..self.frame() };
+        self.knocks += 1;
+        // A first knock for something urgent is made again at the next door.
+        let next_door = self.next_door.take().filter(|_| slot == Slot::Knock && self.knocks == 1);
+        self.turn = next_door.filter(|&at| at > now).map(|at| (at, None, caller));
+        if slot != Slot::Knock {
+            (self.turn_had_at, self.knocks, self.asked) = (now, 0, frame.need);
+        }
+        let (count, copies) = (load.first_frames(), 1 + usize::from(load.fits_twice()));
+        let packed = load.into_frames().take(count).flat_map(|letters| std::iter::repeat_n(letters, copies));
+        let frames = Vec::from_iter(packed.enumerate().map(|(at, letters)| Frame {
+            letters,
+            is_first: at == 0,
+            ..frame.clone()
+        }));
+        self.stamp(now, if frames.is_empty() { vec![frame] } else { frames }, 0, self.floor.taken_until)
+    }
+}
