@@ -24,10 +24,7 @@ pub enum Act {
         parent: NodeId,
         /// Every parent that it had had, the latest first. What those have signed stays valid.
         formers: Vec<NodeId>,
-        /// How many of those it may still believe itself to be under. The last is the one that it is known to have saved.
-        bound: u32,
-        /// For a team, each of its crews with each division that it may believe itself to be in.
-        crews: Vec<(NodeId, NodeId)>,
+        bound: Bound,
     },
     Address(String),
     Retire(Box<Retirees>),
@@ -49,6 +46,15 @@ pub enum Act {
     Claim {
         key: [u8; 32],
     },
+}
+
+/// Where those who are moved may still believe themselves to be.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bound {
+    /// Under so many of the former parents. The last is the one that the unit is known to have saved.
+    pub formers: u32,
+    /// For a team, each of its crews with each such division.
+    pub crews: Vec<(NodeId, NodeId)>,
 }
 
 /// Those whom a retirement takes.
@@ -93,12 +99,32 @@ layouts! { Signed:
     struct Version { generation: u32, tag: [u8; 4] }
     enum Act {
         0 = Add { parent: NodeId, name: String, key: [u8; 32], address: Option<String> },
-        1 = Move { parent: NodeId, formers: Vec<NodeId>, bound: u32, crews: Vec<(NodeId, NodeId)> },
+        1 = Move { parent: NodeId, formers: Vec<NodeId>, bound: Bound },
         2 = Address { 0: String },
         3 = Retire { 0: Box<Retirees> },
         4 = Replace { key: [u8; 32], salt: [u8; 8], after_theft: bool },
         5 = Distrust { key: [u8; 32], kept: Vec<[u8; 12]> },
         6 = Claim { key: [u8; 32] },
+    }
+}
+
+/// The count is never 0, so that says that it is followed by the count and the crews.
+impl Encode<Signed> for Bound {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self.crews.is_empty() {
+            true => Encode::<Signed>::encode(&self.formers, out),
+            false => Encode::<Signed>::encode(&(0u32, self.formers, &self.crews), out),
+        }
+    }
+}
+
+impl Decode<Signed> for Bound {
+    fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
+        let (formers, crews) = match Decode::<Signed>::decode(bytes)? {
+            0 => Decode::<Signed>::decode(bytes)?,
+            formers => (formers, Vec::new()),
+        };
+        Ok(Self { formers, crews })
     }
 }
 
@@ -232,7 +258,7 @@ impl TreeChange {
 
     /// Those that go with a team that it moves, each with a former division.
     pub fn crews(&self) -> &[(NodeId, NodeId)] {
-        if let Act::Move { crews, .. } = &self.act { crews } else { &[] }
+        if let Act::Move { bound, .. } = &self.act { &bound.crews } else { &[] }
     }
 
     pub fn takes_along(&self, crew: NodeId) -> bool {
@@ -247,7 +273,7 @@ impl TreeChange {
     /// The nodes that are to say when they have saved it.
     pub fn awaited(&self) -> IdSet {
         match &self.act {
-            Act::Move { crews, .. } => crews.iter().map(|(crew, _)| crew.0).chain([self.unit.0]).collect(),
+            Act::Move { bound, .. } => bound.crews.iter().map(|(crew, _)| crew.0).chain([self.unit.0]).collect(),
             Act::Retire(retirees) if !retirees.gone => IdSet::union([&retirees.units, &retirees.devices]),
             _ => IdSet::default(),
         }
@@ -270,7 +296,7 @@ impl TreeChange {
             Act::Add { name, address, .. } => {
                 tree.is_added(self.unit) && name::check(name).is_ok() && address.iter().all(is_address)
             }
-            Act::Move { formers, bound, crews, .. } => {
+            Act::Move { formers, bound: Bound { formers: bound, crews }, .. } => {
                 let is_a = |tier, unit| tree.is_unit(unit) && tree.tier(unit) == tier;
                 (1..=formers.len()).contains(&(*bound as usize))
                     && (crews.is_empty() || is_a(Tier::Strike, self.unit))

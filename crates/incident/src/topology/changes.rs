@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::Topology;
 use super::overlay::{self, Held, Overlay, among};
+use crate::tree_change::Bound;
 use crate::{Act, IdSet, NodeId, Retirees, Tier, TreeChange, TreeChangeId, Version};
 
 // The records.
@@ -90,7 +91,7 @@ impl Topology {
                 formers.push(former);
             }
         }
-        Act::Move { parent, formers, bound, crews }
+        Act::Move { parent, formers, bound: Bound { formers: bound, crews } }
     }
 
     /// Each crew that may believe itself to be in a team, with each division whose evacuations bind it there.

@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::tree_change::Bound;
 use crate::{Act, IdSet, NodeId, Retirees, TreeChange};
 
 /// A change, with those who are known to have saved it, of the nodes that it [awaits](TreeChange::awaited).
@@ -124,7 +125,7 @@ impl Overlay {
             return;
         }
         for it in placings() {
-            let Act::Move { bound, .. } = it.change.act else { continue };
+            let Act::Move { bound: Bound { formers: bound, .. }, .. } = it.change.act else { continue };
             // No one is told whether a unit has heard that its move has lost, so it may believe in any earlier parent.
             let may_have_lost = it.change.parents().take(1 + bound as usize).any(&is_closed);
             let others = it.change.parents().take(if may_have_lost { usize::MAX } else { 1 + bound as usize });
