@@ -14,6 +14,7 @@ use crate::{Action, MILLISECOND, Micros, Outcome, SECOND, Stage};
 const WATCH_EVERY: Micros = 250 * MILLISECOND;
 /// How long a moved unit keeps its old uplink, once it has a path by the new.
 const OLD_WAY_KEPT_FOR: Micros = 60 * SECOND;
+const RESCUE_TAKES: Micros = 30 * SECOND;
 const REHOUSE_EVERY: Micros = 5 * SECOND;
 
 /// A unit that a post has been asked to move. It is watched from then on, as a move by the other post may yet win.
@@ -46,7 +47,7 @@ pub(super) enum Chore {
     SwapRelay { unit: NodeId, stolen: bool, key: String },
     Dismiss(Farewell),
     SwitchOff(Vec<NodeId>),
-    Rehouse(NodeId),
+    Rehouse { device: NodeId, is_again: bool },
 }
 
 impl Conductor {
@@ -78,7 +79,7 @@ impl Conductor {
             Chore::SwapRelay { unit, stolen, key } => self.swap_relay(unit, stolen, key),
             Chore::Dismiss(farewell) => self.dismiss(farewell),
             Chore::SwitchOff(nodes) => self.switch_off(&nodes),
-            Chore::Rehouse(device) => self.rehouse(due, device),
+            Chore::Rehouse { device, is_again } => self.rehouse(due, device, is_again),
         }
     }
 
@@ -185,9 +186,23 @@ impl Conductor {
         self.contact(unit).disks.replace_radio();
     }
 
-    /// If the post has lost its disk since, no one goes home until it shows the retirement again.
+    /// If the post has lost its disk since, no one goes home until it shows the retirement again. Nor does anyone while a unit
+    /// that stays would be left with no link. The post moves that, as its alarm asks.
     fn dismiss(&mut self, farewell: Farewell) {
-        if self.contact(farewell.post).disks.losses == farewell.losses {
+        let (tree, serves) = (self.tree(), |unit: &NodeId| !self.contacts[unit.0 as usize].is_retired);
+        let children =
+            farewell.nodes.iter().filter(|&&node| tree.tier(node) < Tier::Crew).flat_map(|&it| tree.children(it));
+        let rescue = |unit| {
+            let tier = tree.tier(unit).above()?;
+            let parent =
+                tree.lineage(unit).skip(1).find_map(|above| tree.below(above, tier).into_iter().rfind(serves))?;
+            Some(TreeChange::MoveUnit { unit: tree.name(unit), parent: tree.name(parent) })
+        };
+        let rescues = Vec::from_iter(children.filter(serves).filter_map(rescue));
+        if !rescues.is_empty() {
+            rescues.into_iter().for_each(|change| self.change_tree(farewell.post, change));
+            self.plan_chore(self.now + RESCUE_TAKES, Chore::Dismiss(farewell));
+        } else if self.contact(farewell.post).disks.losses == farewell.losses {
             self.switch_off(&farewell.nodes);
         } else {
             self.read(farewell.post, Request::Units, Purpose::Farewell(farewell));
@@ -215,7 +230,7 @@ impl Conductor {
     /// The holder of a radio that is left in a crew that has gone joins the nearest that is still there.
     pub(super) fn look_for_crew(&mut self, device: NodeId) {
         if self.is_stranded(device) {
-            self.plan_chore(self.now, Chore::Rehouse(device));
+            self.plan_chore(self.now, Chore::Rehouse { device, is_again: false });
         }
     }
 
@@ -223,11 +238,14 @@ impl Conductor {
         self.tree().exists(device) && !self.tree().exists(self.whereabouts().unit(device))
     }
 
-    fn rehouse(&mut self, due: Micros, device: NodeId) {
-        let nearest = self.whereabouts().lineage(device).find_map(|unit| self.tree().below(unit, Tier::Crew).pop());
+    /// A radio refuses a crew that was added while it was out of touch, so its holder then tries one of the founders.
+    fn rehouse(&mut self, due: Micros, device: NodeId, is_again: bool) {
+        let will_do = |&crew: &NodeId| !is_again || self.tree().added_with(crew).is_none();
+        let last_in = |unit| self.tree().below(unit, Tier::Crew).into_iter().rfind(will_do);
+        let nearest = self.whereabouts().lineage(device).find_map(last_in);
         if let Some(crew) = nearest.filter(|_| self.is_stranded(device)) {
             self.grant(due, device, Wish::Move { crew }, None);
-            self.plan_chore(due + REHOUSE_EVERY, Chore::Rehouse(device));
+            self.plan_chore(due + REHOUSE_EVERY, Chore::Rehouse { device, is_again: true });
         }
     }
 }
