@@ -77,6 +77,9 @@ impl Replicating<'_> {
         }
         if let Some(retirees) = change.retirees() {
             self.list_released(&retirees.devices, change.by == self.me, source);
+            if source.is_some() && made_since >= Some(self.started_at) {
+                self.list_as_targets(&retirees.devices, |_, _| true);
+            }
             self.note_retirements(&Vec::from_iter(retirees.devices.iter().map(NodeId)));
         }
         for earlier in before.changes_of(change.unit).filter(|earlier| change.supersedes(earlier)) {
@@ -84,7 +87,12 @@ impl Replicating<'_> {
             self.replica.tree_changed_at.remove(&earlier.id());
         }
         self.replica.tree_changed_at.extend(made_since.filter(|_| !self.is_device).map(|at| (id, at)));
-        self.reshape(change.clone().into(), made_since);
+        // An addition has no age if it comes from its relay's key, or its post has restarted. It is new all the same if every unit
+        // in view has been heard, and none knew of it.
+        let is_new = change.name().is_some()
+            && self.progress.ready
+            && self.progress.heard.lacking(self.replica).minus(&before.posts()).is_empty();
+        self.reshape(change.clone().into(), made_since.or(is_new.then_some(self.started_at)));
         self.each_onward(source, |replica, _, way, exchange| {
             let class = match way {
                 Way::Up => Class::Roster,
@@ -138,7 +146,9 @@ impl Replicating<'_> {
         let bound_before: Vec<CommandId> =
             if self.is_device { self.replica.standing_over(self.me).collect() } else { Vec::new() };
         let side = &self.route.interest;
-        let is_near = |&unit: &NodeId| [&before, &after].iter().any(|tree| side.holds_commands_of(tree, unit));
+        let is_near = |&unit: &NodeId| {
+            [&before, &after].iter().any(|tree| side.holds_commands_of(tree, unit) || tree.may_contain(self.me, unit))
+        };
         let moved = Vec::from_iter(after.moved_since(&before).filter(is_near));
         let movers = IdSet::union(moved.iter().map(|&unit| self.replica.placed_in(unit)));
         self.list_unit_leavers(&movers);

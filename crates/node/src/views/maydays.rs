@@ -52,7 +52,8 @@ impl View<'_> {
         let open = self.replica.maydays.open().iter().filter(|&(&id, _)| only.is_none_or(|only| only == id));
         // The caller's enrolment may have yet to come.
         let is_in_scope = |device| {
-            let mut crews = self.replica.dropped_crew(device).into_iter().chain([self.replica.crew_of(device)]);
+            let earlier = self.replica.dropped_crew(device).into_iter().chain(self.last_known_crew(device));
+            let mut crews = earlier.chain([self.replica.crew_of(device)]);
             let heir = self.replica.amendments.current_radio(device);
             [device, heir].contains(&scope)
                 || (heir == self.me && self.incident.tree.contains(scope, self.replica.crew_of(heir)))
@@ -75,7 +76,9 @@ impl View<'_> {
         let is_in_doubt = |&(id, _): &(EventId, u64)| {
             let is_by_roster =
                 id.device() == scope || self.incident.tree.contains(scope, self.replica.crew_of(id.device()));
-            self.is_undecided(id) || (!is_by_roster && self.replica.lost_move(id.device()).is_some())
+            let may_be_here =
+                |device| self.replica.lost_move(device).is_some() || self.last_known_crew(device).is_some();
+            self.is_undecided(id) || (!is_by_roster && may_be_here(id.device()))
         };
         let is_cut_short =
             |caller| self.replica.is_on_roster(caller) && self.replica.last_of_full_list(caller).is_some();
@@ -252,6 +255,16 @@ impl View<'_> {
         let unit = self.name(self.maybe_cleared_by(id)?);
         let text = format!("{unit} cleared this before the upgrade, and may have reopened it. Check, then clear it.");
         Some(Doubt::new("maybe_cleared", text).about([unit]))
+    }
+
+    /// For a caller whose card has overtaken the addition of its crew, which may be in the same unit as this one.
+    fn last_known_crew(&self, device: NodeId) -> Option<NodeId> {
+        let tree = &self.incident.tree;
+        if tree.is_placed(self.replica.crew_of(device)) || tree.is_retired(device) {
+            return None;
+        }
+        let visits = self.replica.card(device).past.visits.0;
+        visits.iter().map(|visit| visit.crew).chain(tree.parent(device)).find(|&crew| tree.is_placed(crew))
     }
 
     fn crew_of_caller(&self, device: NodeId) -> NodeId {

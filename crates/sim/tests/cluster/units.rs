@@ -3,6 +3,7 @@
 mod conflicts;
 mod lost_radios;
 mod moves;
+mod overtaking;
 mod retirements;
 
 use echelon_api::{ErrorCode, Reply, Request, UnitChange};

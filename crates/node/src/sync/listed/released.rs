@@ -37,10 +37,18 @@ impl Replicating<'_> {
             let radios = self.replica.on_roster(radios);
             self.replica.amendments.revoked_here.insert_all(&radios);
         } else if !is_own && self.saver.meta.filled {
-            for (id, radios) in to_list_on_release(self.replica, radios) {
-                if self.is_kept(id) {
-                    self.merge_receipts(id, Receipts::LISTED, &radios, None);
-                }
+            // A command that it has lost is from before its start, and what the posts send after they are heard is from later.
+            let posts = self.incident.tree.posts();
+            let is_news = self.progress.ready && posts.iter().all(|post| self.progress.heard.has(NodeId(post)));
+            self.list_as_targets(radios, |it, id| is_news || it.is_kept(id));
+        }
+    }
+
+    /// For radios that are leaving the roster, on each own command that `is_earlier` than that.
+    pub(in crate::sync) fn list_as_targets(&mut self, radios: &IdSet, is_earlier: impl Fn(&Self, CommandId) -> bool) {
+        for (id, radios) in to_list_on_release(self.replica, radios) {
+            if is_earlier(self, id) {
+                self.merge_receipts(id, Receipts::LISTED, &radios, None);
             }
         }
     }

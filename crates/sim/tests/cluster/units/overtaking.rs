@@ -1,0 +1,80 @@
+//! No name and no mayday is dropped, in whatever order a node hears of changes to the tree and to the roster.
+
+use echelon_crdt::Card;
+use echelon_incident::{NodeId, Tier};
+use echelon_node::wire::Item;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::maydays::{critical, list};
+use crate::support::*;
+
+fn released(cluster: &mut Cluster, node: &str, id: &str) -> Vec<String> {
+    cluster.at(node).roll_call(id).released.into_iter().map(|it| it.device).collect()
+}
+
+#[test]
+fn a_mayday_stays_listed_while_its_callers_card_is_ahead_of_the_new_crew() {
+    let mut cluster = Cluster::changing("1x1x1x1", false, &[], 1);
+    let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+    cluster.run_for(10 * SECOND);
+    let unknown = cluster.incident().tree.free_unit_id(NodeId::IC, Tier::Crew, 0).unwrap();
+    let mut card = Card::at_home(unknown, Default::default());
+    card.crew.version = 1;
+    let mut radio = Captured::take(&mut cluster, DEVICE);
+    radio.link(&mut cluster, CREW);
+    radio.say(&mut cluster, CREW, &[Item::Card { device: radio.id(), card, stay: None }]);
+    cluster.run_for(MINUTE);
+    for node in [CREW, STRIKE, "d1"] {
+        let list = list(&mut cluster, node);
+        assert!(list.maydays.iter().any(|it| it.id == id) && list.stale, "{node}");
+    }
+}
+
+#[test]
+fn a_crew_that_is_moved_in_and_out_before_it_is_heard_stays_on_the_roll_call() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+    let (id, ridge) = (cluster.at("d2").evacuate("d2"), cluster.cut(CREW));
+    cluster.kill(DEVICE);
+    cluster.kill(STRIKE);
+    let outage = cluster.cut("d2");
+    for team in ["d2-s1", STRIKE] {
+        cluster.call("ic", transfer(CREW, team)).unwrap();
+    }
+    cluster.run_for(SECOND);
+    cluster.mend(outage);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.at("d2").roll_call(&id).pending, [DEVICE]);
+    cluster.start(STRIKE, StartDisk::Kept);
+    cluster.mend(ridge);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("d2").roll_call(&id).maybe_left, [DEVICE]);
+}
+
+#[test]
+fn an_order_that_its_issuer_had_lost_keeps_those_who_are_retired_or_revoked_afterwards() {
+    for request in [retirement(CREW, true), revocation(DEVICE)] {
+        let mut cluster = Cluster::changing("1x1x2x1", true, &[], 1);
+        cluster.kill(DEVICE);
+        let (backup, id) = (cluster.snapshot("ic2"), cluster.at("ic2").evacuate("ic"));
+        cluster.run_for(10 * SECOND);
+        cluster.restart("ic2", backup);
+        cluster.run_for(MINUTE);
+        cluster.call("ic", request).unwrap();
+        cluster.run_for(20 * SECOND);
+        assert_eq!(released(&mut cluster, "ic2", &id), [DEVICE]);
+    }
+}
+
+#[test]
+fn a_unit_whose_post_restarts_as_it_adds_it_makes_no_one_stale() {
+    let mut cluster = Cluster::changing("1x1x1x1", false, &[], 1);
+    cluster.run_for(20 * SECOND);
+    cluster.cut("ic");
+    cluster.call("ic", addition("Engines", "d1")).unwrap();
+    cluster.call("ic", addition("Engine 1", "Engines")).unwrap();
+    enrol(&mut cluster, newcomer("Pump", "Engine 1"));
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.heal();
+    cluster.expect("it has the news", |cluster| parent_at(cluster, "d1", "Engine 1").is_some());
+    assert_eq!(cluster.at("d1").status().unheard, [""; 0]);
+}
