@@ -9,8 +9,10 @@ use crate::Doubt;
 #[serde(deny_unknown_fields)]
 pub struct NewUnit {
     pub unit: String,
-    /// The new unit is of the tier below this one.
     pub parent: Option<String>,
+    /// `strike` or `crew`, for one that works directly for a higher unit. By default it is of the tier below its parent's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tier: Option<String>,
     /// Where its relay is dialled, such as `192.0.2.7:17000`.
     pub address: Option<String>,
     /// It is the second command post. That is named `ic2`, and has no parent.

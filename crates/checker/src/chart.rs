@@ -93,7 +93,10 @@ impl Chart {
 
     /// The same for a tree that nothing is to be added to.
     pub fn founded(tree: Tree, has_deputy: bool) -> Self {
-        Self { has_deputy, ..Self::from(tree) }
+        let chart = Self { has_deputy, ..Self::from(tree) };
+        // They have no process of their own.
+        let absent = chart.units().filter(|&unit| chart.births.is_hosted(chart.born(unit))).collect();
+        Self { absent, ..chart }
     }
 
     fn slot(&self, born: NodeId) -> NodeId {

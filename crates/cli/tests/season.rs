@@ -5,6 +5,8 @@ mod common;
 mod daily_roster;
 #[path = "season/ground.rs"]
 mod ground;
+#[path = "season/single_resources.rs"]
+mod single_resources;
 
 use std::fs;
 use std::sync::atomic::Ordering;
@@ -24,6 +26,14 @@ fn after_each_change_to_the_tree_an_evacuation_is_confirmed_by_exactly_the_right
     ground.start("Bravo T3 Cedar c1");
     ground.assert_evacuates("Bravo", "c1");
     ground.assert_evacuates("ic", "a1 a2 b1 c1");
+
+    // A lone dozer needs no relay but its division's, which is running already.
+    assert_eq!(ground.json("enrol dozer --crew Bravo")["crew"], "Bravo");
+    ground.start("dozer");
+    ground.assert_evacuates("T3", "c1");
+    ground.assert_evacuates("Bravo", "c1 dozer");
+    ground.assert_evacuates("ic", "a1 a2 b1 c1 dozer");
+    ground.ok("revoke dozer");
 
     // The team is frozen, so it hears nothing of its move, and both divisions' evacuations wait for it.
     let signal_team = |signal| ["T2", "Birch", "b1"].map(|name| kill_process(ground.pid(name), signal).unwrap());

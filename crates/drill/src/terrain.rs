@@ -56,9 +56,9 @@ impl Place {
 }
 
 impl Terrain {
-    /// It takes the next slot.
+    /// It takes the next slot. A hosted unit's name stays its host's.
     pub fn add(&mut self, place: Place) {
-        self.slots.insert(place.name.clone(), NodeId(self.places.len() as u32));
+        self.slots.entry(place.name.clone()).or_insert(NodeId(self.places.len() as u32));
         self.places.push(place);
     }
 

@@ -48,6 +48,10 @@ pub fn run(args: &UpArgs, net: Option<NetSettings>) -> Result<ExitCode> {
     let hosts = args.rig.hosts.resolve(&tree, &(&tree, &settings))?;
     let has_deputy = existing.as_ref().map_or(args.deputy, |dir| dir.incident().tree.deputy().is_some());
     ensure!(!has_deputy || hosts.is_none(), "an incident with a deputy runs on one machine; leave out --hosts");
+    ensure!(
+        hosts.is_none() || tree.units().all(|unit| !tree.is_hosted(unit) && !tree.child_ids(unit).is_empty()),
+        "an incident whose roster skips tiers or has empty units runs on one machine; leave out --hosts"
+    );
     let chart = Chart::founded(tree.clone(), has_deputy);
     let share = hosts.as_ref().map_or_else(|| Share::whole_chart(&chart), |hosts| hosts.share.clone());
     let folders = Vec::from_iter(share.nodes().map(|node| NodeFolder::in_incident(&args.dir, &chart.name(node))));
@@ -136,6 +140,11 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
     let mut rig = site.launch(dir, |_, _| Ok(()))?;
     let share = rig.share().clone();
     let mut conductor = Conductor::endless(endless, share.clone(), rig.now());
+    // The conductor plans no links to a unit that serves devices itself.
+    let is_unplanned = tree.units().any(|unit| !tree.exists(unit));
+    if is_unplanned {
+        rig.emulator().link_on_demand(link, Vec::new());
+    }
     rig.start_nodes();
 
     eprintln!("Starting the nodes. Over these radios they need a while to catch up with each other.");
@@ -147,13 +156,14 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
         }
     }
     drop(view);
-    let (nodes, devices) = (share.nodes().count(), share.nodes().filter(|&node| tree.is_device(node)).count());
+    let nodes = share.nodes().filter(|&node| tree.exists(node)).count();
+    let devices = share.nodes().filter(|&node| tree.is_device(node)).count();
     let loss_pct = LinkConditions::default().loss * 100.0;
     print(format_args!(
         "{nodes} nodes are up, {devices} of them devices, on {kbps} kbps radios with {loss_pct}% loss.\n"
     ));
     if let Some(NetSettings { tiers, kbps, key_up_ms, .. }) = &settings.net {
-        let heads = tree.units().filter(|&unit| tiers.contains(&tree.tier(unit))).count();
+        let heads = tree.units().filter(|&unit| tiers.contains(&tree.tier(unit)) && tree.exists(unit)).count();
         print(format_args!("Shared channels: {heads}, at {kbps} kbps with a key-up of {key_up_ms} ms.\n"));
     }
     if let late @ 1.. = conductor.progress().late_nodes {
@@ -164,13 +174,15 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
     }
     let place = |node| {
         let folder = NodeFolder::in_incident(dir.path(), &tree.name(node));
-        Place::new((tree.name(node), tree.tier(node)), tree.parent(node), addresses.own(node), &folder)
+        let parent = tree.lineage(node).skip(1).find(|&unit| tree.exists(unit) && tree.exists(node));
+        Place::new((tree.name(node), tree.tier(node)), parent, addresses.own(node), &folder)
     };
     let (mut field, mut newcomers) = (None, None);
     // A ridge would cut only this machine's links.
     if share.is_whole() {
         let mut terrain = Terrain::default();
         tree.nodes().try_for_each(|node| place(node).map(|place| terrain.add(place)))?;
+        terrain.has_changed = is_unplanned;
         newcomers = Some(Newcomers::new(dir, &terrain));
         field = Some(Field::serve(terrain)?);
     }

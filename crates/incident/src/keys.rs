@@ -297,7 +297,7 @@ impl PublicKeys {
     /// Whether these credentials were made for this incident.
     pub(crate) fn issued(&self, tree: &Topology, credentials: &Credentials) -> bool {
         let link_key = link_key(&credentials.signing_key().verifying_key());
-        self.certifies(tree, credentials.node, &link_key, &credentials.certificate)
+        self.certifies(tree, tree.host_of(credentials.node), &link_key, &credentials.certificate)
     }
 }
 

@@ -19,7 +19,7 @@ pub struct EnrolArgs {
     /// The device's call sign
     #[arg(required_unless_present = "roster")]
     device: Option<String>,
-    /// The crew that it joins [default: that of the radio it replaces]
+    /// The crew that it joins, or the higher unit that it works directly for [default: that of the radio it replaces]
     #[arg(long)]
     crew: Option<String>,
     /// Take the call sign from the radio that has it, and shut that one out

@@ -18,9 +18,12 @@ use crate::session::{Session, SessionArgs, call};
 pub enum UnitVerb {
     /// Add a unit to the running incident, and make its relay's folder
     Add {
-        /// The unit that it joins. It is of the next tier down
+        /// The unit that it joins. It is of the next tier down, unless --tier says otherwise
         #[arg(long, value_name = "PARENT", required_unless_present = "deputy")]
         under: Option<String>,
+        /// For a strike team or a crew that works directly for a higher unit
+        #[arg(long, requires = "under", value_parser = ["division", "strike", "crew"])]
+        tier: Option<String>,
         /// It is the second command post, whose name is ic2
         #[arg(long, conflicts_with = "under")]
         deputy: bool,
@@ -90,8 +93,8 @@ pub struct RelayArgs {
 
 pub fn unit(verb: UnitVerb) -> Result<()> {
     match verb {
-        UnitVerb::Add { under, deputy, relay, unit } => {
-            add(NewUnit { parent: under, deputy, ..NewUnit::default() }, relay, unit)
+        UnitVerb::Add { under, tier, deputy, relay, unit } => {
+            add(NewUnit { parent: under, tier, deputy, ..NewUnit::default() }, relay, unit)
         }
         UnitVerb::Replace { stolen, relay, unit } => {
             add(NewUnit { replace: true, stolen, ..NewUnit::default() }, relay, unit)

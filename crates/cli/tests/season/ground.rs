@@ -33,14 +33,19 @@ pub fn names(list: &Value, field: &str) -> String {
 impl Ground {
     /// Two strike teams, all running. Units have capitals, and devices have none. Each test gives a `port` of its own.
     pub fn new(port: u16) -> Self {
-        let mut ground = Self { incident: Incident::empty(), reports: Arc::default() };
-        let units =
-            [",,", "Alpha,,", "Alpha,T1,", "Alpha,T2,", "Alpha,T1,Ash", "Alpha,T2,Birch"].into_iter().zip(port..);
-        let relays = String::from_iter(units.map(|(unit, port)| format!("{unit},,relay,{}:{port}\n", host())));
-        ground.write_roster(&format!("{relays}Alpha,T1,Ash,a1,-,\nAlpha,T1,Ash,a2,-,\nAlpha,T2,Birch,b1,-,"));
-        ground.ok("init --roster roster.csv --kbps 1000");
+        let units = [",,", "Alpha,,", "Alpha,T1,", "Alpha,T2,", "Alpha,T1,Ash", "Alpha,T2,Birch"];
+        let mut ground = Self::made(port, &units, "Alpha,T1,Ash,a1,-,\nAlpha,T1,Ash,a2,-,\nAlpha,T2,Birch,b1,-,", "");
         ground.start("ic Alpha T1 T2 Ash Birch a1 a2 b1");
         ground.until("summary", |summary| summary["present"] == 3 && summary["stale"] != true);
+        ground
+    }
+
+    /// Nothing runs yet. Each of the `units` is the start of its relay's row.
+    pub fn made(port: u16, units: &[&str], devices: &str, options: &str) -> Self {
+        let ground = Self { incident: Incident::empty(), reports: Arc::default() };
+        let relay = |(unit, port)| format!("{unit},,relay,{}:{port}\n", host());
+        ground.write_roster(&(String::from_iter(units.iter().zip(port..).map(relay)) + devices));
+        ground.ok(format!("init --roster roster.csv --kbps 1000 {options}").trim());
         ground
     }
 
@@ -50,7 +55,7 @@ impl Ground {
 
     pub fn start(&mut self, nodes: &str) {
         for name in nodes.split(' ') {
-            let is_device = name != "ic" && name.starts_with(char::is_lowercase);
+            let is_device = !name.starts_with("ic") && name.starts_with(char::is_lowercase);
             let listen = if is_device { " --listen 127.0.0.1:0" } else { "" };
             let command = self.command(&format!("node incident/nodes/{name} --api 127.0.0.1:0{listen}"));
             self.incident.start_with(name, command);

@@ -152,6 +152,7 @@ impl SpareFolder {
             let listen = NodeFolder::in_incident(&self.dir, &name).bound()?.listen;
             (listen.ip().is_loopback() && listed != Some(listen)).then_some((name, listen))
         };
-        strike.into_iter().flat_map(|strike| tree.children(strike)).filter_map(displaced).collect()
+        let crews = strike.into_iter().flat_map(|strike| tree.children(strike)).filter(|&crew| !tree.is_hosted(crew));
+        crews.chain(tree.find(crew).filter(|&host| !tree.is_crew(host))).filter_map(displaced).collect()
     }
 }

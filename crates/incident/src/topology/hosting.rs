@@ -16,6 +16,11 @@ impl Tree {
     pub fn host_of(&self, node: NodeId) -> NodeId {
         if self.is_hosted(node) { self.parent(node).map_or(node, |parent| self.host_of(parent)) } else { node }
     }
+
+    /// Its parent as people know it.
+    pub fn named_parent(&self, node: NodeId) -> Option<NodeId> {
+        self.parent(node).map(|parent| self.host_of(parent))
+    }
 }
 
 impl Topology {

@@ -72,7 +72,8 @@ impl Lookup<'_> {
         // Units that share a name have their parents' before it.
         let (tree, ending) = (&self.incident.tree, format!("-{}", name::fold(name)));
         let units = tree.units_in(tree.top());
-        let units = units.iter().map_while(|unit| Some(tree.listing(NodeId(unit))?.name));
+        let units = units.iter().filter(|&unit| !tree.is_hosted(NodeId(unit)));
+        let units = units.map_while(|unit| Some(tree.listing(NodeId(unit))?.name));
         let meant: Vec<&str> = units.filter(|unit| name::fold(unit).ends_with(&ending)).take(SUGGESTED_MAX).collect();
         let advice = match meant.as_slice() {
             [] => "the roster has their names, and `ic` is everyone".to_owned(),
@@ -93,13 +94,17 @@ impl Lookup<'_> {
         }
     }
 
+    /// A higher unit's name gives the crew that it hosts.
     pub fn find_crew(&self, name: &str) -> Outcome<NodeId> {
-        let crew = self.find(name)?;
-        if self.incident.tree.is_crew(crew) {
-            self.find_serving_unit(name)
-        } else {
-            Err(bad_request(format!("{name} is not a crew; the roster has the name of each device's crew")))
+        let tree = &self.incident.tree;
+        if !tree.is_unit(self.find(name)?) {
+            return Err(bad_request(format!("{name} is not a crew; the roster has the name of each device's crew")));
         }
+        let unit = tree.place(self.find_serving_unit(name)?);
+        [unit].into_iter().chain(tree.hosted_by(unit)).rfind(|&crew| tree.is_crew(crew)).ok_or_else(|| {
+            let advice = "name a crew, or have a command post that has caught up reassign the device";
+            bad_request(format!("{name} is not a crew, and no device has worked directly for it yet; {advice}"))
+        })
     }
 
     pub fn command_name(&self, CommandId { stream, number }: CommandId) -> String {

@@ -77,7 +77,12 @@ impl Lookup<'_> {
         }
         name.map(|name| self.find_unit(name)).transpose()?;
         let message = || format!("{} holds {what}; ask {} or a unit above it", self.name(self.me), self.name(unit));
-        if is_in_view(unit) { Ok(unit) } else { Err(ApiError::new(ErrorCode::OutOfView, message())) }
+        // A unit whose only child is hosted has no more in it than that.
+        let tree = &self.incident.tree;
+        let same =
+            |&unit: &NodeId| tree.children(unit).find(|&it| tree.is_hosted(it) && tree.child_set(unit).len() == 1);
+        let found = std::iter::successors(Some(unit), same).find(|&unit| is_in_view(unit));
+        found.ok_or_else(|| ApiError::new(ErrorCode::OutOfView, message()))
     }
 
     /// This node itself, or the unit below it that a query names. `what` is the kind of record that is asked for.

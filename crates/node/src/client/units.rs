@@ -38,6 +38,12 @@ impl Lookup<'_> {
         if self.replica.rival_units(unit).next().is_some() { self.incident.tree.code(unit) } else { self.name(unit) }
     }
 
+    /// For a reply that names its unit. A hosted crew has its host's name, so a device in one is told of the whole host.
+    pub fn named_or_host(&self, name: &Option<String>) -> Option<String> {
+        let (tree, own) = (&self.incident.tree, self.replica.unit_of(self.me));
+        name.clone().or_else(|| tree.is_hosted(own).then(|| self.sure_name(tree.host_of(own))))
+    }
+
     pub fn find_serving_unit(&self, name: &str) -> Outcome<NodeId> {
         let unit = self.find_unit(name)?;
         let message =
@@ -65,7 +71,7 @@ impl Lookup<'_> {
     pub fn units(&self) -> Units {
         let tree = &self.incident.tree;
         let all = IdSet::union([tree.units_in(tree.top()), tree.posts()]).minus(tree.retired());
-        let mut units = Vec::from_iter(all.iter().map(NodeId));
+        let mut units = Vec::from_iter(all.iter().map(NodeId).filter(|&unit| !tree.is_hosted(unit)));
         units.sort_by_key(|&unit| tree.rank(unit));
         Units {
             units: units.into_iter().map(|unit| self.unit_row(tree, unit)).collect(),

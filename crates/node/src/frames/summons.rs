@@ -37,9 +37,11 @@ impl Framing<'_> {
         }
     }
 
-    /// One that this start has had a session with is summoned when it resets that.
+    /// One that this start has had a session with is summoned when it resets that. But a hosted crew's resets go to its host.
     fn summon_from_disk(&mut self, device: NodeId) -> Option<()> {
-        self.endpoint.session(device).is_none().then_some(())?;
+        let is_silent =
+            self.incident.tree.is_hosted(self.me) && self.peers.get(&device).is_none_or(|peer| !peer.is_alive);
+        (is_silent || self.endpoint.session(device).is_none()).then_some(())?;
         let (_, address): (NodeId, String) = self.saver.get(&Row::HeardAt(device).key()).ok()??;
         let address = Address::udp(RadioId::FIRST, address.parse().ok()?);
         for news in Vec::from_iter(self.own_particulars().flat_map(postcard::to_stdvec)) {
@@ -58,7 +60,8 @@ impl Framing<'_> {
 
     /// The changes that give this unit's key and address.
     fn own_particulars(&self) -> impl Iterator<Item = &TreeChange> {
-        let own = self.incident.tree.changes_of(self.me).map(|change| &**change);
+        let tree = &self.incident.tree;
+        let own = tree.up_to_host(self.me).flat_map(|unit| tree.changes_of(unit)).map(|change| &**change);
         own.filter(|change| !change.is_move() && change.retirees().is_none())
     }
 }

@@ -78,7 +78,8 @@ impl Node {
     /// On a crew that a device could not dial from its folder alone.
     fn note_address(&mut self, id: NodeId) {
         let tree = &self.incident.tree;
-        let may_be_lost = tree.is_device(id) && tree.changes_of(self.me).any(|change| !change.is_move());
+        let mut changes = tree.up_to_host(self.me).flat_map(|unit| tree.changes_of(unit));
+        let may_be_lost = tree.is_device(id) && changes.any(|change| !change.is_move());
         let address = self.endpoint.address_of(id).filter(|address| may_be_lost && address.station().is_none());
         if let Some(address) = address.map(|address| address.to_string())
             && self.replica.notes.heard_at.insert(id, address.clone()) != Some(address)

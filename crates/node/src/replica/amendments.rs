@@ -249,7 +249,11 @@ impl Replica {
         let is_it = |&node: &NodeId| self.is_serving(node) && name::lower(&self.name(node)) == name::lower(name);
         let tree = self.tree();
         let by_code = || tree.find_code(name).filter(|&unit| tree.is_added(unit) && tree.listing(unit).is_some());
-        tree.find(name).filter(is_it).or_else(|| self.namesakes(name).pop()).or_else(by_code)
+        tree.find(name)
+            .filter(is_it)
+            .or_else(|| self.namesakes(name).pop())
+            .or_else(by_code)
+            .filter(|&it| !tree.is_hosted(it))
     }
 
     /// For a unit or a device.

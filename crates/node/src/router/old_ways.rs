@@ -25,6 +25,7 @@ impl Routing<'_> {
         let has_other_keys = change.is_replacement() || change.claimant().is_some();
         if has_other_keys {
             self.shut_out(change.unit);
+            self.incident.tree.hosted_by(change.unit).into_iter().for_each(|unit| self.shut_out(unit));
         }
         let side_before = self.route.interest.clone();
         self.retree();

@@ -104,9 +104,11 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let tree = &self.incident.tree;
         let widest = tree.division_of(self.replica.unit_of(self.me));
-        let unit = self.unit_in_view(query.unit.as_deref(), "the roster of its own division only", |unit| {
-            tree.contains(widest, unit)
-        })?;
+        let unit = self.unit_in_view(
+            self.named_or_host(&query.unit).as_deref(),
+            "the roster of its own division only",
+            |unit| tree.contains(widest, unit),
+        )?;
         let rows = RosterRows {
             unit,
             name: self.name(unit),

@@ -12,7 +12,10 @@ impl View<'_> {
     pub(super) fn nets(&self) -> Vec<NetStatus> {
         let net = |role: Role| {
             let head = self.name(self.head_of(role)?);
-            let heard = self.peers.keys().filter(|&&id| self.is_on_net(id, role) && self.is_heard(id));
+            let heard = self
+                .peers
+                .keys()
+                .filter(|&&id| self.is_on_net(id, role) && self.is_heard(id) && !self.incident.tree.is_hosted(id));
             let (channel, heard) =
                 (self.channel_of(&head).map(str::to_owned), heard.map(|&id| self.name(id)).collect());
             Some(NetStatus { role: role.to_string(), head, channel, heard, ..NetStatus::default() })
@@ -32,7 +35,8 @@ impl View<'_> {
 
     fn head_of(&self, role: Role) -> Option<NodeId> {
         let head = self.incident.settings.net_of(&self.incident.tree, self.me, role)?;
-        if role == Role::Child { self.replica.parent() } else { Some(head) }
+        let head = if role == Role::Child { self.replica.parent() } else { Some(head) };
+        head.filter(|&head| !self.incident.tree.is_hosted(head))
     }
 
     fn channel_of(&self, head: &str) -> Option<&str> {

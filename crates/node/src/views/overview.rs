@@ -30,7 +30,7 @@ struct WhereaboutsRows {
 impl Rows for WhereaboutsRows {
     fn add(&mut self, view: &View, id: NodeId) {
         let (tree, devices) = (&view.incident.tree, &mut self.all.devices);
-        let parent = view.replica.parent_of(id).and_then(|parent| self.places.get(&parent).copied());
+        let parent = view.replica.parent_of(id).and_then(|parent| self.places.get(&tree.host_of(parent)).copied());
         if let Some(&place) = self.places.get(&id) {
             self.units.insert(place, UnitRow { name: view.name(id), tier: tree.tier(id).name().to_owned(), parent });
             return;
@@ -64,7 +64,7 @@ impl View<'_> {
         let tree = &self.incident.tree;
         let is_held =
             |&child: &NodeId| tree.is_unit(child) && tree.contains(self.me, child) && self.replica.is_in_picture(child);
-        for child in tree.children(unit).filter(is_held).collect::<Vec<_>>() {
+        for child in tree.named_children(unit).into_iter().filter(is_held) {
             summaries.push(self.summary(&UnitQuery { unit: Some(self.sure_name(child)), stale: query.stale })?);
         }
         Ok(Summaries { summaries })
@@ -74,7 +74,8 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let (tree, node) = (&self.incident.tree, self.own_or_below(query.unit.as_deref(), "positions")?);
         let units = tree.units_in(tree.place(self.replica.unit_of(node)));
-        let units: IdSet = units.iter().filter(|&unit| self.replica.is_in_picture(NodeId(unit))).collect();
+        let units = units.iter().map(NodeId).filter(|&unit| self.replica.is_in_picture(unit));
+        let units: IdSet = units.map(|unit| tree.host_of(unit).0).collect();
         let mut top_down: Vec<NodeId> = units.iter().map(NodeId).collect();
         top_down.sort_by_key(|&unit| tree.rank(unit));
         let (ids, places) =

@@ -17,8 +17,9 @@ impl View<'_> {
     pub(super) fn summary(&self, query: &UnitQuery) -> Outcome<Summary> {
         self.require_ready(query.stale)?;
         let is_in_view = |unit| self.replica.own_interest().touches(&self.incident.tree, unit);
+        let name = self.named_or_host(&query.unit);
         let unit =
-            self.unit_in_view(query.unit.as_deref(), "the summaries of the units above and below it only", is_in_view)?;
+            self.unit_in_view(name.as_deref(), "the summaries of the units above and below it only", is_in_view)?;
         let summary = self.replica.summarise(unit, self.now).or_else(|| self.replica.summaries.get(&unit).cloned());
         let missing = || {
             ApiError::new(

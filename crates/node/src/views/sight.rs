@@ -39,7 +39,7 @@ impl View<'_> {
         let may_be_manned = |&other: &NodeId| {
             tree.units_of_tier(other, Tier::Crew).iter().any(is_open)
                 || !tree.is_retired(other)
-                    && (!tree.is_added(other) || tree.units_in(other).iter().map(NodeId).any(is_former_parent))
+                    && (!tree.began_empty(other) || tree.units_in(other).iter().map(NodeId).any(is_former_parent))
         };
         tree.units_in(unit)
             .minus(self.replica.reach())
@@ -50,12 +50,12 @@ impl View<'_> {
             .collect()
     }
 
-    /// Those of them that may hide a radio. An added unit that has no one on the roster, and has not been seen to run, can hold only
+    /// Those of them that may hide a radio. A unit that began empty, has no one on the roster, and has not been seen to run, can hold only
     /// those who have walked there. The whole incident has their names anyway, unless the other post has enrolled more.
     fn hiding_radios_within(&self, unit: NodeId) -> Vec<NodeId> {
         let (replica, tree, mut lost) = (self.replica, &self.incident.tree, self.lost_within(unit));
         if tree.is_post(unit) && !tree.posts().iter().any(|post| self.is_out_of_reach(NodeId(post))) {
-            let is_unborn = |unit| tree.is_added(unit) && replica.watermarks.of(unit).is_none();
+            let is_unborn = |unit| tree.began_empty(unit) && replica.watermarks.of(unit).is_none();
             lost.retain(|&other| {
                 !(tree.units_in(other).iter().map(NodeId).all(is_unborn) && replica.placed_in(other).is_empty())
             });
@@ -137,7 +137,10 @@ impl View<'_> {
                 behind.push(self.name(unit));
             }
         }
-        Partial { whole_on: None, out_of_reach, behind, absent: absent.len() }.if_any()
+        // The reply has the name of a hosted scope's host.
+        let crews = |unit| self.incident.tree.units_of_tier(unit, Tier::Crew);
+        let host = Some(self.incident.tree.host_of(scope)).filter(|&host| host != scope && crews(host) != crews(scope));
+        Partial { whole_on: host.map(|host| self.name(host)), out_of_reach, behind, absent: absent.len() }.if_any()
     }
 
     /// The crews of `target` that seem to be in reach, but have not answered a command, or its cancellation. A unit stands

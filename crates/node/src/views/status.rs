@@ -69,9 +69,14 @@ impl View<'_> {
             parent: parent.map(|parent| self.name(parent)),
             state: if self.progress.ready { NodeState::Ready } else { NodeState::CatchingUp },
             fingerprint: self.incident.fingerprint_text(),
-            chain: self.replica.units_above().filter(|_| parent.is_some()).map(superior).collect(),
+            chain: self
+                .replica
+                .units_above()
+                .filter(|&unit| parent.is_some() && !tree.is_hosted(unit))
+                .map(superior)
+                .collect(),
             posts: self.posts(),
-            links: self.peers.iter().map(link).collect(),
+            links: self.peers.iter().filter(|&(&id, _)| tree.host_of(id) != tree.host_of(self.me)).map(link).collect(),
             nets: self.nets(),
             counters: self
                 .counters

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked, UnitAdded};
 use echelon_crdt::{IdSet, Receipts, fingerprint};
-use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newcomer, NodeId, name};
+use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newcomer, NodeId, Tier, name};
 
 use super::Draft;
 use super::Drafting;
@@ -146,19 +146,24 @@ impl Drafting<'_> {
             None if new.replace => return Err(self.unknown_radio(&name)),
             _ => {}
         }
-        let crew = match (&new.crew, last) {
-            (Some(crew), _) => self.find_crew(crew)?,
+        let has_room = |crew| self.free_id(crew).is_ok();
+        let berth = match (&new.crew, last) {
+            (Some(crew), _) => self.find_crew_berth(crew, has_room)?,
             (None, Some(last)) if !self.incident.tree.is_retired(self.replica.crew_of(last)) => {
-                self.replica.crew_of(last)
+                self.find_berth(self.incident.tree.host_of(self.replica.crew_of(last)), Tier::Crew, has_room)?
             }
-            (None, _) => return Err(bad_request("a new device needs a crew; name the one that it joins")),
+            (None, _) => {
+                return Err(bad_request(
+                    "a new device needs a crew; name the one that it joins, or the unit that it works directly for",
+                ));
+            }
         };
         let kind = new.kind.as_deref().or_else(|| Some(self.replica.listing_as(last?, &name)?.kind));
         let capabilities = match &new.capabilities {
             Some(capabilities) => self.parse_capabilities(capabilities)?,
             None => last.map(|last| self.replica.capabilities(last)).unwrap_or_default(),
         };
-        let radio = self.free_id(crew)?;
+        let radio = self.free_id(berth.unit)?;
         let (moves, mut heritage) = self.replica.bequeath(&replaces, radio, new.crew.is_some(), self.now);
         if last.is_some() && new.capabilities.is_some() {
             Replica::overrule_capabilities(&mut heritage, radio);
@@ -177,9 +182,10 @@ impl Drafting<'_> {
             true => Edit::Enrol(Box::new(newcomer)),
             false => Edit::Replace(Box::new(newcomer), Box::new(heritage)),
         };
+        let tree = self.draft_berth(draft, &berth);
         let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
-        let key = self.credentials.for_newcomer(enrolment).to_start_in(&self.incident.tree).to_text();
-        Ok(Enrolled { device: name, crew: self.name(crew), replaced: last.is_some(), key, doubts: Vec::new() })
+        let key = self.credentials.for_newcomer(enrolment).to_start_in(&tree).to_text();
+        Ok(Enrolled { device: name, crew: self.name(berth.named), replaced: last.is_some(), key, doubts: Vec::new() })
     }
 
     /// A radio's name, as it was spelled when the radio got it.

@@ -1,19 +1,22 @@
 //! A command post's changes to the tree. A batch holds those of one request at most, so each is checked against all before it.
 
+mod hosting;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use echelon_api::{ApiError, Doubt, ErrorCode, NewUnit, Reply, Request, Unit, UnitAdded, UnitChange, UnitRetired};
-use echelon_crdt::{IdSet, Receipts, fingerprint};
-use echelon_incident::{Act, DEPUTY_NAME, NodeId, Retirees, Tier, TreeChange, address, name};
+use echelon_crdt::{IdSet, Receipts};
+use echelon_incident::{Act, DEPUTY_NAME, NodeId, Retirees, Tier, Topology, TreeChange, address, name};
 
+use self::hosting::Berth;
 use super::enrol::{conflict, tidy};
 use super::relays::stand_in;
 use super::{Draft, Drafting};
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Row, put};
 
-fn noun(tier: Tier) -> &'static str {
+pub(super) fn noun(tier: Tier) -> &'static str {
     ["command post", "division", "strike team", "crew", "device"][tier as usize]
 }
 
@@ -64,12 +67,16 @@ impl Drafting<'_> {
             )));
         };
         let address = new.address.as_deref().map(read_address).transpose()?;
-        // Each start counts from a place of its own, so an id that only others know to be taken is unlikely to be given again.
-        let unit = tree.free_unit_id(self.me, tier, fingerprint(&self.incarnation));
-        let unit =
-            unit.ok_or_else(|| conflict(format!("this post has given out all its ids for a new {}", noun(tier))))?;
-        let (act, _) = self.credentials.for_new_unit(unit, parent, &name, address);
-        Ok(self.added_by(&self.draft_tree_change(draft, unit, act)).expect("it is an addition"))
+        let tiers = &Tier::ALL[tier as usize..Tier::Device as usize];
+        let Some(&tier) = tiers.iter().find(|tier| new.tier.as_ref().is_none_or(|wanted| wanted == tier.name())) else {
+            let tiers = Vec::from_iter(tiers.iter().map(|tier| tier.name())).join(" or ");
+            return Err(bad_request(format!("the tier of a unit under {} must be {tiers}", self.name(parent))));
+        };
+        let berth = self.find_berth(parent, tier.above().expect("it is below its parent's"), |_| true)?;
+        let unit = self.free_unit_id(tier)?;
+        let (act, _) = self.credentials.for_new_unit(unit, berth.unit, &name, address);
+        let tree = self.draft_berth(draft, &berth);
+        Ok(self.added_in(&tree, &self.draft_tree_change(draft, unit, act)).expect("it is an addition"))
     }
 
     fn draft_deputy(&self, draft: &mut Draft, name: &str, new: &NewUnit) -> Outcome<UnitAdded> {
@@ -113,15 +120,19 @@ impl Drafting<'_> {
 
     /// The reply to an addition that this post has signed.
     fn added_by(&self, change: &Arc<TreeChange>) -> Option<UnitAdded> {
+        self.added_in(&self.incident.tree, change)
+    }
+
+    fn added_in(&self, tree: &Topology, change: &Arc<TreeChange>) -> Option<UnitAdded> {
         let Act::Add { parent, name, address, .. } = &change.act else { return None };
-        let tree = self.incident.tree.with_changes([change.clone()]);
+        let tree = tree.with_changes([change.clone()]);
         let (_, credentials) = self.credentials.for_new_unit(change.unit, *parent, name, None);
         let no_address =
             format!("{name} has no address, so no one below or beside it can dial it over a link. Give it one.");
         Some(UnitAdded {
             unit: name.clone(),
             tier: tree.tier(change.unit).name().to_owned(),
-            parent: self.name(*parent),
+            parent: tree.name(*parent),
             key: credentials.to_start_in(&tree).to_text(),
             doubts: address.is_none().then(|| Doubt::new("no_address", no_address)).into_iter().collect(),
         })
@@ -168,26 +179,31 @@ impl Drafting<'_> {
         if *wanted == UnitChange::default() {
             return Err(bad_request("there is nothing to change; give the unit's new `parent`, or its new `address`"));
         }
-        let parent = wanted.parent.as_deref().map(|parent| self.find_new_parent(unit, parent)).transpose()?;
+        let berth = wanted.parent.as_deref().map(|parent| self.find_new_parent(unit, parent, false)).transpose()?;
         let address = wanted.address.as_deref().map(read_address).transpose()?;
         if tree.is_post(unit) && unit != self.me {
             let message = format!("neither post can give the other's address; call {}", self.name(unit));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
-        let acts = parent.map(|parent| tree.act_to_move(unit, parent)).into_iter().chain(address.map(Act::Address));
+        let tree = berth.as_ref().map_or_else(|| tree.clone(), |berth| self.draft_berth(draft, berth));
+        let acts = berth.map(|berth| tree.act_to_move(unit, berth.unit)).into_iter().chain(address.map(Act::Address));
         let changes = Vec::from_iter(acts.map(|act| self.draft_tree_change(draft, unit, act)));
         Ok(self.unit_row(&tree.with_changes(changes), unit))
     }
 
-    fn find_new_parent(&self, unit: NodeId, name: &str) -> Outcome<NodeId> {
+    fn find_new_parent(&self, unit: NodeId, name: &str, is_direct: bool) -> Outcome<Berth> {
         let tree = &self.incident.tree;
         let (parent, tier) = (tree.place(self.find_serving_unit(name)?), tree.tier(unit));
         let [unit_name, parent_name] = [unit, parent].map(|node| self.name(node));
+        let is_like_old = tree.parent(unit).is_some_and(|old| tree.tier(tree.host_of(old)) == tree.tier(parent));
+        let advice = if tree.tier(parent) < tier { "; if it is to work directly for that, say `direct`" } else { "" };
         match tier.above() {
             None => Err(bad_request(format!("{unit_name} is a command post, and is under no unit"))),
-            Some(above) if above == tree.tier(parent) => Ok(parent),
+            Some(above) if above == tree.tier(parent) || (above > tree.tier(parent) && (is_direct || is_like_old)) => {
+                self.find_berth(parent, above, |_| true)
+            }
             Some(above) => Err(bad_request(format!(
-                "{unit_name} is a {}, so it must be under a {}, and {parent_name} is a {}",
+                "{unit_name} is a {}, so it must be under a {}, and {parent_name} is a {}{advice}",
                 noun(tier),
                 noun(above),
                 noun(tree.tier(parent))
@@ -249,7 +265,10 @@ impl Drafting<'_> {
     }
 
     fn retired(&self, unit: NodeId, Retirees { units, devices, .. }: &Retirees) -> UnitRetired {
-        let names = |nodes: &IdSet| nodes.iter().flat_map(|node| self.replica.names(NodeId(node))).collect();
+        let names = |nodes: &IdSet| {
+            let named = nodes.iter().map(NodeId).filter(|&node| !self.incident.tree.is_hosted(node));
+            named.flat_map(|node| self.replica.names(node)).collect()
+        };
         UnitRetired { unit: self.name(unit), units: names(units), devices: names(devices) }
     }
 }

@@ -191,7 +191,9 @@ impl Drafting<'_> {
                 None => Action::Notice,
             },
             (CommandKind::Reassign, Some(to)) => {
-                Action::Reassign { to: self.find_crew(to)?, movers: Arc::new(self.movers(draft, target)?) }
+                let (berth, movers) = (self.find_crew_berth(to, |_| true)?, Arc::new(self.movers(draft, target)?));
+                self.draft_berth(draft, &berth);
+                Action::Reassign { to: berth.unit, movers }
             }
             (CommandKind::Reassign, None) => return Err(bad_request("a reassign needs `to`, the crew to join")),
             (_, Some(_)) => return Err(bad_request("only a reassign takes `to`; leave it out")),

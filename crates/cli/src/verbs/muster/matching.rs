@@ -61,7 +61,7 @@ impl<'a> Matches<'a> {
             present.members.iter().flat_map(|member| present.units_of(member)).map(|unit| &unit.name).collect();
         let as_written = |node: NodeId| {
             let name = tree.name(node);
-            let prefix = tree.parent(node).filter(|_| qualified.contains(&name)).map(|parent| tree.name(parent));
+            let prefix = tree.named_parent(node).filter(|_| qualified.contains(&name)).map(|parent| tree.name(parent));
             name[prefix.map_or(0, |prefix| prefix.len() + 1)..].to_owned()
         };
         // The units of its tier that its devices are in now.
@@ -74,13 +74,14 @@ impl<'a> Matches<'a> {
         for tier in [Tier::Division, Tier::Strike, Tier::Crew] {
             for evidence in [Evidence::Parent, Evidence::Devices, Evidence::NameAlone] {
                 for node in tree.below(NodeId::IC, tier) {
-                    if matches.units.contains_key(&node) {
+                    if matches.units.contains_key(&node) || tree.is_hosted(node) {
                         continue;
                     }
                     let (name, written) = (tree.name(node), as_written(node));
                     let candidates: Vec<&Unit> = match evidence {
                         Evidence::Parent => {
-                            let Some(parent) = tree.parent(node).and_then(|parent| matches.units.get(&parent)) else {
+                            let Some(parent) = tree.named_parent(node).and_then(|parent| matches.units.get(&parent))
+                            else {
                                 continue;
                             };
                             let spellings = [&name, &format!("{}-{written}", parent.name), &written];

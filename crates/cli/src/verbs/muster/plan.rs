@@ -106,7 +106,7 @@ impl<'a> Planner<'a> {
 
     /// As the incident has it, or will.
     fn parent_name(&self, node: NodeId) -> Option<String> {
-        let parent = self.file.tree.parent(node)?;
+        let parent = self.file.tree.named_parent(node)?;
         Some(self.matched.get(&parent).map_or_else(|| self.file.tree.name(parent), |unit| unit.name.clone()))
     }
 
@@ -118,7 +118,7 @@ impl<'a> Planner<'a> {
         let mut taken = Vec::from_iter(addresses.values().chain(file.addresses.values()).copied());
         let usual_port = addresses.get("ic").map_or(BASE_PORT_DEFAULT, SocketAddr::port);
         let mut given = Vec::new();
-        for node in file.tree.units() {
+        for node in file.tree.units().filter(|&unit| !file.tree.is_hosted(unit)) {
             let (known, parent) = (self.matched.get(&node).copied(), self.parent_name(node));
             let unit = known.map_or_else(|| file.tree.name(node), |known| known.name.clone());
             let (old, mut address) = (addresses.get(&unit).copied(), file.addresses.get(&node).copied());
@@ -143,7 +143,15 @@ impl<'a> Planner<'a> {
                     self.problems.push(format!("{unit:?} is new, and no one could dial its relay; {advice}"));
                 }
                 let address = address.map(|address| address.to_string());
-                self.steps.push(Step::AddUnit(NewUnit { unit: unit.clone(), parent, address, ..NewUnit::default() }));
+                let is_direct = file.tree.named_parent(node) != file.tree.parent(node);
+                let tier = is_direct.then(|| file.tree.tier(node).name().to_owned());
+                self.steps.push(Step::AddUnit(NewUnit {
+                    unit: unit.clone(),
+                    parent,
+                    tier,
+                    address,
+                    ..NewUnit::default()
+                }));
             }
             if let Some(address) = address {
                 taken.push(address);
