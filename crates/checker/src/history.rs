@@ -285,6 +285,8 @@ pub struct RollCallChange {
     pub targets: u64,
     pub applied: u64,
     pub accepted: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outside: Option<u64>,
     /// Whether the reply named those who applied and accepted. If not, those two lists have no changes.
     pub named: bool,
     pub stale: bool,
@@ -317,10 +319,11 @@ pub enum RollList {
     ReleasedUnable,
     /// `maybe_left` and `maybe_targets`.
     Maybe,
+    Outside,
 }
 
 impl RollList {
-    pub const COUNT: usize = Self::Maybe as usize + 1;
+    pub const COUNT: usize = Self::Outside as usize + 1;
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -36,6 +36,7 @@ impl RollLog {
             (RollList::ReleasedAccepted, Some(&released(|row| row.reply == Some(Answer::Accepted)))),
             (RollList::ReleasedUnable, Some(&released(|row| row.reply == Some(Answer::Unable)))),
             (RollList::Maybe, Some(&maybe)),
+            (RollList::Outside, roll.outside_names.as_ref()),
         ];
         let changes = lists.into_iter().filter_map(|(list, names)| update(list, &mut kept[list as usize], names?));
         RollCallChange {
@@ -45,6 +46,7 @@ impl RollLog {
             targets: roll.targets,
             applied: roll.applied,
             accepted: roll.accepted,
+            outside: roll.outside,
             named: roll.applied_names.is_some(),
             stale: roll.stale,
             partial: roll.partial.is_some(),

@@ -137,6 +137,10 @@ pub struct CommandStep {
     pub issuer: String,
     pub kind: CommandKind,
     pub to: Option<String>,
+    /// Whether all its nodes get one order, as a list.
+    pub together: bool,
+    /// The order is then for an area that has this share of its target's devices in it.
+    pub area_share: Option<f64>,
     pub text_bytes: usize,
     pub expires_s: u32,
     pub cancel_after_s: Option<f64>,
@@ -151,6 +155,8 @@ impl Default for CommandStep {
             issuer: "ic".to_owned(),
             kind: CommandKind::Evacuate,
             to: None,
+            together: false,
+            area_share: None,
             text_bytes: TEXT_BYTES,
             expires_s: 3600,
             cancel_after_s: None,
@@ -400,6 +406,10 @@ impl CommandStep {
             (false, Some(_)) => return Err("`to` is only for kind = \"reassign\"".to_owned()),
             (false, None) => {}
         }
+        if [self.together, self.area_share.is_some(), self.to.is_some()].into_iter().filter(|&it| it).count() > 1 {
+            return Err("`together`, `area_share` and kind = \"reassign\" each rule out the others".to_owned());
+        }
+        self.area_share.iter().try_for_each(|&share| within("area_share", share, 0.0..=1.0))?;
         self.cancel_after_s.iter().try_for_each(|&after_s| within("cancel_after_s", after_s, SECONDS))?;
         let later = Names { at: names.at + self.cancel_after_s.map_or(0, micros), ..names };
         match &self.cancel_by {

@@ -26,6 +26,9 @@ pub struct Args {
     /// Put every seed's crews or strike teams on shared channels
     #[arg(long, conflicts_with_all = ["RunArgs", "bad_links"])]
     pub nets: bool,
+    /// Give every seed's orders to lists and areas
+    #[arg(long, conflicts_with = "RunArgs")]
+    pub audiences: bool,
     /// Let every seed draw these, and no other change to the incident [default: every third seed draws deputy,add_unit]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
@@ -53,6 +56,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
         None if args.bad_links => swarm::bad_link_text(seed),
         None => swarm::scenario_text(seed),
     };
+    let draw = |seed| if args.audiences { swarm::with_audiences(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.nets { swarm::on_nets(seed, &draw(seed)) } else { draw(seed) };
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => {

@@ -45,6 +45,11 @@ fn the_first_seeds_show_no_fault_on_a_fixed_tree() {
 }
 
 #[test]
+fn the_first_seeds_show_no_fault_with_orders_to_lists_and_areas() {
+    assert_no_fault(1..=24, |seed| echelon_sim::swarm::with_audiences(seed, &scenario_text(seed)));
+}
+
+#[test]
 fn rebuilding_from_the_tree_at_random_changes_no_reply_and_no_packet() {
     (1..=24).into_par_iter().for_each(|seed| {
         let scenario = scenario_text_with(seed, &[]).parse().unwrap();

@@ -17,13 +17,27 @@ pub struct Id(pub u32);
 
 pub struct Issue {
     pub command: NewCommand,
+    /// For a list, it is the issuer's own unit.
     pub target: NodeId,
+    pub list: Vec<NodeId>,
     pub due: Micros,
     pub label: Option<String>,
     /// From the reply.
     pub id: Option<Id>,
     /// It is the notice that tells a device of its mayday's clearing, so the node words it.
     pub is_clearing: bool,
+}
+
+impl Issue {
+    /// `None` if it names a node that there is not.
+    pub fn new(setup: &Setup, issuer: NodeId, mut command: NewCommand, due: Micros) -> Option<Self> {
+        if command.target.is_empty() {
+            command.target = setup.tree.name(setup.tree.scope(issuer));
+        }
+        let target = setup.tree.find(&command.target)?;
+        let list = command.targets.iter().map(|name| setup.tree.find(name)).collect::<Option<_>>()?;
+        Some(Self { command, target, list, due, label: None, id: None, is_clearing: false })
+    }
 }
 
 /// What a node says that a command is. An inbox doesn't name the target.
@@ -61,6 +75,7 @@ pub struct Roll {
     pub targets: u64,
     pub applied: u64,
     pub accepted: u64,
+    pub outside: u64,
     pub named: bool,
     pub stale: bool,
     pub partial: bool,
@@ -188,7 +203,8 @@ impl Commands {
             }
         }
         let RollCallChange { targets, applied, accepted, named, stale, partial, .. } = *roll;
-        let roll = Roll { read, state: roll.command.state, targets, applied, accepted, named, stale, partial, changes };
+        let (state, outside) = (roll.command.state, roll.outside.unwrap_or(0));
+        let roll = Roll { read, state, targets, applied, accepted, outside, named, stale, partial, changes };
         self.rolls.entry((id, read.node)).or_default().push(roll);
     }
 }

@@ -32,6 +32,11 @@ impl Spot {
         Self([position.lat, position.lon].map(|degrees| (degrees * Self::STEPS_PER_DEGREE).round() as i32))
     }
 
+    pub fn degrees(self) -> Position {
+        let [lat, lon] = self.0.map(|steps| f64::from(steps) / Self::STEPS_PER_DEGREE);
+        Position { lat, lon }
+    }
+
     pub fn rounds_to(self, other: Self) -> bool {
         let [north, east] = [0, 1].map(|axis| f64::from(self.0[axis]) - f64::from(other.0[axis]));
         let east = east * (f64::from(self.0[0]) / Self::STEPS_PER_DEGREE).to_radians().cos();
@@ -41,7 +46,7 @@ impl Spot {
 
 impl std::fmt::Display for Spot {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let [lat, lon] = self.0.map(|steps| f64::from(steps) / Self::STEPS_PER_DEGREE);
+        let Position { lat, lon } = self.degrees();
         write!(f, "({lat:.5}, {lon:.5})")
     }
 }

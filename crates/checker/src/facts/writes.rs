@@ -95,16 +95,8 @@ impl Facts {
             Request::SetCapabilities(set) => {
                 Some((Kind::Capabilities, append(&mut self.capabilities[index], call, self.pictures.intern(set))))
             }
-            Request::Issue { command, .. } => tree.find(&command.target).map(|target| {
-                let issue = Issue {
-                    command: command.clone(),
-                    target,
-                    due,
-                    label: label.cloned(),
-                    id: None,
-                    is_clearing: false,
-                };
-                (Kind::Issue, append(&mut commands.issues, call, issue))
+            Request::Issue { command, .. } => Issue::new(&self.setup, node, command.clone(), due).map(|issue| {
+                (Kind::Issue, append(&mut commands.issues, call, Issue { label: label.cloned(), ..issue }))
             }),
             Request::Cancel { id, .. } => {
                 let id = commands.id(id);
@@ -121,7 +113,7 @@ impl Facts {
                 }
                 let (kind, target) = (CommandKind::Notice, self.maydays.get(mayday).device);
                 let command = NewCommand::new(kind, tree.name(target), text.clone());
-                let issue = Issue { command, target, due, label: None, id: None, is_clearing: true };
+                let issue = Issue { command, target, list: Vec::new(), due, label: None, id: None, is_clearing: true };
                 (Kind::Issue, append(&mut commands.issues, call, issue))
             }),
             Request::Enrol { device, .. } => {
@@ -170,7 +162,10 @@ impl Facts {
             self.maydays.clearings[clearing].call = call;
         } else if matches!(kind, Kind::Event | Kind::Issue) {
             // Only a post knows without a roster that a device is its own.
-            let is_to_device = || self.setup.tree.is_device(self.commands.issues[slot].value.target);
+            let is_to_device = || {
+                let Issue { target, list, .. } = &self.commands.issues[slot].value;
+                list.iter().chain([target]).any(|&node| self.setup.tree.is_device(node))
+            };
             let needs_roster = matches!(kind, Kind::Issue) && !self.setup.tree.is_post(call.node) && is_to_device();
             if needs_roster && matches!(outcome, Outcome::Refused(error) if error.code == ErrorCode::CatchingUp) {
                 self.commands.put_off.push(slot);

@@ -181,7 +181,8 @@ fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mu
     }
     let faults = truth.facts.faults.of(node);
     let started = faults.last_start(at);
-    for order in truth.units_above(node).into_iter().flat_map(|unit| truth.orders.addressed_to(unit)) {
+    let orders = truth.units_above(node).into_iter().flat_map(|unit| truth.orders.addressed_to(unit));
+    for order in &Vec::from_iter(orders.flat_map(Order::parts).filter(|part| truth.tree.is_unit(part.target))) {
         let bound = if truth.tree.is_unit(node) {
             under(truth, scope, order.target).and(&under(truth, order.target, order.issuer))
         } else {
@@ -224,7 +225,8 @@ fn judge_refilled(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &m
     for earlier in held_at_start(truth, (list.read, Some(&list.unseen)), &truth.facts.commands.lists, |list| list.read)
     {
         let standing = earlier.commands.iter().filter(|command| command.1 == CommandState::Standing);
-        for order in standing.filter_map(|command| truth.orders.get(command.0)) {
+        for order in &Vec::from_iter(standing.filter_map(|command| truth.orders.get(command.0)).flat_map(Order::parts))
+        {
             let binds = if truth.tree.is_unit(order.target) {
                 let related = under(truth, unit, order.target).or(&under(truth, order.target, unit));
                 related.and(&under(truth, order.target, order.issuer)).covers(0, at)

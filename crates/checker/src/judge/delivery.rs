@@ -36,6 +36,8 @@ struct Errand<'a> {
     /// When the device was certainly in the command's reach.
     bound: Spans,
     bound_finally: bool,
+    /// When it was certainly in any area that the command has.
+    in_area: Spans,
     /// When it was first seen applied or repeated, or [`NEVER`].
     seen: Micros,
     confirmed: Option<Confirmation>,
@@ -65,6 +67,7 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
                 order,
                 bound: if is_owed { truth.surely_bound(order, device) } else { Spans::default() },
                 bound_finally: is_owed && order.end == End::Standing && truth.ends_bound(order, device),
+                in_area: truth.in_area(order, device).surely,
                 seen: entries.iter().find(|entry| entry.kind != EntryType::Cancelled).map_or(NEVER, |entry| entry.seen),
                 confirmed: confirmations.get(&(order.id, device)).copied(),
                 came: truth.tree.added_with(device).map_or(0, |_| first_ready.get(&device).copied().unwrap_or(NEVER)),
@@ -106,11 +109,25 @@ impl Errand<'_> {
         truth.deadline(&able.and(&self.bound).and(held), self.device, source, Direction::Down)
     }
 
+    /// A device that has said that it is outside holds the order. If it is then in the area for a moment, it stays bound.
+    fn caught_in_area(&self) -> Spans {
+        let faults = self.truth.facts.faults.of(self.device);
+        let Some(said) = self.confirmed.filter(|_| self.order.issue.command.area.is_some()) else {
+            return self.in_area.clone();
+        };
+        let held_until = faults.running().and(&self.bound).around(self.order.sent).map_or(0, |(_, end)| end);
+        let entered = self.in_area.within(said.at, held_until).first().unwrap_or(NEVER);
+        Spans::of(entered, held_until).or(&self.in_area)
+    }
+
     fn judge_arrival(&self, findings: &mut Findings) {
-        let Self { truth, device, order, seen, bound_finally, .. } = *self;
+        let Self { truth, device, order, seen, .. } = *self;
+        let in_area = self.caught_in_area();
+        let bound_finally =
+            self.bound_finally && in_area.covers(truth.facts.now.saturating_sub(GRACE), truth.facts.now);
         // If the issuer lost it, whoever kept it is certainly in reach only after the heal.
         let kept = Spans::of(if order.survives { truth.facts.heal } else { NEVER }, NEVER);
-        let held = Spans::of(0, order.lost).or(&kept).within(order.done, order.stands_until());
+        let held = Spans::of(0, order.lost).or(&kept).within(order.done, order.stands_until()).and(&in_area);
         let at_the_check = (bound_finally && truth.facts.check != NEVER).then_some(truth.facts.now);
         let Some(deadline) = self.deadline(order.issuer, &held).or(at_the_check) else { return };
         // It may have applied it and lost its disk before any client looked.
@@ -171,7 +188,9 @@ impl Errand<'_> {
         let Some((_, left)) = self.bound.around(order.sent.saturating_sub(1)) else { return };
         let (path, due) = (truth.path(device, order.issuer), order.issue.due);
         let owed_until = order.stands_until().min(order.lost).min(truth.facts.now);
+        let is_in_area = self.in_area.covers(order.sent, seen.min(due + GRACE));
         match passage(&path, due, seen, owed_until.min(left)) {
+            _ if !is_in_area => {}
             Passage::Direct(wait) if due < self.came => return waits.late_applied.push(wait),
             Passage::Direct(wait) => waits.applied.push(wait),
             Passage::Late { returned, wait } => {

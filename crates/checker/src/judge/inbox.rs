@@ -172,6 +172,8 @@ impl<'a> Replay<'a> {
             is_now(truth.may_take(order, device)) && (truth.tree.is_unit(order.target) || order.target == device)
         };
         findings.check(Promise::OnceInOrder, is_bound, || format!("{}, which did not bind it then", what()));
+        let may_be_in = truth.in_area(order, device).maybe.touches(order.sent, entry.seen);
+        findings.check(Promise::OnceInOrder, may_be_in, || format!("{}, though it was clearly outside", what()));
         // A repeat may come from a node that can't know the command's age. What is applied must be proved.
         let is_applied = entry.kind == EntryType::Applied;
         let last_chance = if is_applied { order.expired } else { order.expiry.1 };
@@ -222,6 +224,7 @@ impl<'a> Replay<'a> {
         !passed_over
             && entry.seen < earlier.stands_until()
             && truth.surely_bound(earlier, self.device).covers(0, entry.seen)
+            && truth.in_area(earlier, self.device).surely.covers(earlier.sent, entry.seen)
             && !faults.of(self.device).lost_disk_within(0, entry.seen)
             && !faults.of(later.issuer).lost_disk_within(earlier.sent, later.done)
     }
@@ -264,6 +267,7 @@ impl<'a> Replay<'a> {
             [Tier::Division, Tier::Strike, Tier::Crew].into_iter().flat_map(|tier| tree.below(division, tier));
         path.contains(entry.seen)
             && !placement.moved_within(since, entry.seen, order.id)
+            && truth.in_area(order, device).surely.covers(order.sent, entry.seen)
             && is_calm(order.issuer)
             && units.all(is_calm)
     }

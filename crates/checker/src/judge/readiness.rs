@@ -83,10 +83,13 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
 fn judge_put_off(truth: &Truth, findings: &mut Findings) {
     let commands = &truth.facts.commands;
     for Write { call, value: issue } in commands.put_off.iter().map(|&slot| &commands.issues[slot]) {
-        let placement = truth.placements.of(issue.target);
-        let has_cause = placement.has_shifted(0, call.done)
-            || placement.swaps.touches(0, call.done)
-            || !truth.placements.surely_in(issue.target, call.node).covers(0, call.done);
+        let has_cause =
+            issue.list.iter().chain([&issue.target]).filter(|&&it| truth.tree.is_device(it)).any(|&device| {
+                let placement = truth.placements.of(device);
+                placement.has_shifted(0, call.done)
+                    || placement.swaps.touches(0, call.done)
+                    || !truth.placements.surely_in(device, call.node).covers(0, call.done)
+            });
         findings.check(Promise::CaughtUp, has_cause, || {
             let (issuer, sent, target) = (truth.name(call.node), Secs(call.sent), truth.name(issue.target));
             format!("{issuer} at {sent} was catching up for an order to {target}, which had always been its own")

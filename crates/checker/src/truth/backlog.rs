@@ -26,6 +26,9 @@ use channels::{Channels, is_on_net};
 
 const CRITICAL_BYTES: u64 = 60;
 const COMMAND_BYTES: u64 = 130;
+/// What each point of an area, and each name of a list, adds to that.
+const POINT_BYTES: usize = 6;
+const NAME_BYTES: usize = 3;
 /// A roster row, or a device's newest reading.
 const ROW_BYTES: u64 = 10;
 const ALLOWANCE_S: f64 = 30.0;
@@ -164,7 +167,9 @@ fn is_lost_unheard(truth: &Truth, device: NodeId, sample: &Sample) -> bool {
 }
 
 fn command_load(order: &Order) -> Load {
-    let bytes = COMMAND_BYTES + order.issue.command.text.len() as u64;
+    let command = &order.issue.command;
+    let points = command.area.iter().flat_map(|area| &area.coordinates).flatten().count();
+    let bytes = COMMAND_BYTES + (command.text.len() + POINT_BYTES * points + NAME_BYTES * order.list.len()) as u64;
     Load { at: order.sent, bytes, flow: Flow::Shared, is_queued: true, needed_until: order.stands_until() }
 }
 

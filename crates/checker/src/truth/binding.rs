@@ -16,7 +16,21 @@ use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
 
 impl Truth<'_> {
+    /// The parts of an order that can ever be for this device.
+    pub fn parts_for<'a>(&self, order: &Order<'a>, device: NodeId) -> impl Iterator<Item = Order<'a>> {
+        order
+            .parts()
+            .filter(move |part| part.target == device || self.placements.of(device).units.contains(&part.target))
+    }
+
+    fn by_any_part(&self, order: &Order, device: NodeId, when: fn(&Self, &Order, NodeId) -> Spans) -> Spans {
+        self.parts_for(order, device).fold(Spans::default(), |all, part| all.or(&when(self, &part, device)))
+    }
+
     pub fn surely_bound(&self, order: &Order, device: NodeId) -> Spans {
+        if !order.list.is_empty() {
+            return self.by_any_part(order, device, Self::surely_bound);
+        }
         let life = self.chains().life(device, Certainty::Surely);
         if order.issue.command.kind != CommandKind::Evacuate {
             return self.bound(order, device, Certainty::Surely, &|_| Vec::new()).and(&life);
@@ -32,6 +46,9 @@ impl Truth<'_> {
     }
 
     pub fn maybe_bound(&self, order: &Order, device: NodeId) -> Spans {
+        if !order.list.is_empty() {
+            return self.by_any_part(order, device, Self::maybe_bound);
+        }
         let life = self.chains().life(device, Certainty::Maybe);
         let both_chains = |moved: &Transfer| {
             let when = Spans::of(moved.saved, self.done_for(order, moved, device).saturating_add(1));
@@ -47,12 +64,18 @@ impl Truth<'_> {
 
     /// The same for a node that has news of the device and news of the tree from different times.
     pub fn seemed_bound(&self, order: &Order, device: NodeId) -> Spans {
+        if !order.list.is_empty() {
+            return self.by_any_part(order, device, Self::seemed_bound);
+        }
         self.maybe_bound(order, device).or(&self.seemed_in(device, self.reach(order)))
     }
 
     /// When a device may have taken a command. One that was on its way as the device's unit saved a move still binds it, until
     /// it has heard of that.
     pub fn may_take(&self, order: &Order, device: NodeId) -> Spans {
+        if !order.list.is_empty() {
+            return self.by_any_part(order, device, Self::may_take);
+        }
         let bound = self.maybe_bound(order, device);
         let units = self.placements.of(device).units.iter();
         let moves = units.flat_map(|&unit| self.chains().transfers(unit));
@@ -76,6 +99,9 @@ impl Truth<'_> {
 
     /// At the check.
     pub fn ends_bound(&self, order: &Order, device: NodeId) -> bool {
+        if !order.list.is_empty() {
+            return self.parts_for(order, device).any(|part| self.ends_bound(&part, device));
+        }
         let has_strayed = self.tree.is_unit(order.target) && !self.tree.commands(order.issuer, order.target);
         self.placements.ends_in(device, self.reach(order)) && !has_strayed
     }

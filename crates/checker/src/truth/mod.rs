@@ -1,5 +1,6 @@
 //! What was so, worked out from the writes and faults with the whole history in hand.
 
+pub mod areas;
 pub mod backlog;
 mod binding;
 pub mod chains;
@@ -226,6 +227,13 @@ impl<'a> Truth<'a> {
     /// issuer's unit, or has gone: it binds no one, but still stands.
     pub fn binds(&self, order: &Order, unit: NodeId) -> Option<bool> {
         let placements = &self.placements;
+        if !order.list.is_empty() && !placements.ends_in(order.target, unit) {
+            // The strongest of `Some(false)`, `None` and `Some(true)`.
+            return order
+                .parts()
+                .map(|part| self.binds(&part, unit))
+                .max_by_key(|it| it.map_or(1, |it| 2 * u8::from(it)))?;
+        }
         if !self.tree.exists(order.target) && self.units_above(order.target).contains(&unit) {
             return None;
         }
@@ -275,6 +283,9 @@ impl<'a> Truth<'a> {
     pub fn quiet_until(&self) -> Micros {
         let quiet_from = if self.facts.heal == NEVER { self.facts.now } else { self.facts.heal };
         let extended = self.backlogs.links.values().flatten().map(|congestion| congestion.until);
-        extended.fold(quiet_from.max(self.facts.last_write) + GRACE, Micros::max)
+        // With no more fixes, an order to an area comes to bind all of its target.
+        let has_area = self.orders.iter().any(|order| order.issue.command.area.is_some());
+        let last_change = quiet_from.max(self.facts.last_write) + if has_area { areas::FIX_LASTS } else { 0 };
+        extended.fold(last_change + GRACE, Micros::max)
     }
 }

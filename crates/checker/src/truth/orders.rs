@@ -18,12 +18,15 @@ pub enum End {
     Either,
 }
 
+#[derive(Clone, Copy)]
 pub struct Order<'a> {
     pub id: Id,
     pub issue: &'a Issue,
     pub call: Call,
     pub issuer: NodeId,
     pub target: NodeId,
+    /// If it has any, it is only for these, and goes to all of the target.
+    pub list: &'a [NodeId],
     /// It was issued between these two times.
     pub sent: Micros,
     pub done: Micros,
@@ -49,6 +52,12 @@ pub struct Order<'a> {
 impl Order<'_> {
     pub fn is_reassign(&self) -> bool {
         self.issue.command.kind == CommandKind::Reassign
+    }
+
+    /// The orders that would bind as it does, with one target each.
+    pub fn parts(&self) -> impl Iterator<Item = Self> {
+        let targets = self.list.iter().copied().chain(self.list.is_empty().then_some(self.target));
+        targets.map(|target| Self { target, list: &[], ..*self })
     }
 
     /// It certainly stands until then.
@@ -168,7 +177,8 @@ impl<'a> Orders<'a> {
     pub fn describe(&self, order: &Order) -> String {
         let (id, command) = (self.facts.commands.name(order.id), &order.issue.command);
         let (issuer, sent) = (self.facts.setup.tree.name(order.issuer), Secs(order.sent));
-        format!("command {id} ({:?} from {issuer} to {}, issued at {sent})", command.kind, command.target)
+        let to = echelon_api::audience_in_words(&command.target, &command.targets, command.area.is_some());
+        format!("command {id} ({:?} from {issuer} to {to}, issued at {sent})", command.kind)
     }
 }
 
@@ -218,6 +228,7 @@ fn order<'a>(
         call: write.call,
         issuer,
         target: issue.target,
+        list: &issue.list,
         sent,
         done,
         lost,

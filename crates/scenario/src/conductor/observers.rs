@@ -20,6 +20,8 @@ const TELEMETRY_REST: Micros = 200 * MILLISECOND;
 /// many old orders change at once when those return.
 const YOUNG_ORDER: Micros = 10 * SECOND;
 const OLD_ORDER_REST: Micros = SECOND;
+/// With more of them, a roll call is too long to go on reading once no one is pending.
+const OUTSIDERS_WATCHED_MAX: u64 = 500;
 const RETURN_WATCHED_FOR: Micros = 30 * SECOND;
 /// Between reads of a node that has just started. It grows by a twentieth of the time since.
 const START_REST: Micros = 100 * MILLISECOND;
@@ -197,7 +199,9 @@ impl Conductor {
             (Subject::RollCall { issued, stood, .. }, Outcome::Reply(Reply::RollCall(roll))) => {
                 *stood |= roll.command.state == CommandState::Standing;
                 let watched = if *stood { CommandState::Standing } else { CommandState::Cancelled };
-                if roll.pending.is_empty() || roll.command.state != watched {
+                // Those who are outside an area may yet go in, or fall silent.
+                let may_change = roll.outside.is_some_and(|count| (1..=OUTSIDERS_WATCHED_MAX).contains(&count));
+                if (roll.pending.is_empty() && !may_change) || roll.command.state != watched {
                     return true;
                 }
                 (Some(&roll.next), roll_call_rest(roll, at.saturating_sub(*issued)))

@@ -145,7 +145,8 @@ impl Conductor {
                 changes.into_iter().for_each(|change| this.change_tree(find(this.tree(), &step.issuer), change));
             }
             Deed::Replace(step) => nodes.for_each(|device| this.replace(due, device, step.revoked_for_s.map(micros))),
-            Deed::Command(command) => nodes.for_each(|target| this.command(due, command, target, rng)),
+            Deed::Command(command) if command.together => this.command(due, command, &Vec::from_iter(nodes), rng),
+            Deed::Command(command) => nodes.for_each(|target| this.command(due, command, &[target], rng)),
             Deed::Move(step) => nodes.for_each(|device| {
                 let crew = this.destination(&step.to, TOP, device, rng);
                 this.graph.plan_move(device, crew);
@@ -163,18 +164,28 @@ impl Conductor {
         });
     }
 
-    fn command(&mut self, due: Micros, step: &CommandStep, target: NodeId, rng: &mut Generator) {
+    fn command(&mut self, due: Micros, step: &CommandStep, targets: &[NodeId], rng: &mut Generator) {
+        let Some(&target) = targets.first() else { return };
         let issuer = desk(self.tree(), &step.issuer);
         let text = self.traffic().command_text(rng, step.text_bytes);
         let to = step.to.as_ref().map(|to| self.destination(to, issuer.node, target, rng));
         if let Some(crew) = to {
             self.graph.plan_move(target, crew);
         }
-        let command = NewCommand {
+        let mut command = NewCommand {
             to: to.map(|crew| self.name(crew)),
             expires_s: Some(step.expires_s),
-            ..NewCommand::new(step.kind, self.name(self.tree().scope(target)), text)
+            ..NewCommand::new(step.kind, "", text)
         };
+        let name = |&node: &NodeId| self.name(self.tree().scope(node));
+        match step.together {
+            true => command.targets = targets.iter().map(name).collect(),
+            false => command.target = name(&target),
+        }
+        if let Some(share) = step.area_share {
+            let devices = self.whereabouts().below(self.tree().scope(target), Tier::Device);
+            command.area = Some(self.traffic().area_around(rng, &devices, share));
+        }
         let by = step.cancel_by.as_ref().map_or(issuer, |unit| desk(self.tree(), unit));
         let cancel = step.cancel_after_s.map(|after_s| (due + micros(after_s), by));
         self.write(

@@ -80,6 +80,11 @@ impl Kind {
 /// Metres east and north of the origin.
 pub(super) type Spot = [f64; 2];
 
+pub(super) fn position(spot: Spot) -> Position {
+    let [east, north] = spot.map(|metres| metres / METRES_PER_DEGREE);
+    Position { lat: round(ORIGIN.lat + north, 1e5), lon: round(ORIGIN.lon + east / ORIGIN.lat.to_radians().cos(), 1e5) }
+}
+
 /// A point drawn evenly from a disc.
 pub(super) fn near(rng: &mut impl Rng, centre: Spot, radius_m: f64) -> Spot {
     let (distance, (north, east)) = (radius_m * rng.random::<f64>().sqrt(), (TAU * rng.random::<f64>()).sin_cos());
@@ -91,7 +96,7 @@ pub(super) fn near(rng: &mut impl Rng, centre: Spot, radius_m: f64) -> Spot {
 pub(super) struct Device {
     kind: Kind,
     patch: Spot,
-    spot: Spot,
+    pub(super) spot: Spot,
     waypoint: Spot,
     /// Each gauge's drift, as a standard normal variable.
     drifts: [f64; 4],
@@ -116,11 +121,7 @@ impl Device {
         self.as_of = self.as_of.max(at);
         self.travel(rng, elapsed_s);
         let mut normal = || rng.sample::<f64, _>(StandardNormal);
-        let [east, north] = self.spot.map(|metres| (metres + GPS_NOISE_M * normal()) / METRES_PER_DEGREE);
-        let position = Position {
-            lat: round(ORIGIN.lat + north, 1e5),
-            lon: round(ORIGIN.lon + east / ORIGIN.lat.to_radians().cos(), 1e5),
-        };
+        let position = position(self.spot.map(|metres| metres + GPS_NOISE_M * normal()));
         // An Ornstein-Uhlenbeck step, which is exact over any gap, squeezed into the gauge's range.
         let kept = (-elapsed_s / DRIFT_S).exp();
         let readings =

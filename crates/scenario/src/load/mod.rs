@@ -1,12 +1,13 @@
 //! The load: who does what next. Each stream is one Poisson process over the whole incident, drawn as it goes. Events
 //! are too many for every host to draw them all, so each has a stream for its own devices.
 
+mod area;
 mod device;
 mod text;
 
 use std::collections::BTreeSet;
 
-use echelon_api::{Capabilities, CommandKind, EventClass, NewCommand, NewEvent};
+use echelon_api::{Area, Capabilities, CommandKind, EventClass, NewCommand, NewEvent};
 use echelon_checker::chart::Chart;
 use echelon_incident::{NodeId, Tier};
 use rand::Rng;
@@ -168,6 +169,11 @@ impl Traffic {
             .map(|_| text::text(rng, self.load.whole_sentences, bytes))
             .find(|text| self.texts.insert(text.clone()));
         fresh.unwrap_or_else(|| text::text(rng, self.load.whole_sentences, bytes))
+    }
+
+    /// By where each device was at its last report.
+    pub(crate) fn area_around(&mut self, rng: &mut Generator, devices: &[NodeId], share: f64) -> Area {
+        area::around(rng, &Vec::from_iter(devices.iter().map(|&device| self.device(device).spot)), share)
     }
 
     fn device(&mut self, device: NodeId) -> &mut Device {

@@ -7,6 +7,8 @@ use echelon_scenario::Generator;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+pub(super) const STEP: &str = "\n[[step]]\n";
+
 /// Each key with the values that it may take in place of its default.
 pub(super) type Choices = &'static [(&'static str, &'static [&'static str])];
 
@@ -130,7 +132,7 @@ impl Draft {
 
     /// A time outside the load becomes its start or its end.
     pub(super) fn begin_step(&mut self, at_s: f64, verb: &str) {
-        self.text += "\n[[step]]\n";
+        self.text += STEP;
         self.key("at_s", (at_s.clamp(0.0, self.duration_s.into()) * 1e3).round() / 1e3);
         self.word("do", verb);
     }

@@ -1,5 +1,6 @@
 //! Small scenarios drawn from a seed, to find the failures that no one thought to write a scenario for.
 
+mod audiences;
 mod bad_links;
 mod draft;
 mod nets;
@@ -13,6 +14,7 @@ use std::num::NonZeroUsize;
 use std::sync::Mutex;
 use std::{fmt, iter, thread};
 
+pub use audiences::with_audiences;
 pub use bad_links::bad_link_text;
 use echelon_scenario::{Report, Scenario};
 pub use nets::on_nets;

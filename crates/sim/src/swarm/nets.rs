@@ -4,9 +4,8 @@ use echelon_incident::Tier;
 use echelon_scenario::{Scenario, generator};
 use rand::Rng;
 
-use super::draft::{Choices, Draft};
+use super::draft::{Choices, Draft, STEP};
 
-const STEP: &str = "\n[[step]]\n";
 const TIERS: [&[Tier]; 4] = [&[Tier::Crew], &[Tier::Strike], &[Tier::Crew, Tier::Strike], &[Tier::Crew, Tier::Strike]];
 /// A net would take these from `[link]`, which may be a satellite's.
 const TIMING: Choices = &[("delay_ms", &["20", "20", "5", "100"]), ("jitter_ms", &["0", "0", "0", "10"])];

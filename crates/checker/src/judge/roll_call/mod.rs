@@ -1,6 +1,7 @@
 //! That roll calls tell the truth, and leave no one out.
 
 mod cancelled;
+mod outside;
 mod reassigned;
 mod reshaped;
 mod sight;
@@ -22,7 +23,7 @@ use crate::time::{FAULT_LAG_MAX, Secs};
 use crate::truth::Truth;
 use crate::truth::orders::{End, Order};
 
-/// When the issuer first named each device as having applied each command.
+/// When the issuer first named each device as having applied each command, or as outside its area.
 pub type Confirmations = HashMap<(Id, NodeId), Confirmation>;
 
 #[derive(Clone, Copy)]
@@ -81,6 +82,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
                 is_complete: false,
             };
             rolls.iter().for_each(|roll| replay.roll(roll, &mut confirmations, findings));
+            replay.judge_last_outsiders(findings);
             replays.push(replay);
         }
         if let Some(issuers) = replays.iter().find(|replay| replay.is_complete).filter(|_| order.end == End::Standing) {
@@ -199,10 +201,19 @@ impl<'a> Replay<'a> {
             self.names.entry(device).or_default()[list as usize] += i64::from(sign);
             self.totals[list as usize] += i64::from(sign);
             match list {
+                RollList::Outside if sign < 0 => {
+                    self.last.iter().for_each(|it| self.judge_outside(it, device, findings))
+                }
                 _ if sign < 0 => {}
                 RollList::Applied => {
                     self.judge_applied(roll, device, findings);
                     self.applied_since.insert(device, roll.read.at);
+                    if is_timed {
+                        confirmations.entry((order.id, device)).or_insert(Confirmation { at: roll.read.at, timed });
+                    }
+                }
+                RollList::Outside => {
+                    self.judge_word_of_outside(roll, device, findings);
                     if is_timed {
                         confirmations.entry((order.id, device)).or_insert(Confirmation { at: roll.read.at, timed });
                     }
@@ -258,8 +269,8 @@ impl<'a> Replay<'a> {
     }
 
     fn judge_counts(&self, roll: &Roll, findings: &mut Findings) {
-        let [applied, accepted, _, pending, left, ..] = self.totals.map(|total| total as u64);
-        let named_match = !roll.named || (roll.applied, roll.accepted) == (applied, accepted);
+        let [applied, accepted, _, pending, left, .., outside] = self.totals.map(|total| total as u64);
+        let named_match = !roll.named || (roll.applied, roll.accepted, roll.outside) == (applied, accepted, outside);
         let sum = roll.applied.saturating_add(pending.saturating_add(left));
         // One that has applied a cancelled command may be pending too, and one that has not may be in no list.
         let adds_up = if roll.state == CommandState::Cancelled {

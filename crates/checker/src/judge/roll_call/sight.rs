@@ -24,7 +24,8 @@ impl Replay<'_> {
         let mut units = truth
             .tree
             .units()
-            .filter(|&unit| truth.tree_at(0).contains(order.target, unit) && truth.chains().has_stayed(unit, read.at));
+            .filter(|&unit| order.parts().any(|part| truth.tree_at(0).contains(part.target, unit)))
+            .filter(|&unit| truth.chains().has_stayed(unit, read.at));
         // A post counts the other as heard once it has heard every division, as no device joins a post.
         let lost = units.find(|&unit| !truth.tree.is_post(unit) && !truth.has_news(unit, read.node, since, read.at));
         findings.check(Promise::TrueAcknowledgments, lost.is_none(), || {

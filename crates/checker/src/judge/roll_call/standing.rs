@@ -10,7 +10,7 @@ use crate::findings::Findings;
 use crate::history::{Micros, RollList};
 use crate::report::Promise;
 use crate::spans::NEVER;
-use crate::time::SECOND;
+use crate::time::{GRACE, SECOND};
 
 /// How far out a node's idea of a command's age may be.
 const AGE_ERROR_MAX: Micros = 20 * SECOND;
@@ -22,8 +22,10 @@ impl Replay<'_> {
 
         let is_target = truth.tree.is_unit(order.target) || device == order.target;
         let stayed = truth.surely_bound(order, device).covers(0, at)
-            && !truth.may_seem_gone(device, truth.reach(order), roll.read);
-        let places @ [.., left] = self.places(device);
+            && !truth.parts_for(order, device).any(|part| truth.may_seem_gone(device, truth.reach(&part), roll.read));
+        // One that is outside an area is accounted for, as if it were pending.
+        let [applied, pending, left] = self.places(device);
+        let places = [applied, pending + i64::from(self.is_in(RollList::Outside, device)), left];
         let has_left = left > 0 && !self.may_be_overruled(device);
         let is_right = match places.iter().sum() {
             0 => !(self.is_complete && is_target && stayed),
@@ -104,8 +106,15 @@ impl Replay<'_> {
         };
         let places = |replay: &Self, device| {
             let counts = replay.names.get(&device).copied().unwrap_or_default();
-            [RollList::Applied, RollList::Pending, RollList::Left, RollList::Maybe, RollList::Released]
-                .map(|list| counts[list as usize])
+            [
+                RollList::Applied,
+                RollList::Pending,
+                RollList::Left,
+                RollList::Maybe,
+                RollList::Released,
+                RollList::Outside,
+            ]
+            .map(|list| counts[list as usize])
         };
         let mut devices = self.names.keys().chain(issuers.names.keys()).copied();
         let is_excused = |device| {
@@ -118,7 +127,7 @@ impl Replay<'_> {
             let device = odd.unwrap_or_default();
             let (name, here, there) = (truth.name(device), places(self, device), places(issuers, device));
             format!(
-                "{} had {name} {here:?} times as applied, pending, left, in doubt and released, but {} had {there:?}",
+                "{} had {name} {here:?} times as applied, pending, left, in doubt, released and outside, but {} had {there:?}",
                 self.what(roll),
                 truth.shown(original.read)
             )
@@ -135,7 +144,14 @@ impl Replay<'_> {
         let [applied, pending, left] = self.places(device).map(|count| count > 0);
         let taken = self.deeds.taken.get(&(order.id, device));
         let inside = truth.ends_bound(order, device);
+        let may_be_outside = || !truth.in_area(order, device).surely.covers(roll.read.sent - GRACE, roll.read.at);
         let (expected, is_right) = match taken {
+            _ if self.is_in(RollList::Outside, device)
+                && taken.is_none_or(|it| it.lost != NEVER)
+                && may_be_outside() =>
+            {
+                ("outside only if it is in the target", inside)
+            }
             _ if inside && !truth.is_owed(order, device) && taken.is_none_or(|entry| entry.lost != NEVER) => {
                 ("anything", true)
             }
