@@ -106,17 +106,16 @@ impl Replay<'_> {
         };
         let places = |replay: &Self, device| {
             let counts = replay.names.get(&device).copied().unwrap_or_default();
-            [
-                RollList::Applied,
-                RollList::Pending,
-                RollList::Left,
-                RollList::Maybe,
-                RollList::Released,
-                RollList::Outside,
-            ]
-            .map(|list| counts[list as usize])
+            [RollList::Applied, RollList::Pending, RollList::Left, RollList::Maybe, RollList::Released]
+                .map(|list| counts[list as usize])
         };
         let mut devices = self.names.keys().chain(issuers.names.keys()).copied();
+        let differs = |device| self.is_in(RollList::Outside, device) != issuers.is_in(RollList::Outside, device);
+        let outsider = devices.clone().find(|&device| covers(device) && differs(device));
+        findings.check_settled(Promise::Converged, outsider.is_none(), || {
+            let name = truth.name(outsider.unwrap_or_default());
+            format!("{} differed from the issuer on whether {name} is outside", self.what(roll))
+        });
         let is_excused = |device| {
             [self, issuers].iter().any(|one| one.has_own_doubt(device))
                 && [self, issuers].iter().all(|one| one.places(device) == [0; 3])
@@ -127,7 +126,7 @@ impl Replay<'_> {
             let device = odd.unwrap_or_default();
             let (name, here, there) = (truth.name(device), places(self, device), places(issuers, device));
             format!(
-                "{} had {name} {here:?} times as applied, pending, left, in doubt, released and outside, but {} had {there:?}",
+                "{} had {name} {here:?} times as applied, pending, left, in doubt and released, but {} had {there:?}",
                 self.what(roll),
                 truth.shown(original.read)
             )
