@@ -45,6 +45,17 @@ test("a unit is added, has a crew moved into it, and is retired with that crew",
   await see(ic, "2 of 2 present");
 });
 
+test("a dozer is enrolled directly in a division, and is shown there", async () => {
+  const ic = await open("ic");
+  await find(ic, "Alpha");
+  await button(ic, "Enrol a device").click();
+  await ic.getByLabel("Call sign").fill("DZ40");
+  await button(ic, "Enrol the device").click();
+  await see(ic, "2 of 3 present");
+  await find(ic, "DZ40");
+  assert.equal(json("roster").members.find((/** @type {{device: string}} */ it) => it.device === "DZ40").crew, "Alpha");
+});
+
 test("only a command post offers to change the tree", async () => {
   const division = await open("Alpha");
   await see(division, /of \d present/);

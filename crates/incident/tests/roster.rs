@@ -345,3 +345,18 @@ fn any_of_a_units_rows_gives_its_channel_and_they_must_agree() {
     assert!(on_nets("A,Valley,E8,Diaz,#REF!,").unwrap_err().contains("write the channel out"));
     assert_eq!(read(sheet(other)).unwrap().unused_columns, ["Channel", "Team Channel"]);
 }
+
+#[test]
+fn a_dash_or_a_missing_column_skips_a_tier_and_a_dash_for_the_device_lists_an_empty_unit() {
+    let roster = read(format!("{HEADER}\n-,-,Ash,a1\n-,-,-,chief\n-,-,Oak,-")).unwrap();
+    assert_eq!(roster, read("Crew,Call Sign\nAsh,a1\n-,chief\nOak,-").unwrap());
+    let (tree, id) = (&roster.tree, |name| roster.tree.find(name).unwrap());
+    assert_eq!(["a1", "chief", "Oak"].map(|name| tree.named_parent(id(name))), ["Ash", "ic", "ic"].map(id).map(Some));
+    assert_eq!((tree.device_count(), tree.child_ids(id("Oak")).len(), tree.find("")), (2, 0, None));
+    assert!(tree.is_crew(id("Oak")) && roster.doubts.is_empty());
+
+    let ditto = read(format!("{HEADER}\nA,S,C,E1\n-,S,C,E2")).unwrap();
+    assert!(ditto.doubts[0].starts_with("Row 3 reads as a second \"S\", in no division"), "{:?}", ditto.doubts);
+    assert!(read("Sector,Crew,Device\nN,C,E1\nN,D,E2").unwrap_err().contains("if \"Sector\" is that"));
+    assert_eq!(read("Name,Crew,Device\nAnn,C,E1\nBo,C,E2").unwrap().unused_columns, ["Name"]);
+}

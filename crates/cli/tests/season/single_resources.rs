@@ -7,6 +7,44 @@ use rustix::process::Signal;
 use crate::ground::{Ground, host, names};
 
 #[test]
+fn a_dozer_stays_served_when_its_team_is_moved_replaced_and_retired() {
+    let mut ground = Ground::new(23_500);
+    let units = ground.json("units")["units"].clone();
+    ground.refused("enrol dozer --crew T2 --capability wings=1", "wings");
+    ground.refused("move T2 --node a1", "is not a crew");
+    ground.ok("enrol dozer --crew T2");
+    ground.start("dozer");
+    ground.assert_evacuates("T2", "b1 dozer");
+
+    assert_eq!(ground.json("units")["units"], units);
+    assert_eq!(names(&ground.json("roster")["members"], "crew"), "Ash Ash Birch T2");
+    ground.until("status --node T2", |status| names(&status["links"], "peer") == "Alpha Ash Birch T1 b1 dozer");
+    assert_eq!(names(&ground.json("status --node dozer")["chain"], "unit"), "Alpha T2 ic");
+    ground.until("summary --node dozer", |summary| summary["unit"] == "T2" && summary["devices"] == 2);
+
+    ground.ok("unit add Bravo --under ic");
+    ground.start("Bravo");
+    ground.ok("unit move T2 --under Bravo");
+    ground.ok("order reassign a2 --to Bravo");
+    ground.until("units", |list| !list.to_string().contains("also_under"));
+    ground.until("roster", |roster| names(&roster["members"], "crew") == "Ash Birch Bravo T2");
+    ground.assert_evacuates("Bravo", "a2 b1 dozer");
+
+    // With no crew's relay left, only the team's new one can serve the dozer. The stolen one keeps running.
+    ground.ok(&format!("unit replace T2 --stolen --address {}:23599 --out incident/nodes/Spare", host()));
+    ground.start("Spare");
+    ground.until("status --node Spare", |status| names(&status["links"], "peer").contains("dozer"));
+    ["Ash", "Birch"].into_iter().for_each(|crew| _ = ground.stop(crew, Signal::KILL));
+    ground.assert_evacuates("dozer", "dozer");
+
+    let earlier = ground.evacuate("dozer");
+    ground.roll_call(&earlier, "dozer", "");
+    let retired = ground.json("unit retire T2");
+    assert_eq!(["units", "devices"].map(|list| names(&retired[list], "")), ["Birch T2", "b1 dozer"]);
+    ground.until(&format!("orders {earlier}"), |roll| names(&roll["released"], "device") == "dozer");
+}
+
+#[test]
 fn an_incident_of_crews_alone_outlives_its_posts_disk_and_then_its_post() {
     let rows = "-,-,Ash,a1,-,\n-,-,-,chief,-,\n-,-,Oak,-,,";
     let mut ground = Ground::made(23_600, &[",,", "-,-,Ash", "-,-,Oak"], rows, &format!("--deputy={}:23699", host()));

@@ -50,18 +50,38 @@ function askToAdd(parent) {
   });
 }
 
+/** @param {string} crew It may be any higher unit, which the device then works directly for. */
+function askToEnrol(crew) {
+  ask({
+    body: () => [
+      heading("Enrol a device in ", quoted(crew)),
+      input("Call sign", { name: "device" }),
+      h(
+        "p",
+        {},
+        "Then make its radio's folder on this post, with ",
+        h("code", {}, "echelon enrol NAME --replace"),
+        ".",
+      ),
+    ],
+    yes: () => "Enrol the device",
+    act: (writer, field) => writer.post("/v1/enrolments", { device: field("device"), crew }),
+  });
+}
+
 /**
  * @param {Picture} picture
  * @param {string} unit
  */
 function askToMove(picture, unit) {
-  const parent = picture.lineage(unit)[1];
-  const others = picture.units.filter((other) => other.tier === parent?.tier && other !== parent);
+  const [own, parent] = picture.lineage(unit);
+  const usual = own?.tier === "crew" ? "strike" : "division";
+  const others = picture.units.filter((other) => [usual, parent?.tier].includes(other.tier) && other !== parent);
   ask({
     body: () => [
       heading("Move ", quoted(unit), "?"),
       pick(
-        `New ${tier(parent?.tier ?? "").toLowerCase()}`,
+        parent?.tier === usual ? `New ${tier(usual).toLowerCase()}` : "New parent",
         "parent",
         others.map(({ name }) => name),
       ),
@@ -104,6 +124,7 @@ export function reshaping(desk, picture) {
     "div.chips",
     {},
     unit.tier !== "crew" && button("small", "Add a unit…", () => askToAdd(unit.name)),
+    button("small", "Enrol a device…", () => askToEnrol(unit.name)),
     ["strike", "crew"].includes(unit.tier) && button("small", "Transfer it…", () => askToMove(picture, unit.name)),
     unit.tier !== "ic" && button("small", "Retire it…", () => askToRetire(desk, unit.name)),
   );

@@ -233,7 +233,7 @@ impl Topology {
 impl Topology {
     /// Each addition's unit and name.
     pub fn added_names(&self) -> impl Iterator<Item = (NodeId, &str)> {
-        self.changes().iter().filter_map(|it| Some((it.change.unit, it.change.name()?)))
+        self.changes().iter().filter_map(|it| Some((it.change.unit, it.change.name().filter(|name| !name.is_empty())?)))
     }
 
     /// Where a post has said that a unit is dialled.
