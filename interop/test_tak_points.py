@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+from datetime import timedelta
 from pathlib import Path
 from unittest import mock
 
@@ -52,6 +53,22 @@ class PointTest(GatewayCase):
         handset.expect_chat("being sent now")
         self.assertIn("not a new one", str(handset.chats()))
         eventually(lambda: self.latitudes() == [39.1, 39.136])
+
+    def test_fixes_that_keep_their_distance_behind_the_clock_have_no_age(self) -> None:
+        self.start(DEVICE)
+        self.gateway()
+        handset = self.nameless()
+        handset.skew = timedelta(minutes=-10)
+        for point in [NORTH, TOWER]:
+            handset.send(handset.position(point, more=APP))
+            time.sleep(1)
+        handset.expect_chat("not its age")
+        eventually(lambda: self.latitudes() == [TOWER[0]])
+        handset.skew = timedelta()
+        handset.send(handset.position(more=APP))
+        eventually(lambda: self.latitudes() == [TOWER[0], 39.1])
+        ages = [event["age_ms"] for event in self.saved("telemetry") if event["position"]]
+        self.assertEqual([age is None for age in ages], [True, False])
 
     def test_a_drone_is_never_its_pilot(self) -> None:
         self.start(DEVICE)

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 238: A salvage at the first start after an upgrade skipped the upgrade's steps
 
@@ -12,7 +12,7 @@ Under 0.2.0, `ic` reassigned a crew while an enrolled radio of it was off. One b
 The salvage wrote the present format into the store. The listing of an old reassignment's targets, and the recording of old verdicts, run only on a disk of an older format.
 
 ## Fix
-A salvage leaves the format as it found it, and the node's first batch raises it, as on a sound disk (`disk/salvage.rs`). If that very row is lost, nothing says which release wrote the disk, and it counts as the present one's.
+A salvage leaves the format as it found it, and the node's first batch raises it, as on a sound disk (`disk/salvage.rs`).
 
 ## What failed
 Nothing.
@@ -25,4 +25,5 @@ None.
 
 ## A second reading
 We took this rest for a limit, and a second reader, a model, did not accept that. If an older store loses the row with its format before its first start on this version, a reassignment that stood under release 0.2 can miss a radio that was off.
-The salvage guesses the newest format. It could infer it from the rows that survive, and else name the radio under `maybe_targets`. That is not built.
+The salvage guessed the newest format. It now takes a unit's disk to be of format 1 if no table of a later format has a row. Every later release writes one in its first batch, so a disk of 0.2 is always known.
+A later disk that has lost all of those too has the step run again, which may list a radio too many and drops none. `a_salvage_knows_a_disk_of_release_0_2_by_its_tables_if_its_format_is_lost` covers it.

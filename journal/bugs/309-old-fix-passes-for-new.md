@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 309: An old fix passes for new
 
@@ -30,4 +30,7 @@ A clock that is set back by less than the handset's silence costs 30 s of report
 
 ## A second reading
 We took this rest for a limit, and a second reader, a model, did not accept that. The TAK gateway takes old fixes for new if a handset that it has never heard sends them at a clock's pace.
-The gateway can't tell that from a slow clock, so such a fix should have an unknown age. That is not built.
+The gateway can't tell that from a slow clock, so such a fix should have an unknown age. It now has, and the handset is told to set whichever clock is wrong. So has a fix that has kept its distance for 30 s after prompt ones.
+Only a time that goes back from a prompt one proves that a clock was set. `test_fixes_that_keep_their_distance_behind_the_clock_have_no_age` covers it.
+
+If the radio's own clock is behind by more than the delay, such fixes are byte for byte those of a prompt handset. To doubt them would take the age from every position of a radio that has no clock.

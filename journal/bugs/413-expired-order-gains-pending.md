@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # An expired order gained targets
 
@@ -39,4 +39,6 @@ By count, one receipt for each latecomer and expired order, and 1 or 2 B on a ca
 
 ## A second reading
 We took this rest for a limit, and a second reader, a model, did not accept that. A radio that an earlier release enrolled after an order's expiry can be `pending` until the sweep.
-The node can't tell which came first, so that radio belongs under `maybe_targets`. That is not built.
+The node can't tell which came first, so that radio belongs under `maybe_targets`. At its first start on a disk of records 1 or 2, `ic` now puts each enrolled radio that lacks an expired order on a rung of its own, which every node shows so.
+The second list would not do, as an earlier release may have put the radio on the first. A name that was awaited before it got its new radio stays `pending`.
+`a_radio_that_an_earlier_release_enrolled_only_may_have_been_a_target_of_what_has_expired` covers it, on a present disk whose format row is set back.

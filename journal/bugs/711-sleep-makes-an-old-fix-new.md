@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 711: A fix that waited through a suspend is saved as new
 
@@ -17,8 +17,8 @@ Every age in the gateway is now a `Moment`, which is `CLOCK_BOOTTIME` as the nod
 ## What failed
 Nothing. Unit tests move tokio's clock by hand, so in those alone a `Moment` reads that one. The test of the fix therefore uses real processes.
 
-## What is left
-The API takes no age for a position. A sleep that begins between the gateway's last look at its clock and the node's read of the request makes that one fix look new. The handset's next report replaces it.
+## What that left
+The API took no age for a position. A sleep that begins between the gateway's last look at its clock and the node's read of the request makes that one fix look new. The handset's next report replaces it.
 
 ## Cost
 Nothing.
@@ -28,4 +28,5 @@ Nothing.
 
 ## A second reading
 We took this rest for a limit, and a second reader, a model, did not accept that. One TAK fix looks new if the machine falls asleep just as the gateway hands it to the node.
-That the API takes no age is no proof. The gateway could pass the fix's time on the boot clock. That is not built.
+That the API takes no age is no proof. An event can now say when it was measured, as `uptime_ms`, and the gateway does. The node saves telemetry that is over 10 s old by that with no age.
+To date it back was weighed, but a device's events are coded in the order of their times. `values::a_fix_that_was_measured_long_before_its_saving_has_no_age` covers it.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 793: A revoked name came back with a radio that `ic` had forgotten
 
@@ -24,4 +24,8 @@ A row of about 20 B on `ic` for each revocation, and a scan of those rows for ea
 
 ## A second reading
 We took this rest for a limit, and a second reader, a model, did not accept that. If a post loses the disk on which it revoked a name, a forgotten radio of that name can come back to the roster. Revoke it again.
-The revocation survives elsewhere, and lacks only the name. Replicate that, or its hash. That is not built.
+The revocation survives elsewhere, and lacks only the name. It now carries the name.
+
+Our first thought was that any post should then revoke such a radio by itself. But a post that has lost its disk may also give the name a new radio before the revocation comes back to it, and the records are then the same.
+To shut that radio out would leave its holder with no mayday. So only the disk that made the revocation acts on it. Every other node serves the radio, with the doubt `maybe_revoked` in its status, rosters and roll calls,
+until the name is revoked again or replaced. `a_forgotten_radio_is_an_alarm_if_the_disk_that_revoked_its_name_is_lost_too` covers it.

@@ -38,6 +38,8 @@ pub enum Edit {
     /// An enrolment for a call sign that has been moved or reassigned.
     Replace(Box<Newcomer>, Box<Heritage>),
     Ban(Box<Ban>),
+    /// A revocation that a person asked for, with the name that they gave. They meant every radio that had it by then.
+    RevokeName(NodeId, String),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +66,7 @@ layouts! { Signed:
     struct Ban { by: NodeId, fingerprint: [u8; 16], key: [u8; 32], key_certificate: Signature }
     enum Edit {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
-        3 = Ban { 0: Box<Ban> },
+        3 = Ban { 0: Box<Ban> }, 4 = RevokeName { 0: NodeId, 1: String },
     }
 }
 
@@ -97,7 +99,7 @@ impl Amendment {
     pub fn id(&self) -> AmendmentId {
         let device = match &self.change {
             Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) => newcomer.device,
-            Edit::Revoke(device) => *device,
+            Edit::Revoke(device) | Edit::RevokeName(device, _) => *device,
             Edit::Ban(ban) => ban.by,
         };
         let [a, b, c, d, ..] = *self.signature.r_bytes();
@@ -112,6 +114,10 @@ impl Amendment {
         if let Edit::Replace(_, heritage) = &self.change { Some(heritage) } else { None }
     }
 
+    pub fn revoked_name(&self) -> Option<&str> {
+        if let Edit::RevokeName(_, name) = &self.change { Some(name) } else { None }
+    }
+
     pub fn ban(&self) -> Option<&Ban> {
         if let Edit::Ban(ban) = &self.change { Some(ban) } else { None }
     }
@@ -120,7 +126,7 @@ impl Amendment {
     pub fn retires(&self) -> &[NodeId] {
         match &self.change {
             Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) => &newcomer.replaces,
-            Edit::Revoke(device) => std::slice::from_ref(device),
+            Edit::Revoke(device) | Edit::RevokeName(device, _) => std::slice::from_ref(device),
             Edit::Ban(_) => &[],
         }
     }
@@ -137,6 +143,7 @@ impl Amendment {
         };
         self.retires().iter().all(|&device| tree.is_device(device))
             && self.newcomer().is_none_or(is_sound)
+            && self.revoked_name().is_none_or(|name| name::check(name).is_ok())
             && self.ban().is_none_or(|ban| tree.has(ban.by))
     }
 

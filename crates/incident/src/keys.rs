@@ -87,7 +87,7 @@ layouts! { EnrolledKey:
     struct Ban { by: NodeId, fingerprint: [u8; 16], key: [u8; 32], key_certificate: Signature }
     enum Edit {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
-        3 = Ban { 0: Box<Ban> },
+        3 = Ban { 0: Box<Ban> }, 4 = RevokeName { 0: NodeId, 1: String },
     }
 }
 

@@ -573,6 +573,14 @@ fn a_salvage_keeps_the_format_of_an_earlier_release() {
     }
 }
 
+#[test]
+fn a_salvage_knows_a_disk_of_release_0_2_by_its_tables_if_its_format_is_lost() {
+    let cluster = Cluster::ready("1x1x1x1", 1);
+    let mut image = cluster.disk("ic");
+    image.retain(|key, _| b"MBGUACORSWTKkhIDd".contains(&key[0]));
+    assert_eq!(mended(&cluster, "ic", image)[&b"!"[..]], [1]);
+}
+
 /// The strike team's disk in records of this format, with a critical event that an earlier build saved as `May Day`.
 fn with_old_may_day(format: u8) -> (Cluster, Image) {
     let mut cluster = Cluster::ready("1x1x1x1", 1);

@@ -150,6 +150,8 @@ pub fn reach(reach: &Reach) -> String {
 pub const UNCHECKED: &str = "the radio can't check your certificate until it has heard its crew";
 pub const UNCONFIRMED: &str = "the radio can't be sure of your certificate until it has heard the units above it";
 
+pub const BEHIND: &str = "Command sees your position, but not its age, as your reports are dated behind the radio's clock. \
+                          Set whichever clock is wrong.";
 pub const EXERCISE: &str = "Your app marks this emergency as an EXERCISE, and command is told so. If it is real, switch that \
     off and call again, or use voice.";
 

@@ -258,7 +258,14 @@ impl Model {
             }
         };
         let kind = text.clone();
-        let event = NewEvent { class, position, readings: readings.clone(), kind: kind.clone(), text: text.clone() };
+        let event = NewEvent {
+            class,
+            position,
+            uptime_ms: None,
+            readings: readings.clone(),
+            kind: kind.clone(),
+            text: text.clone(),
+        };
         let id = format!("{origin}/{log}/{number}");
         let emitted = Emitted { id: id.clone(), log: log.clone(), number, ignored: Vec::new() };
         self.write(at, &origin, Request::Emit { event, key: None }, Reply::Emitted(emitted));

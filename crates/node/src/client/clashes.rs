@@ -1,4 +1,4 @@
-//! What people are told of two radios that were given one id, or one name.
+//! What people are told of two radios that were given one id, or one name, and of one whose name was revoked without it.
 
 use echelon_api::Doubt;
 use echelon_crdt::IdSet;
@@ -12,7 +12,19 @@ impl Lookup<'_> {
         let contested = radios.intersection(&self.replica.amendments.contested());
         let doubled = self.replica.doubled_names().filter(|namesakes| namesakes.meets(radios));
         let of_ids = contested.iter().filter_map(|radio| self.doubt_of_id(NodeId(radio)));
-        of_ids.chain(doubled.filter_map(|namesakes| self.doubt_of_name(&namesakes))).collect()
+        let revoked = radios.intersection(&self.replica.amendments.maybe_revoked());
+        let of_revocations = revoked.iter().map(|radio| self.doubt_of_revocation(NodeId(radio)));
+        of_ids.chain(doubled.filter_map(|namesakes| self.doubt_of_name(&namesakes))).chain(of_revocations).collect()
+    }
+
+    /// To shut out a radio that was given out later would leave its holder with no mayday.
+    fn doubt_of_revocation(&self, radio: NodeId) -> Doubt {
+        let name = self.name(radio);
+        let text = format!(
+            "{name} has been revoked, but on a disk that did not know of its present radio, and no node can tell which came \
+             first. That radio works meanwhile. Revoke {name} again to shut it out, or replace it if {name} is to serve."
+        );
+        Doubt::new("maybe_revoked", text).about([name])
     }
 
     fn doubt_of_id(&self, radio: NodeId) -> Option<Doubt> {

@@ -37,7 +37,7 @@ pub fn mend_salvaged(
     let mut mending = Mending { disk, incident, tree: &incident.tree, writes: Vec::new(), ledger: Ledger::default() };
     // An older format stays too, as the node's first start has steps to take on it.
     let found = get::<u32>(disk, &Table::Format.key(&[])).ok().flatten();
-    let format = found.filter(|&found| found > 0).unwrap_or(FORMAT_VERSION);
+    let format = found.filter(|&found| found > 0).map_or_else(|| mending.lost_format(credentials.node), Ok)?;
     if format > FORMAT_VERSION {
         return Ok(Vec::new());
     }
@@ -105,6 +105,18 @@ pub(super) fn parse_critical_key(key: &[u8]) -> Option<(TrackId, u32)> {
 }
 
 impl Mending<'_> {
+    /// Only a unit's step from format 1 can't be left out. Every later format writes one of these tables in its first batch.
+    fn lost_format(&self, me: NodeId) -> Result<u32, DiskError> {
+        let mut is_later = self.tree.is_device(me);
+        for table in [Table::MaydaysAdopted, Table::Catalogue, Table::Maydays, Table::Clearings, Table::Silences] {
+            self.disk.scan(&table.key(&[]), &[table as u8 + 1], &mut |_, _| {
+                is_later = true;
+                false
+            })?;
+        }
+        Ok(if is_later { FORMAT_VERSION } else { 1 })
+    }
+
     /// Deletes the rows that can't be decoded, and those for which `is_kept` is false.
     fn keep<T: Decode<Stored>>(
         &mut self,

@@ -100,7 +100,7 @@ pub fn read_back(
         })?;
     }
     let format = get::<u32>(&*disk, &Table::Format.key(&[]))?;
-    let (clock, is_of_release_0_2) = (meta.clock, format == Some(1));
+    let clock = meta.clock;
     let mut saver = Saver::new(disk, incarnation, meta, tier);
     saver.open_record(me, tier, format.is_none())?;
     if saver.meta.ledger.counts != with_meta {
@@ -111,7 +111,10 @@ pub fn read_back(
         own.late = LateEntries::of_disk(&saver, &unproved);
         own.inbox_may_grow |= !unproved.is_empty();
     }
-    if is_of_release_0_2 {
+    if matches!(format, Some(1 | 2)) && incident.tree.is_post(me) {
+        replica.mark_old_enrolments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
+    }
+    if format == Some(1) {
         replica.list_old_reassignments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
     }
     Ok(Found { clock, replica, recent, own, saver })

@@ -29,6 +29,8 @@ pub struct Amendments {
     contested: IdSet,
     /// The enrolled radios that have had each name, in small letters.
     by_name: BTreeMap<String, IdSet>,
+    /// Each name that has been revoked, in small letters, with that revocation's tag.
+    revoked_names: Vec<(String, [u8; 4])>,
     /// For each radio that was replaced, the latest one to have its name.
     successors: BTreeMap<NodeId, NodeId>,
     /// When this start heard of each retirement that its disk did not have.
@@ -143,6 +145,8 @@ impl Amendments {
         for radios in [&mut self.retired, &mut self.shut_out] {
             amendment.retires().iter().for_each(|device| _ = radios.insert(device.0));
         }
+        self.revoked_names
+            .extend(amendment.revoked_name().map(|name| (name::lower(name), amendment.id().tag.to_be_bytes())));
         let Some(Newcomer { device, name, replaces, .. }) = amendment.newcomer() else { return };
         self.by_name.entry(name::lower(name)).or_default().insert(device.0);
         if !self.enrolled.insert(device.0) {

@@ -1,5 +1,6 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
+mod old_enrolments;
 mod old_reassignments;
 mod said_expired;
 mod twins;

@@ -56,7 +56,7 @@ impl Replicating<'_> {
         }
         let class =
             if self.replica.amendments.awaited.contains_key(&id.device) { Class::Urgent } else { Class::Roster };
-        if let Edit::Revoke(radio) = amendment.change {
+        if let Edit::Revoke(radio) | Edit::RevokeName(radio, _) = amendment.change {
             let tree = &self.incident.tree;
             let is_others = tree.other_post(self.me).is_some_and(|post| amendment.is_by(self.incident, post));
             self.list_released(&IdSet::of(radio.0), tree.is_post(self.me) && !is_others, source);

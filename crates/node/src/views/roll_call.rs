@@ -127,9 +127,12 @@ impl View<'_> {
             bound.join(&maybe.minus(&heirs));
         } else if entry.expired {
             roll.maybe_targets = maybe.intersection(&bound).minus(&IdSet::union([&named, &roll.applied, &heirs]));
-            bound = bound.minus(&roll.maybe_targets);
+            let undated = rung(Receipts::UNDATED);
+            let undated = IdSet::union([replica.amendments.successors_of(&undated.minus(&confirmed)), undated]);
+            roll.maybe_targets.join(&undated.intersection(&bound).minus(&roll.applied));
+            [bound, named] = [bound, named].map(|devices| devices.minus(&roll.maybe_targets));
         }
-        let inherited = on_roll(&heirs).minus(&bound).minus(&roll.applied);
+        let inherited = on_roll(&heirs).minus(&bound).minus(&roll.applied).minus(&roll.maybe_targets);
         for (heir, receipts) in inherited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {
             let answer = replica.amendments.with_predecessors(heir).filter_map(|radio| receipts.answer(radio)).last();
             answer.into_iter().for_each(|is_unable| roll.answered(heir, is_unable));

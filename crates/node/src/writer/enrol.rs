@@ -223,7 +223,7 @@ impl Drafting<'_> {
         }
         // It stays open for good. A lost disk's enrolment may be in that radio's folder alone, so to hear every unit proves nothing.
         let mark = if draft.mark.is_empty() { self.incarnation.into() } else { draft.mark.clone() };
-        let revocation = self.draft_amendment(draft, Edit::Revoke(last), &mark);
+        let revocation = self.draft_amendment(draft, Edit::RevokeName(last, name.clone()), &mark);
         let open = OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes() };
         draft.own.writes.push(put(open_revocation(last), &open));
         Ok(Revoked { device: name, only_here: false })
@@ -254,10 +254,7 @@ impl Drafting<'_> {
     pub(super) fn review_open_revocations(&mut self, draft: &mut Draft) {
         let Ok(open) = self.open_revocations() else { return };
         for OpenRevocation { radio, tag } in open {
-            let came_later = |heir| {
-                let mut heritages = self.replica.amendments.of(heir).filter_map(|enrolment| enrolment.heritage());
-                heritages.any(|heritage| heritage.overruled.contains(&tag))
-            };
+            let came_later = |heir| self.replica.amendments.came_after(heir, tag);
             let heirs = self.replica.amendments.named(&self.name(radio));
             for heir in heirs.filter(|&heir| self.replica.is_on_roster(heir) && !came_later(heir)) {
                 self.draft_amendment(draft, Edit::Revoke(heir), &[]);
@@ -275,7 +272,7 @@ impl Drafting<'_> {
         let amendment = Arc::new(Amendment::sign_marked(change, self.credentials, mark));
         draft.own.writes.push(put(Row::Amendment(amendment.id()).key(), &amendment));
         draft.own.effects.push(Effect::Amendment(amendment.clone()));
-        if let Edit::Revoke(radio) = amendment.change {
+        if let Edit::Revoke(radio) | Edit::RevokeName(radio, _) = amendment.change {
             self.keep_on_roll_calls(draft, &IdSet::of(radio.0));
         }
         draft.amends = true;

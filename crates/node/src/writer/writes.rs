@@ -29,6 +29,9 @@ const MOVERS_MAX: u64 = 2_500;
 /// How many earlier moves a reassignment names. Only their ages put it after any others.
 const NAMED_MAX: usize = 128;
 
+/// Telemetry that was measured longer before its saving has an unknown age.
+const NEW_WITHIN_MS: u64 = 10_000;
+
 impl Drafting<'_> {
     pub(super) fn draft_write(&self, draft: &mut Draft, request: &Request) -> Outcome<Reply> {
         self.require_on_roster()?;
@@ -100,11 +103,13 @@ impl Drafting<'_> {
             stamp.seal = Some(seal_of(self.me, proof));
         }
         let note = Note { kind: event.kind.clone(), text: event.text.clone(), stamp };
-        let sample =
+        let mut sample =
             Sample { at: Some(self.now), point, readings, note: (note != Note::default()).then(|| Box::new(note)) };
+        let class = if is_mayday(&sample) { EventClass::Critical } else { event.class };
+        let is_new = |ms: u64| ms > 0 && ms.abs_diff(self.uptime / 1_000) <= NEW_WITHIN_MS;
+        sample.at.take_if(|_| class == EventClass::Telemetry && !event.uptime_ms.is_none_or(is_new));
         track.snapshot.observe(&sample);
         let mut delta = Update { id, track: Track { rank: track.rank, ..Track::default() }, samples: Vec::new() };
-        let class = if is_mayday(&sample) { EventClass::Critical } else { event.class };
         let number = match class {
             EventClass::Telemetry => {
                 track.snapshot.telemetry += 1;

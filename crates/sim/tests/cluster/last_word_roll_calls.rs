@@ -405,6 +405,30 @@ fn a_replacement_is_not_pending_for_an_order_that_had_expired_before_ic_heard_of
 }
 
 #[test]
+fn a_radio_that_an_earlier_release_enrolled_only_may_have_been_a_target_of_what_has_expired() {
+    for target in ["ic", CREW] {
+        let mut cluster = Cluster::ready("1x1x1x1", 17);
+        cluster.kill(DEVICE);
+        let id = cluster.at("ic").issue(NewCommand { expires_s: Some(15), ..evacuation(target) });
+        // Such a release left the same rows for an enrolment after the expiry.
+        enrol(&mut cluster, newcomer("Ash", CREW));
+        enrol(&mut cluster, replacement(DEVICE));
+        cluster.run_for(2 * MINUTE);
+        cluster.kill("ic");
+        let mut image = cluster.disk("ic");
+        image.insert(b"!".to_vec(), vec![2]);
+        let mut upgraded = Guest::start(&cluster, "ic", cluster.id("ic"), image, 0).unwrap();
+        upgraded.run_for(&mut cluster, 2 * MINUTE);
+        cluster.start("ic", StartDisk::Empty);
+        cluster.run_for(2 * MINUTE);
+        for node in ["ic", CREW] {
+            let roll = cluster.at(node).roll_call(&id);
+            assert_eq!([roll.pending, roll.maybe_targets], [[DEVICE], ["Ash"]], "{target} at {node}");
+        }
+    }
+}
+
+#[test]
 fn no_replacement_after_an_expiry_undoes_a_confirmation() {
     let paths = [[CREW, CREW], [OTHER_TEAM, CREW], [CREW, OTHER_TEAM], ["d1-s1-c2", CREW]];
     for (issuer, target) in [("ic", "ic"), ("ic", CREW), ("ic", DEVICE), (STRIKE, CREW), (STRIKE, DEVICE)] {

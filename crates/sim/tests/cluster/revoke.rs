@@ -389,6 +389,33 @@ fn a_revocation_shuts_out_a_radio_of_that_name_from_a_lost_disk_whenever_it_turn
 }
 
 #[test]
+fn a_forgotten_radio_is_an_alarm_if_the_disk_that_revoked_its_name_is_lost_too() {
+    let mut cluster = cluster();
+    let alarms = |cluster: &mut Cluster| {
+        let doubts = cluster.at("ic").status().doubts.into_iter().chain(cluster.at("ic").roster("ic").doubts);
+        Vec::from_iter(doubts.filter(|doubt| doubt.code == "maybe_revoked").flat_map(|doubt| doubt.names))
+    };
+    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+    let lost = enrol(&mut cluster, replacement(DEVICE));
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    revoke(&mut cluster, DEVICE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(alarms(&mut cluster), [""; 0]);
+    let mut radio = switch_on(&cluster, lost);
+    radio.run_for(&mut cluster, 2 * MINUTE);
+    assert_eq!(alarms(&mut cluster), [DEVICE; 2]);
+
+    revoke(&mut cluster, DEVICE);
+    enrol(&mut cluster, newcomer(DEVICE, CREW));
+    radio.run_for(&mut cluster, MINUTE);
+    assert!(radio.status().revoked);
+    assert_eq!(alarms(&mut cluster), [""; 0]);
+}
+
+#[test]
 fn a_revoked_name_gets_a_new_radio_on_a_disk_that_has_only_its_reserve() {
     let (mut cluster, _) = with_open_revocation(|cluster| cluster.set_disk_only_reserve("ic", true));
     enrol(&mut cluster, replacement(DEVICE));

@@ -1,5 +1,5 @@
 //! Tells a handset's new fixes from old and lost ones, by what it has sent before. The node dates a position from when
-//! it is saved, so only a new one may go to it.
+//! it is saved, so only a new one may go to it as such.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
@@ -81,6 +81,8 @@ pub struct History {
     newest: Option<Timestamp>,
     /// Whether the late events since then may have been held up on their way.
     may_be_backlog: bool,
+    /// The clock from before one that may be a steady backlog was adopted.
+    unproved_from: Option<Clock>,
     /// The point of the last report that had one.
     last: Option<Position>,
     /// Of the last fix that counted.
@@ -105,6 +107,10 @@ impl History {
             _ if behind.is_negative() => self.clock.follow(time),
             _ if behind <= AGE_MAX => {}
             Some(clock) if clock.has_run_to(time) && (!self.may_be_backlog || clock.has_run_for(BACKLOG_MAX)) => {
+                // Only a time that has gone back from a prompt one proves that the clock was set.
+                if self.newest.is_none() || self.may_be_backlog {
+                    self.unproved_from.get_or_insert(self.clock);
+                }
                 (self.clock, self.start) = (clock, None)
             }
             clock => self.set_back = Some(clock.unwrap_or(Clock::reading(time))),
@@ -113,6 +119,12 @@ impl History {
             (self.newest, self.may_be_backlog) = (Some(time), false);
         }
         self.set_back.is_some()
+    }
+
+    /// Whether its events keep their distance behind, which is either a slow clock or a long way.
+    pub fn may_be_held_up(&self) -> bool {
+        let is_behind = |now: Timestamp| now.duration_since(self.clock.now()) > AGE_MAX;
+        self.unproved_from.is_some_and(|before| is_behind(before.now())) && !self.clock.agrees(Timestamp::now())
     }
 
     /// Gives the position if it is new, and nothing if it has been given before.
@@ -176,7 +188,7 @@ mod tests {
     /// A report: the seconds since the last, its latitude and source, and how old its `time` and its `start` are.
     type Step = (u64, f64, Source, i64, i64);
 
-    /// One letter for each: New, the Same again, Lost or Old.
+    /// One letter for each: New, Undated, the Same again, Lost or Old.
     async fn verdicts(steps: &[Step]) -> String {
         let (mut history, mut verdicts) = (History::default(), String::new());
         let clock = history.clock;
@@ -186,6 +198,7 @@ mod tests {
             let (uid, position) = (String::new(), Ok(Position { lat, lon: 1.0 }));
             let report = Report { uid, position, source, start, stale: None, battery_pct: None, has_remarks: false };
             verdicts.push(match history.report(&report, time) {
+                Ok(Some(_)) if history.may_be_held_up() => 'U',
                 Ok(Some(_)) => 'N',
                 Ok(None) => 'S',
                 Err(Trouble::Old) => 'O',
@@ -230,7 +243,11 @@ mod tests {
             "NOOO"
         );
         assert_eq!(verdicts(&[dated(0, 1.0, 90), dated(0, 2.0, 89), dated(1, 3.0, 89)]).await, "OOO");
-        assert_eq!(verdicts(&[dated(0, 1.0, 0), dated(90, 2.0, 60), dated(40, 3.0, 60)]).await, "NON");
+        assert_eq!(verdicts(&[dated(0, 1.0, 0), dated(90, 2.0, 60), dated(40, 3.0, 60)]).await, "NOU");
+        assert_eq!(
+            verdicts(&[dated(0, 1.0, 600), dated(2, 2.0, 600), dated(2, 3.0, 600), dated(2, 4.0, 0)]).await,
+            "OUUN"
+        );
         assert_eq!(verdicts(&[(0, 1.0, Receiver, 0, -3600), dated(2, 2.0, 0)]).await, "NN");
     }
 

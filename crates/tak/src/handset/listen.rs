@@ -254,7 +254,12 @@ impl<'a> Listener<'a> {
             (None, Ok(point)) if is_by_hand => Fix::Standing(point),
             (None, _) => Fix::Repeated,
         });
-        let (uplink, sample) = (&self.gateway.uplink, Sample { fix, is_by_hand, battery_pct: report.battery_pct });
+        let is_undated = self.gateway.histories.with(&report.uid, |past| past.may_be_held_up());
+        if is_undated && notes.mention(words::BEHIND) {
+            notes.say(words::BEHIND);
+        }
+        let (uplink, sample) =
+            (&self.gateway.uplink, Sample { fix, is_by_hand, is_undated, battery_pct: report.battery_pct });
         let refusal =
             uplink.positions.report(&report.uid, sample, uplink.right_of(self.gateway, &report.uid), notes).err();
         if let (Some(Refusal::Taken), Ok(_), Ok(point)) = (&refusal, outcome, report.position)

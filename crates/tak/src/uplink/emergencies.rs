@@ -132,7 +132,9 @@ impl Emergency {
         let known = calls.of_alert(uid).pop().map_or(call.point, |last| last.point);
         // Some beacons repeat their first point for ever.
         if let Some(point) = self.alert.position.filter(|&point| is_here && known != Some(point)) {
-            gateway.uplink.positions.offer(point, &waiting.notes);
+            let is_undated =
+                self.caller.as_ref().is_some_and(|uid| gateway.histories.with(uid, |past| past.may_be_held_up()));
+            gateway.uplink.positions.offer(point, is_undated, &waiting.notes);
         }
         let point = self.alert.position.filter(|_| is_here).or(call.point);
         calls.put(Call {

@@ -39,6 +39,8 @@ pub enum Fix {
 pub struct Sample {
     pub fix: Option<Fix>,
     pub is_by_hand: bool,
+    /// Whether the fix may have been long on its way.
+    pub is_undated: bool,
     pub battery_pct: Option<f64>,
 }
 
@@ -57,6 +59,7 @@ struct Unsaved {
     position: Option<(Position, Moment, Notes)>,
     /// Whether the position is saved even if the last one was the same.
     is_new: bool,
+    is_undated: bool,
     /// Whether it is that of a handset whose call is open.
     is_callers: bool,
     battery_pct: Option<f64>,
@@ -90,7 +93,7 @@ impl Positions {
     pub fn report(
         &self,
         uid: &str,
-        Sample { fix, is_by_hand, battery_pct }: Sample,
+        Sample { fix, is_by_hand, is_undated, battery_pct }: Sample,
         right: Right,
         notes: &Notes,
     ) -> Result<(), Refusal> {
@@ -114,6 +117,7 @@ impl Positions {
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
                 unsaved.position = Some((at, Moment::now(), notes.clone()));
+                unsaved.is_undated = is_undated;
                 unsaved.is_callers = right == Right::Sole;
                 unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
             }
@@ -123,8 +127,9 @@ impl Positions {
     }
 
     /// For the new point of an alert whose mayday is open.
-    pub fn offer(&self, point: Position, notes: &Notes) {
+    pub fn offer(&self, point: Position, is_undated: bool, notes: &Notes) {
         self.unsaved.send_modify(|unsaved| {
+            unsaved.is_undated = is_undated;
             (unsaved.position, unsaved.is_new) = (Some((point, Moment::now(), notes.clone())), true);
         });
     }
@@ -210,7 +215,7 @@ impl Positions {
     pub async fn carry(&self, node: &Node) {
         let (mut changes, mut takes_battery, mut standing) = (self.unsaved.subscribe(), true, Standing::default());
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
-            let Unsaved { mut position, is_new, is_callers, battery_pct } =
+            let Unsaved { mut position, is_new, is_undated, is_callers, battery_pct } =
                 self.unsaved.send_replace(Unsaved::default());
             let giver = self.carrier.borrow().clone();
             if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new) {
@@ -237,9 +242,18 @@ impl Positions {
             if at.is_none() && battery_pct.is_none() {
                 continue;
             }
+            // The machine may fall asleep before the node reads the request.
+            let uptime_ms = position.as_ref().map(|(_, heard, _)| if is_undated { 0 } else { heard.uptime_ms() });
             let save = |battery_pct: Option<f64>| {
                 let readings = battery_pct.map(|pct| ("battery_pct".to_owned(), pct)).into_iter().collect();
-                let event = NewEvent { class: EventClass::Telemetry, position: at, readings, kind: None, text: None };
+                let event = NewEvent {
+                    class: EventClass::Telemetry,
+                    position: at,
+                    uptime_ms,
+                    readings,
+                    kind: None,
+                    text: None,
+                };
                 self.give(at.and(giver.as_ref()), node.call(Request::Emit { event, key: None }))
             };
             standing.last_sent = at.or(standing.last_sent);

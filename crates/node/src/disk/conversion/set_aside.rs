@@ -89,6 +89,7 @@ impl Saver {
             }
         }
         let event = |text| NewEvent {
+            uptime_ms: None,
             class: EventClass::Critical,
             kind: Some(KIND.to_owned()),
             text: Some(text),

@@ -20,6 +20,18 @@ impl Amendments {
         self.contested.clone()
     }
 
+    /// Whether the signer of a radio's enrolment knew of the revocation that has this tag.
+    pub fn came_after(&self, radio: NodeId, tag: [u8; 4]) -> bool {
+        self.of(radio).filter_map(|enrolment| enrolment.heritage()).any(|heritage| heritage.overruled.contains(&tag))
+    }
+
+    /// The radios on the roster whose enrolment and whose name's revocation were each made without the other.
+    pub fn maybe_revoked(&self) -> IdSet {
+        let unordered =
+            |(name, tag): &(String, _)| Vec::from_iter(self.named(name).filter(|&radio| !self.came_after(radio, *tag)));
+        IdSet::from_iter(self.revoked_names.iter().flat_map(unordered).map(|radio| radio.0)).minus(&self.retired)
+    }
+
     /// Whether a later radio has taken this name from that id.
     fn has_passed_on(&self, radio: NodeId, name: &str) -> bool {
         let mut later = self.named(name).filter_map(|other| self.newcomer(other));
