@@ -67,7 +67,7 @@ class PointTest(GatewayCase):
         handset.skew = timedelta()
         handset.send(handset.position(more=APP))
         eventually(lambda: self.latitudes() == [TOWER[0], 39.1])
-        ages = [event["age_ms"] for event in self.saved("telemetry") if event["position"]]
+        ages = [event["age_ms"] for event in self.telemetry() if event["position"]]
         self.assertEqual([age is None for age in ages], [True, False])
 
     def test_a_drone_is_never_its_pilot(self) -> None:

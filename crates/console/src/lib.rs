@@ -39,6 +39,8 @@ const FILES: &[(&str, &str)] = files![
     "storage.js",
     "taps.js",
     "unit/above.js",
+    "unit/audience.js",
+    "unit/backdrop.js",
     "unit/camera.js",
     "unit/compose.js",
     "unit/desk.js",
@@ -59,6 +61,7 @@ const FILES: &[(&str, &str)] = files![
     "unit/reshape.js",
     "unit/roll-call.js",
     "unit/side.js",
+    "unit/sketch.js",
     "unit/tree.js",
     "words.js",
 ];

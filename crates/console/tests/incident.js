@@ -66,11 +66,12 @@ export async function until(holds) {
   }
 }
 
-export function useIncident(roster = ROSTER) {
+export function useIncident(roster = ROSTER, beforeItStarts = () => {}) {
   before(async () => {
     rig = await Rig.launch();
     writeFileSync(join(rig.dir, "roster.csv"), roster);
     rig.run("init", "--roster", "roster.csv");
+    beforeItStarts();
     await rig.start(["up", "--no-traffic"], /Ctrl-C/);
     await see(await open("ic"), /\b([1-9]\d*) of \1 present/);
   });

@@ -41,16 +41,18 @@ export function signOut() {
  * @param {RequestInit} request
  * @param {Record<string, string>} headers
  */
-async function call(path, request, headers = {}) {
+async function send(path, request, headers = {}) {
   const authorization = `Bearer ${inBrowser.recall(TOKEN)}`;
   const signal = AbortSignal.timeout(PATIENCE_MS);
   // Relative to the page, which a proxy may serve under any path.
   const response = await fetch(`.${path}`, { ...request, signal, headers: { ...headers, authorization } });
-  const body = await response.json();
-  if (!response.ok)
-    throw body.error.code === "outcome_unknown" ? new Error(body.error.message) : new Refusal(body.error);
-  return body;
+  if (response.ok) return response;
+  const { error } = await response.json();
+  throw error.code === "outcome_unknown" ? new Error(error.message) : new Refusal(error);
 }
+
+/** @param {Parameters<typeof send>} request */
+const call = async (...request) => (await send(...request)).json();
 
 /**
  * @template T
@@ -59,6 +61,24 @@ async function call(path, request, headers = {}) {
  * @returns {Promise<T>}
  */
 export const get = (path, query = {}) => call(`${path}?${new URLSearchParams(query)}`, { priority: "low" });
+
+/**
+ * @param {string} path
+ * @param {Record<string, string>} query
+ * @returns {Promise<ImageBitmap | undefined>} Nothing if the node has no such image.
+ */
+export async function getImage(path, query) {
+  const response = await send(`${path}?${new URLSearchParams(query)}`, { priority: "low" }).catch((error) => {
+    if (!(error instanceof Refusal && error.code === "not_found")) throw error;
+  });
+  return response ? createImageBitmap(await response.blob()).catch(() => undefined) : undefined;
+}
+
+/**
+ * Asks whom an order would be for, and saves nothing.
+ * @param {object} order
+ */
+export const preview = (order) => call("/v1/commands/preview", { method: "POST", body: JSON.stringify(order) });
 
 /**
  * Sets a value, which is safe to do twice.

@@ -2,6 +2,8 @@
 
 /**
  * @typedef {{lat: number, lon: number}} Position
+ * @typedef {[lon: number, lat: number]} Corner
+ * @typedef {{type: "Polygon", coordinates: Corner[][]}} Area
  * @typedef {"evacuate" | "reassign" | "notice"} Kind
  * @typedef {{whole_on?: string, out_of_reach?: string[], behind?: string[], absent: number}} Sight
  * @typedef {{code: string, text: string, names?: string[]}} Doubt
@@ -78,6 +80,10 @@
  * @property {string} issuer
  * @property {Kind} kind
  * @property {string} target
+ * @property {string[]} [target_names]
+ * @property {Area} [area]
+ * @property {boolean} [spared]
+ * @property {number} [outside]
  * @property {string} text
  * @property {string | null} to
  * @property {"standing" | "cancelled" | "expired"} state
@@ -104,6 +110,7 @@
  * @property {string[]} [maybe_left]
  * @property {string[]} [maybe_targets]
  * @property {string[]} [applied_names]
+ * @property {string[]} [outside_names]
  * @property {string[]} [accepted_names]
  * @typedef {Command & Names & Caveats} RollCall
  *

@@ -127,3 +127,17 @@ export const mayBeDirection = (name, min, max) =>
   /(?<!\p{L})(deg|degrees|dir|direction|heading|bearing|azimuth|course|aspect)(?!\p{L})/iu.test(name) ||
   (!Object.keys(UNITS).some((unit) => name.toLowerCase().endsWith(`_${unit}`)) &&
     TURNS.some((turn) => min >= -turn / 2 && max <= turn && max - min > turn / 2));
+
+const LISTED_MAX = 4;
+
+/**
+ * Whom an order is for.
+ * @param {{target: string, target_names?: string[], area?: object}} order
+ */
+export function addressee({ target, target_names: names, area }) {
+  if (area) return target === "ic" ? "an area" : `an area of ${target}`;
+  if (!names) return whom(target);
+  return (
+    names.slice(0, LISTED_MAX).join(", ") + (names.length > LISTED_MAX ? ` and ${names.length - LISTED_MAX} more` : "")
+  );
+}

@@ -16,6 +16,7 @@ use crate::driver::{Driver, Hosting, ModemAddress, Modems, Radio, Switch, is_not
 use crate::folder::{AddressBook, Bound, FolderError, NodeFolder};
 use crate::handle::Handle;
 use crate::http;
+use crate::map::{MapError, MapFiles};
 
 /// What takes the place of the folder's own settings for one run.
 #[derive(Debug, Clone, Default)]
@@ -27,6 +28,7 @@ pub struct Overrides {
     /// Units by name, and where to dial them.
     pub peers: Vec<(String, SocketAddr)>,
     pub radios: Vec<(Role, ModemAddress)>,
+    pub map: MapFiles,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +37,8 @@ pub enum RunError {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Setting(#[from] SettingError),
+    #[error(transparent)]
+    Map(#[from] MapError),
     #[error("can't listen on {address}: {cause}; give another address with --{name}, or as `{name}` in node.toml")]
     Bind { name: &'static str, address: SocketAddr, cause: io::Error },
     #[error(transparent)]
@@ -43,6 +47,7 @@ pub enum RunError {
 
 /// Runs the node in `path` until SIGTERM or SIGINT.
 pub fn run(path: &Path, overrides: &Overrides) -> Result<(), RunError> {
+    overrides.map.check()?;
     let folder = NodeFolder::open(path)?;
     let _claim = folder.claim()?;
     folder.withdraw();
@@ -71,6 +76,14 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
         addresses.pin(&incident, name, *address)?;
     }
 
+    // No file of node.toml's keeps a node from starting. The console says what is wrong with it.
+    let or_own = |given: &Option<PathBuf>, own: &Option<PathBuf>| {
+        given.clone().or(own.as_ref().map(|own| folder.path().join(own)))
+    };
+    let map = Arc::new(MapFiles {
+        tiles: or_own(&overrides.map.tiles, &config.tiles),
+        overlay: or_own(&overrides.map.overlay, &config.overlay),
+    });
     config.radio.extend(overrides.radios.iter().cloned());
     let tier = incident.tree.tier(credentials.node);
     // One that works directly for a higher unit has a private link to it, and so needs no radio for a parent's net.
@@ -104,9 +117,9 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
         Driver::new(switch, modems, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
     driver.hosting = (tier < Tier::Crew).then(|| Hosting::new(boot.clone(), handle.clone()));
     if let Some(address) = awaited {
-        tokio::spawn(serve_once_up(address, handle.clone(), token.clone(), tier));
+        tokio::spawn(serve_once_up(address, handle.clone(), token.clone(), tier, map.clone()));
     }
-    tokio::spawn(http::server::serve(listener, handle, token, tier));
+    tokio::spawn(http::server::serve(listener, handle, token, tier, map));
     announce(bound.listen);
     info!(node = %name, listen = %bound.listen, api = %bound.api, "running");
 
@@ -144,12 +157,12 @@ async fn bind_api(address: SocketAddr) -> io::Result<(TcpListener, Option<Socket
     }
 }
 
-async fn serve_once_up(address: SocketAddr, node: Handle, token: String, tier: Tier) {
+async fn serve_once_up(address: SocketAddr, node: Handle, token: String, tier: Tier, map: Arc<MapFiles>) {
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
         if let Ok(listener) = TcpListener::bind(address).await {
             info!(api = %listener.local_addr().unwrap_or(address), "the API's address is up");
-            return http::server::serve(listener, node, token, tier).await;
+            return http::server::serve(listener, node, token, tier, map).await;
         }
     }
 }

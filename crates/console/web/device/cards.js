@@ -4,7 +4,7 @@ import { button, h, quoted, warning } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { headline } from "../news.js";
 import { wasAimed } from "../taps.js";
-import { ago, reasonForClearing, whom } from "../words.js";
+import { addressee, ago, reasonForClearing } from "../words.js";
 import { CLEARED } from "./maydays.js";
 
 /** @import { Moment } from "../feed.js" */
@@ -61,7 +61,7 @@ export function orderCard(order, reason, { status, at, answers }) {
       h(
         "p.repeat",
         { key: "former" },
-        ["You are no longer with ", quoted(target), ". "],
+        ["You are no longer with ", quoted(order.target_names ? addressee(order) : target), ". "],
         "If you are still where they are, or this differs from your crew's orders, ask your crew boss now.",
       ),
     text && h("p.words", { key: "words" }, quoted(text)),
@@ -74,7 +74,7 @@ export function orderCard(order, reason, { status, at, answers }) {
     h(
       "p.note",
       {},
-      ["From ", quoted(issuer), " to ", target === status.node ? "you" : quoted(whom(target))],
+      ["From ", quoted(issuer), " to ", target === status.node ? "you" : quoted(addressee(order))],
       // On an order that has ended, a bare age would read as that of its end.
       ` · issued ${ago(at.aged(order.age_ms))}`,
     ),

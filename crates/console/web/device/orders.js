@@ -33,8 +33,8 @@ function rank({ kind, state, clears, age_ms, unmoved, isOfFormerUnit }) {
  * @param {Tally} order
  * @param {Status} status
  */
-const isOfFormerUnit = ({ kind, target }, { node, chain, maybe_crew }) =>
-  kind !== "reassign" && !maybe_crew && target !== node && !chain.some(({ unit }) => unit === target);
+const isOfFormerUnit = ({ kind, target, target_names: names = [target] }, { node, chain, maybe_crew }) =>
+  kind !== "reassign" && !maybe_crew && !names.includes(node) && !chain.some(({ unit }) => names.includes(unit));
 
 export class Orders {
   #alarm = new Alarm();
@@ -82,6 +82,7 @@ export class Orders {
     const tallies = list.tallies.concat(this.#cancelledUnlisted(list));
     // A clearing outlasts its notice, which would deny it if it were struck out.
     const orders = tallies
+      .filter(({ id, spared }) => !spared || this.#entries.has(id))
       .filter(({ clears, state }) => !clears || state === "standing")
       .map((order) => ({ ...order, isOfFormerUnit: status !== undefined && isOfFormerUnit(order, status) }));
     this.#sort(orders);

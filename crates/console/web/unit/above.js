@@ -3,7 +3,7 @@
 import { button, h, quoted } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { headline } from "../news.js";
-import { count, whom } from "../words.js";
+import { addressee, count } from "../words.js";
 
 /** @import { Story } from "../news.js" */
 /** @import { Doubt, Tally } from "../types.js" */
@@ -17,12 +17,13 @@ export const BANNERS_MAX = 3;
  * @param {boolean} isFromAbove
  * @returns {Story | undefined}
  */
-export function storyOf({ id, kind, state, issuer, target, to, text, clears, pending, left }, isFromAbove) {
+export function storyOf(order, isFromAbove) {
+  const { id, kind, state, issuer, to, text, clears, pending, left } = order;
   const story = { key: `${id} ${state}`, words: text, isGrave: kind === "evacuate" };
   const name = {
-    evacuate: `Evacuate ${whom(target)}`,
-    reassign: `Reassign ${whom(target)} to ${to}`,
-    notice: `Notice to ${whom(target)}`,
+    evacuate: `Evacuate ${addressee(order)}`,
+    reassign: `Reassign ${addressee(order)} to ${to}`,
+    notice: `Notice to ${addressee(order)}`,
   }[kind];
   if (kind === "evacuate" && state === "expired" && pending + left > 0) {
     return { ...story, title: `Expired with ${count(pending + left, "device")} missing it: ${name}` };
@@ -41,7 +42,7 @@ export function evacuationsFromAbove(desk) {
     return h(
       "div.banner.grave",
       { key: order.id, role: "alert" },
-      h("strong", story && headline(story), "Evacuate ", quoted(whom(order.target))),
+      h("strong", story && headline(story), "Evacuate ", quoted(addressee(order))),
       button("small", "Roll call", () => desk.showOrder(order.id)),
       more > 0 && place === BANNERS_MAX - 1 && h("b", {}, `${count(more, "more evacuation")} under Orders`),
       unorderedNote(order),

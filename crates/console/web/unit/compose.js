@@ -1,9 +1,10 @@
 // Writing an order, and confirming how many it goes to.
 
 import { ask, heading, textField } from "../dialog.js";
-import { h, quoted, redraw } from "../dom.js";
+import { button, h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
 import { age, count, heard, number, whom } from "../words.js";
+import { audienceOf, audienceView } from "./audience.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Kind } from "../types.js" */
@@ -58,12 +59,67 @@ function choice(label, options, props) {
 }
 
 /**
+ * More units and devices for the same order.
+ * @param {string[]} names
+ * @param {(names: string[]) => void} set
+ */
+function others(names, set) {
+  const add = () => {
+    const field = /** @type {HTMLInputElement} */ (document.querySelector("dialog [name=other]"));
+    set([...names, field.value.trim()].filter(Boolean));
+    field.value = "";
+    field.focus();
+  };
+  const chip = (/** @type {string} */ name) =>
+    button("small", [quoted(name), " ✕"], () => set(names.filter((other) => other !== name)), {
+      key: name,
+      "aria-label": `Leave out ${name}`,
+    });
+  return h(
+    "details.others",
+    { key: "others" },
+    h("summary", {}, "Include other units or devices"),
+    h(
+      "div",
+      {},
+      h("input", { name: "other", "aria-label": "Another unit or device" }),
+      button("small", "Include", add),
+      names.map(chip),
+    ),
+  );
+}
+
+/**
+ * @param {Desk} desk
+ * @param {import("./audience.js").Address} address
+ * @param {() => void} whenSent
+ */
+export function composeForArea(desk, address, whenSent) {
+  ask({
+    body: () => [heading("Evacuate this area?"), audienceView(address), textField("Instructions (optional)")],
+    yes: () => "Send evacuation to the area",
+    isGrave: true,
+    act: async (writer, field) => {
+      /** @type {{id: string}} */
+      const { id } = await writer.post("/v1/commands", { kind: "evacuate", ...address, text: field("text") });
+      whenSent();
+      desk.showOrder(id);
+    },
+  });
+}
+
+/**
  * @param {Desk} desk
  * @param {string} target
  * @param {Kind} first An evacuation stays one. Any other order can be made another kind.
  */
 export function compose(desk, target, first) {
   let kind = first;
+  let targets = [target];
+  const address = () => (targets.length > 1 ? { targets } : { target });
+  const widen = (/** @type {string[]} */ names) => {
+    targets = [...new Set([target, ...names])];
+  };
   const onchange = (/** @type {Event} */ event) => {
     kind = /** @type {Kind} */ (/** @type {HTMLSelectElement} */ (event.target).value);
     redraw();
@@ -76,9 +132,9 @@ export function compose(desk, target, first) {
   ask({
     body: () => [
       first === "evacuate"
-        ? heading("Evacuate ", quoted(whom(target)), "?")
-        : heading("Order to ", quoted(whom(target))),
-      statement(desk, target),
+        ? heading("Evacuate ", quoted(whom(target)), targets.length > 1 && ` and ${targets.length - 1} more`, "?")
+        : heading("Order to ", quoted(whom(target)), targets.length > 1 && ` and ${targets.length - 1} more`),
+      targets.length > 1 ? audienceView({ targets }) : statement(desk, target),
       first !== "evacuate" && choice("Kind", kinds, { onchange }),
       kind === "reassign" &&
         h("label", { key: "to" }, "Crew to join", h("input", { name: "to", list: "crews", required: true }), crewList),
@@ -86,22 +142,25 @@ export function compose(desk, target, first) {
         h(
           "p",
           { key: "moves" },
-          h("b", {}, "This moves ", quoted(whom(target)), " into that one crew. "),
+          h("b", {}, "This moves ", quoted(targets.map(whom).join(", ")), " into that one crew. "),
           MOVES_NO_ONE_BACK,
         ),
       textField(kind === "notice" ? "Message" : "Instructions (optional)", { required: kind === "notice" }),
       kind === "notice" && choice("It ends", EXPIRIES, { name: "expiry" }),
+      target !== desk.me && others(targets.slice(1), widen),
     ],
     yes: () => {
-      const figures = reach(desk, target);
+      const figures = targets.length > 1 ? audienceOf({ targets }).value : reach(desk, target);
       const noun = { evacuate: "evacuation", notice: "notice", reassign: "reassignment" }[kind];
       return `Send ${noun}${figures ? ` to ${number(figures.devices)}` : ""}`;
     },
     isGrave: first === "evacuate",
     act: async (writer, field) => {
+      // A name that was typed and not added is meant too.
+      widen([...targets, field("other")].filter(Boolean));
       const order = {
         kind,
-        target,
+        ...address(),
         text: field("text"),
         to: field("to") || null,
         expires_s: Number(field("expiry")) || null,

@@ -146,8 +146,10 @@ export class Desk {
    * Whether an order from above is for this whole unit.
    * @param {Tally} order
    */
-  bindsAll({ target }) {
-    return target === this.me || this.contact.status.chain.some(({ unit }) => unit === target);
+  bindsAll({ target, target_names: names = [target], area }) {
+    return (
+      !area && [this.me, ...this.contact.status.chain.map(({ unit }) => unit)].some((unit) => names.includes(unit))
+    );
   }
 
   /**
@@ -280,7 +282,7 @@ export class Desk {
       const read = (/** @type {boolean} */ names) =>
         get(commandPath(order), { names: String(names), ...EVEN_IF_STALE });
       /** @type {RollCall} */
-      let call = await read(part === "silent" || part === "accepted");
+      let call = await read(["silent", "accepted", "outside"].includes(part));
       // One who has not moved may have answered, so only the names give the count of those who have not.
       if (call.kind === "reassign" && !call.applied_names) call = await read(true);
       this.#targetsAge = { ms: call.targets_age_ms, at: new Moment() };

@@ -2,11 +2,13 @@
 
 import { button, h, redraw } from "../dom.js";
 import { age, count } from "../words.js";
+import { Backdrop } from "./backdrop.js";
 import { Camera, METRES_PER_DEGREE, wrapped } from "./camera.js";
 import { MARKS, sprite } from "./marks.js";
 import { Painter } from "./paint.js";
 import { STALE_AFTER_MS } from "./picture.js";
 import { remembered } from "./remembered.js";
+import { Sketch } from "./sketch.js";
 
 /** @import { Child } from "../dom.js" */
 /** @import { Desk } from "./desk.js" */
@@ -94,6 +96,8 @@ const legend = remembered((/** @type {boolean} */ _isDark) => {
 export class MapView {
   #canvas = document.createElement("canvas");
   #camera = new Camera();
+  #backdrop = new Backdrop();
+  #sketch;
   #painter = new Painter(this.#canvas, this.#camera);
   /** Until the reader moves the map, it keeps the chosen unit in view. */
   #isFollowing = true;
@@ -104,6 +108,7 @@ export class MapView {
   /** @param {Desk} desk */
   constructor(desk) {
     this.desk = desk;
+    this.#sketch = new Sketch(desk);
     const canvas = this.#canvas;
     Object.assign(canvas, {
       tabIndex: 0,
@@ -136,9 +141,14 @@ export class MapView {
     const fit = () => {
       this.#isFollowing = true;
     };
+    const draw = () => {
+      // The ground must not move under the corners.
+      [this.#sketch.corners, this.#isFollowing] = [[], false];
+      this.#canvas.focus();
+    };
     return h(
       "section.panel.map",
-      { "aria-label": "Map" },
+      { "aria-label": "Map", class: this.#sketch.corners && "drawing" },
       h(
         "div.ground",
         {},
@@ -150,15 +160,18 @@ export class MapView {
           button("small", "+", zoom(2), { "aria-label": "Zoom in" }),
           button("small", "−", zoom(0.5), { "aria-label": "Zoom out" }),
           button("small", "Fit", fit, { "aria-label": "Fit the chosen unit" }),
+          !this.#sketch.corners && button("small", "Area", draw, { "aria-label": "Draw an area" }),
         ),
-        card,
+        !this.#sketch.corners && card,
       ),
-      h(
-        "ul.legend",
-        {},
-        legend(dark.matches),
-        unplaced > 0 && h("li", {}, `${count(unplaced, "device")} with no position`),
-      ),
+      this.#sketch.view() ??
+        h(
+          "ul.legend",
+          {},
+          legend(dark.matches),
+          unplaced > 0 && h("li", {}, `${count(unplaced, "device")} with no position`),
+          this.#backdrop.legend(),
+        ),
     );
   }
 
@@ -194,7 +207,22 @@ export class MapView {
 
     const call = desk.tab === "orders" && desk.rollCall?.state !== "expired" ? desk.rollCall : undefined;
     const second = Math.floor(picture.at.elapsed / 1000);
-    const state = [isChosen, call, maydays, focus?.name, camera.lat, camera.lon, camera.scale, second, dark.matches];
+    const { corners, included } = this.#sketch;
+    const backdrop = this.#backdrop;
+    const state = [
+      corners,
+      included,
+      backdrop.version,
+      isChosen,
+      call,
+      maydays,
+      focus?.name,
+      camera.lat,
+      camera.lon,
+      camera.scale,
+      second,
+      dark.matches,
+    ];
     if (state.every((part, place) => part === this.#painted[place])) return;
     this.#painted = state;
     /** @type {Scene["labels"]} */
@@ -203,8 +231,17 @@ export class MapView {
       const { position } = desk.locateCaller(call);
       if (position) marks.push({ name: call.device, position, mark: "mayday" });
     }
-    const waiting = placesOf(picture, call?.pending);
-    this.#painter.paint({ picture, isChosen, waiting, labels: [...marks, ...labels] });
+    const marked = placesOf(picture, corners ? included : call?.pending);
+    const area = corners ?? call?.area?.coordinates[0] ?? [];
+    this.#painter.paint({
+      picture,
+      isChosen,
+      waiting: corners ? [] : marked,
+      included: corners ? marked : [],
+      area,
+      backdrop,
+      labels: [...marks, ...labels],
+    });
   }
 
   /**
@@ -239,6 +276,7 @@ export class MapView {
       "=": (camera) => camera.zoom(1.5),
       "-": (camera) => camera.zoom(1 / 1.5),
     };
+    if (this.#sketch.corners) moves.Enter = (camera) => this.#sketch.add(camera);
     const move = moves[event.key];
     if (!move || event.ctrlKey || event.metaKey || event.altKey) return;
     event.preventDefault();
@@ -257,7 +295,9 @@ export class MapView {
     };
     canvas.onlostpointercapture = () => {
       canvas.onpointermove = null;
-      if (last === down) this.#pick(down.offsetX, down.offsetY);
+      if (last !== down) return;
+      if (this.#sketch.corners) this.#steer((camera) => this.#sketch.add(camera.toEarth(down.offsetX, down.offsetY)));
+      else this.#pick(down.offsetX, down.offsetY);
     };
   }
 

@@ -18,6 +18,7 @@ export const MARKS = {
   stale: { path: "M-4 0a4 4 0 1 0 8 0a4 4 0 1 0-8 0", ink: "--soft" },
   absent: { path: "M-4-4l8 8M4-4l-8 8", ink: "--warn" },
   waiting: { path: "M-7-7h14v14h-14z", ink: "--warn" },
+  included: { path: "M0-9l9 9l-9 9l-9-9z", ink: "--accent" },
   chosen: { path: "M-10 0a10 10 0 1 0 20 0a10 10 0 1 0-20 0", ink: "--ink" },
   mayday: { path: "M0-11l10 18h-20z", ink: "--danger", isFilled: true },
 };
@@ -60,7 +61,7 @@ export class Layer {
     this.devices = devices;
     this.camera = camera;
     this.across = camera.across;
-    this.cell = name === "waiting" ? 14 : 7;
+    this.cell = name === "waiting" || name === "included" ? 14 : 7;
     this.columns = Math.ceil(camera.width / this.cell) + 2;
     this.taken = new Uint8Array(this.columns * (Math.ceil(camera.height / this.cell) + 2));
     // The cells move with the ground, or the marks that are kept would flicker as the map is dragged.

@@ -75,6 +75,7 @@ function progress(order, isCurrent) {
     {},
     h("span", {}, `${number(applied)} of ${number(all)} ${done}`, limit),
     accepted > 0 && h("span", {}, `${number(accepted)} accepted`),
+    order.outside ? h("span", {}, `${number(order.outside)} outside`) : null,
     left > 0 && h("b.bad", {}, `${number(left)} ${gone}`, released ? " or revoked" : null),
     unable > 0 && h("b.bad", {}, `${number(unable)} unable`),
     pending > 0 && h("b.bad", {}, `✕ ${number(pending)} ${awaited}`),

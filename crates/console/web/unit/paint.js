@@ -1,12 +1,14 @@
 // Draws the map.
 
 import { number } from "../words.js";
+import { trace } from "./backdrop.js";
 import { METRES_PER_DEGREE, wrapped } from "./camera.js";
 import { colour, Layer, MARKS, penOf, Sheet, sprite } from "./marks.js";
 import { STALE_AFTER_MS } from "./picture.js";
 import { remembered } from "./remembered.js";
 
-/** @import { Position } from "../types.js" */
+/** @import { Backdrop } from "./backdrop.js" */
+/** @import { Corner, Position } from "../types.js" */
 /** @import { Camera } from "./camera.js" */
 /** @import { MarkName } from "./marks.js" */
 /** @import { Picture } from "./picture.js" */
@@ -20,6 +22,9 @@ const LONGITUDES_HEIGHT = 30;
  * @property {Picture} picture
  * @property {Uint8Array} isChosen For each device, whether it is in the chosen unit.
  * @property {number[]} waiting The devices that lack the order on show.
+ * @property {number[]} included The devices that an order to the area that is being drawn would be for.
+ * @property {Corner[]} area That area, or the one of the order on show.
+ * @property {Backdrop} backdrop
  * @property {{name: string, position: Position, mark?: MarkName}[]} labels The most important first.
  */
 
@@ -42,14 +47,33 @@ export class Painter {
     pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
     this.#devices(scene);
     pen.globalCompositeOperation = "destination-over";
+    this.#area(scene);
     this.#grid();
+    scene.backdrop.paint(pen, this.camera);
     pen.globalCompositeOperation = "source-over";
     this.#labels(scene);
     this.#scaleBar();
   }
 
   /** @param {Scene} scene */
-  #devices({ picture, isChosen, waiting }) {
+  #area({ area }) {
+    const { pen, camera } = this;
+    const outline = trace(camera, [[...area, ...area.slice(0, 1)]]);
+    Object.assign(pen, { strokeStyle: colour("--accent"), fillStyle: colour("--accent"), lineWidth: 2 });
+    pen.stroke(outline);
+    pen.stroke(
+      trace(
+        camera,
+        area.map((corner) => [corner]),
+      ),
+    );
+    pen.globalAlpha = 0.12;
+    pen.fill(outline);
+    pen.globalAlpha = 1;
+  }
+
+  /** @param {Scene} scene */
+  #devices({ picture, isChosen, waiting, included }) {
     const { devices } = picture;
     /** @type {(name: MarkName) => Layer} */
     const layer = (name) => new Layer(name, this.camera, devices);
@@ -61,8 +85,10 @@ export class Painter {
     }
     const lacking = layer("waiting");
     for (const place of waiting) lacking.put(place);
+    const inside = layer("included");
+    for (const place of included) inside.put(place);
     const { width, height } = this.pen.canvas;
-    this.#sheet(width, height, colour("--land")).print(this.pen, [other, current, stale, absent, lacking]);
+    this.#sheet(width, height, colour("--land")).print(this.pen, [other, current, stale, absent, lacking, inside]);
   }
 
   /** @param {Scene} scene */

@@ -1,7 +1,7 @@
 // How an order is named, and how far it has got, in the list and in its roll call alike.
 
 import { h, quoted } from "../dom.js";
-import { whom } from "../words.js";
+import { addressee } from "../words.js";
 
 /** @import { Command } from "../types.js" */
 
@@ -10,7 +10,7 @@ export function title(order) {
   const ended = order.state !== "standing" && h("span.tag", {}, order.state);
   const kind = { evacuate: "Evacuate", reassign: "Reassign", notice: "Notice to" }[order.kind];
   const to = order.to === null ? [] : [" to ", quoted(order.to)];
-  return [h("b.kind", { class: order.kind }, kind), " ", quoted(whom(order.target)), ...to, " ", ended];
+  return [h("b.kind", { class: order.kind }, kind), " ", quoted(addressee(order)), ...to, " ", ended];
 }
 
 /**

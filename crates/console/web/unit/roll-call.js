@@ -27,6 +27,7 @@ const PARTS = {
 
 /** The lists that are shown only if someone is in them. */
 const RARE_PARTS = {
+  outside: "Outside the area, by their own fixes",
   released: "Radio revoked",
   shown_unsaved: "Shown on a radio whose disk failed, and not confirmed",
   maybe_left: "Moved away, perhaps before it was given",
@@ -86,6 +87,7 @@ const sorted = remembered((/** @type {RollCall} */ call) => {
     accepted: call.accepted_names,
     left: call.left.filter((name) => !remarks.has(name)),
     released: released.map(({ device }) => device),
+    outside: call.outside_names,
     shown_unsaved,
     maybe_left,
     maybe_targets,
@@ -152,12 +154,19 @@ function asOf(age) {
  */
 function partButtons(desk, call) {
   const { lists, untold } = sorted(call);
-  const unnamed = { silent: Math.max(0, call.applied - call.accepted - call.unable.length), accepted: call.accepted };
+  const unnamed = {
+    silent: Math.max(0, call.applied - call.accepted - call.unable.length),
+    accepted: call.accepted,
+    outside: call.outside ?? 0,
+  };
   return /** @type {Part[]} */ (Object.keys(lists)).map((part) => {
     const isRare = part in RARE_PARTS;
     const size = lists[part]?.length ?? unnamed[/** @type {keyof unnamed} */ (part)];
     if (isRare && size === 0) return null;
-    const isBad = part === "released" ? untold > 0 : size > 0 && (isRare || part === "pending" || part === "unable");
+    const isBad =
+      part === "released"
+        ? untold > 0
+        : size > 0 && ((isRare && part !== "outside") || part === "pending" || part === "unable");
     const lack = call.state === "cancelled" ? "may still obey it" : "never confirmed it";
     const label = [wordsFor(call, part).title, part === "released" && untold > 0 && `: ${number(untold)} ${lack}`];
     return button(
@@ -196,6 +205,8 @@ function whyEmpty(call, part, isSure) {
 function figure(call, untold, isSure) {
   const { state, targets, applied, accepted, pending, unable } = call;
   if (targets === 0 && !isSure) return [h("p.figure.bad", {}, "This node knows of no device in its target.")];
+  if (targets === 0 && call.outside)
+    return [h("p.figure", {}, h("b", {}, "No one"), " says that they are in the area.")];
   if (targets === 0)
     return [h("p.figure.bad", {}, h("b", {}, "No one"), " has it: no device is known to be in its target.")];
   const had = state === "standing" ? "have it" : "had it";

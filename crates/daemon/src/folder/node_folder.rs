@@ -33,13 +33,16 @@ pub struct Endpoints {
 pub(crate) struct Config {
     pub listen: SocketAddr,
     pub api: SocketAddr,
+    /// The files of the console's map, from the node's folder.
+    pub tiles: Option<std::path::PathBuf>,
+    pub overlay: Option<std::path::PathBuf>,
     #[serde(default, skip_serializing_if = "ModemAddresses::is_empty")]
     pub radio: ModemAddresses,
 }
 
 impl From<Endpoints> for Config {
     fn from(Endpoints { listen, api }: Endpoints) -> Self {
-        Self { listen, api, radio: ModemAddresses::new() }
+        Self { listen, api, tiles: None, overlay: None, radio: ModemAddresses::new() }
     }
 }
 

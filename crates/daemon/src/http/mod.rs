@@ -6,6 +6,7 @@ mod event_pages;
 mod extract;
 mod handlers;
 mod lenient;
+mod map;
 mod metrics;
 mod openapi;
 mod record;

@@ -30,6 +30,10 @@ pub enum Success {
 
 /// The variant of `Reply` only gives the type.
 pub fn json<T: JsonSchema>(status: hyper::StatusCode, _: fn(T) -> Reply) -> Success {
+    json_of::<T>(status)
+}
+
+pub fn json_of<T: JsonSchema>(status: hyper::StatusCode) -> Success {
     Success::Json(status, Json::<T>::operation_response)
 }
 

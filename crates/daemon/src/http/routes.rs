@@ -14,7 +14,8 @@ use super::client::Call;
 use super::extract::Given;
 use super::handlers::{self, Caller};
 use super::openapi::{self, Success};
-use super::{extract, reply};
+use super::{extract, map, reply};
+use crate::map::{MapIndex, Overlay};
 
 pub const METRICS: &str = "/metrics";
 pub const OPENAPI: &str = "/openapi.json";
@@ -65,6 +66,24 @@ pub fn router() -> Router {
 pub fn all() -> impl Iterator<Item = Route> {
     node_calls().into_iter().chain([
         Route::new(
+            (Method::GET, "/v1/map"),
+            ("Map", "Which of the map's files this node has"),
+            map::index,
+            openapi::json_of::<MapIndex>(StatusCode::OK),
+        ),
+        Route::new(
+            (Method::GET, "/v1/map/overlay"),
+            ("MapOverlay", "The shapes of the map's overlay"),
+            map::overlay,
+            openapi::json_of::<Overlay>(StatusCode::OK),
+        ),
+        Route::new(
+            (Method::GET, "/v1/map/tile"),
+            ("MapTile", "One image of the map's terrain"),
+            map::tile,
+            Success::Text(map::TILE),
+        ),
+        Route::new(
             (Method::GET, "/v1/stream"),
             ("Stream", "Server-sent events: entries, and notices of what changed"),
             handlers::stream,
@@ -101,7 +120,7 @@ macro_rules! routes {
         #[doc = $summary:literal]
         $method:ident $path:literal: $request:ident { $($field:tt: $place:ident),* } => $status:ident $reply:ident;
     )*) => {
-        fn node_calls() -> Vec<Route> {
+        pub fn node_calls() -> Vec<Route> {
             vec![$(Route::new(
                 (Method::$method, $path),
                 (stringify!($request), $summary.trim()),

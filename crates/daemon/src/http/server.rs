@@ -32,6 +32,7 @@ use super::routes;
 use super::socket::Socket;
 use crate::folder::metrics_token;
 use crate::handle::Handle;
+use crate::map::MapFiles;
 
 /// Well under the usual limit of 1,024 open files.
 pub const CONNECTIONS_MAX: usize = 512;
@@ -48,15 +49,16 @@ struct Server {
     api: Arc<Api>,
     node: Handle,
     token: String,
+    map: Arc<MapFiles>,
     backlog: Arc<Backlog>,
 }
 
-pub async fn serve(listener: TcpListener, node: Handle, token: String, tier: Tier) {
+pub async fn serve(listener: TcpListener, node: Handle, token: String, tier: Tier, map: Arc<MapFiles>) {
     let backlog = Backlog::new(tier);
     let api = Arc::new(Api::new(node.clone(), &backlog));
     // Without `with_state`, axum would make a service of the handler anew for each request.
     let router = TowerToHyperService::new(routes::router().with_state(()));
-    let server = Arc::new(Server { router, api, node, token, backlog });
+    let server = Arc::new(Server { router, api, node, token, map, backlog });
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     loop {
         match listener.accept().await {
@@ -127,6 +129,7 @@ impl Server {
             ApiError::new(ErrorCode::BadRequest, format!("the body must arrive within {BODY_TIME_MAX:?}"))
         })??;
         head.extensions.insert(caller.clone());
+        head.extensions.insert(self.map.clone());
         head.extensions.insert(Given::new(uri.query(), &body));
         let Ok(response) = self.router.call(Request::from_parts(head, Body::from(body))).await;
         Ok(explain_wrong_method(response, &method, uri.path()))

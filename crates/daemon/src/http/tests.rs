@@ -12,7 +12,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::backlog::Backlog;
-use super::openapi::Success;
 use super::reply::ErrorBody;
 use super::{routes, server, stream};
 use crate::handle::{Handle, Message};
@@ -23,7 +22,7 @@ const TOKEN: &str = "a-token-for-these-tests";
 async fn listen(node: Handle) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(server::serve(listener, node, TOKEN.into(), Tier::Division));
+    tokio::spawn(server::serve(listener, node, TOKEN.into(), Tier::Division, Default::default()));
     address
 }
 
@@ -125,7 +124,7 @@ async fn every_request_survives_the_trip() {
         {"retire_unit": {"name": id, "retirement": {"gone": true}}},
     ]);
     let requests: Vec<Request> = from_value(requests).unwrap();
-    assert_eq!(requests.len(), routes::all().filter(|route| matches!(route.success, Success::Json(..))).count());
+    assert_eq!(requests.len(), routes::node_calls().len());
     let client = Client::new(echo().await, TOKEN);
     for request in requests {
         let echoed = ApiError::new(ErrorCode::Conflict, format!("{request:?}"));

@@ -1,0 +1,75 @@
+// Whom an order to an area or a list would be for, by the node's own reckoning.
+
+import { explain, preview } from "../api.js";
+import { h, quoted, redraw } from "../dom.js";
+import { doubtNote } from "../doubt.js";
+import { Moment } from "../feed.js";
+import { count, number } from "../words.js";
+
+/** @import { Area, Caveats } from "../types.js" */
+
+/**
+ * @typedef {{target?: string, targets?: string[], area?: Area}} Address
+ * @typedef {{devices: number, inside: string[], maybe_inside: string[], outside: number, others_inside: string[]} & Caveats} Preview
+ */
+
+const NAMES_MAX = 300;
+const KEPT_MS = 2000;
+
+/** @type {{key: string, at?: Moment, value?: Preview, problem?: string}} With no `at`, a question is out. */
+let last = { key: "" };
+
+/**
+ * What is known so far. It asks again for as long as it is called.
+ * @param {Address} address
+ */
+export function audienceOf(address) {
+  const key = JSON.stringify(address);
+  if (key !== last.key || (last.at?.elapsed ?? 0) > KEPT_MS) {
+    const asked = key === last.key ? { ...last, at: undefined } : { key };
+    last = asked;
+    const keep = (/** @type {{value?: Preview, problem?: string}} */ outcome) => {
+      if (last === asked) last = { key, at: new Moment(), ...outcome };
+      redraw();
+    };
+    preview({ kind: "evacuate", text: "", ...address }).then(
+      (value) => keep({ value }),
+      (error) => keep({ problem: "code" in error ? explain(error) : "The node did not say whom this is for." }),
+    );
+  }
+  return last;
+}
+
+/**
+ * @param {string[]} names
+ * @param {string} words
+ */
+const named = (names, words) =>
+  names.length > 0 &&
+  h(
+    "details",
+    { key: words },
+    h("summary", {}, h("b", {}, number(names.length)), ` ${words}`),
+    h(
+      "p.words",
+      { tabindex: 0 },
+      names.slice(0, NAMES_MAX).flatMap((name, place) => [place > 0 && ", ", quoted(name)]),
+      names.length > NAMES_MAX && ` and ${number(names.length - NAMES_MAX)} more`,
+    ),
+  );
+
+/** @param {Address} address */
+export function audienceView(address) {
+  const { value, problem } = audienceOf(address);
+  if (!value) return h("div.reach", { class: problem && "bad" }, problem ?? "Counting…");
+  return h(
+    "div.reach",
+    {},
+    h("p.figure", {}, address.area ? "It is for about " : "It goes to ", h("b", {}, count(value.devices, "device"))),
+    named(value.inside, address.area ? "last seen in it, or within 100 m" : "by name"),
+    named(value.maybe_inside, "with no recent position, who may be in it"),
+    named(value.others_inside, "of other units in it, who will NOT get this"),
+    address.area && h("p.note", {}, "Each radio decides by its own fix. Whoever enters later gets it then."),
+    doubtNote(value, "These counts may be wrong."),
+  );
+}
