@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{MILLISECOND, Time};
+use echelon_crdt::{Action, IdSet, MILLISECOND, Receipts, SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Grant};
 
@@ -10,13 +10,46 @@ use super::Framing;
 use super::compose::{Composer, Sent};
 use super::records::Records;
 use super::turn::{Carries, Role, Turn};
-use crate::peer::{Class, Key, Peer};
+use crate::peer::{Class, Exchange, Key, Part, Peer};
 use crate::presence::Audience;
+use crate::replica::Replica;
 use crate::wire::Item;
 
 /// Readings gather for this long, as a frame's overhead is five times a reading.
 const DEVICE_READINGS_PERIOD: Time = 700 * MILLISECOND;
 const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
+
+/// After this, a second more makes little difference to a notice.
+const NOTICE_AWAITED_FOR: Time = 10 * SECOND;
+
+impl Exchange {
+    /// No one waits for a header until an order follows it, nor for a unit's copy of an old order, unless it is
+    /// more than a notice and someone on its side lacks it.
+    fn is_order_awaited(&self, replica: &Replica, now: Time) -> bool {
+        self.outbox.has_any(Class::Orders, |key| match key {
+            Key::Command(_, Part::Header) => false,
+            Key::Command(id, Part::Body)
+                if !self.interest.is_device()
+                    && let Some(entry) = replica.commands().get(&id)
+                    && entry.issued.time() < now - NOTICE_AWAITED_FOR =>
+            {
+                let is_lacked = || {
+                    let target = entry.header.target;
+                    let targets = if replica.tree().is_unit(target) {
+                        replica.members_of_targets(entry)
+                    } else {
+                        IdSet::of(target.0)
+                    };
+                    let mut here = self.interest.served().map(|served| served.intersection(&targets));
+                    let applied = replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::APPLIED));
+                    applied.is_none_or(|applied| here.any(|here| !here.minus(applied).is_empty()))
+                };
+                entry.standing().is_some_and(|body| body.action != Action::Notice && is_lacked())
+            }
+            _ => true,
+        })
+    }
+}
 
 /// A frame that is ready to be sealed. Its records count as on their way, so it must be.
 pub(super) struct Filled {
@@ -72,6 +105,7 @@ impl<'a> Framing<'a> {
             vigilance: peer.vigilance(now - self.endpoint.session(id)?.heard_at()),
             // Three are back to back on a short link. A device's battery counts for more, and its frames are short.
             copies: if is_device { 2 } else { 3 },
+            is_order_awaited: peer.exchange.as_ref().is_some_and(|with| with.is_order_awaited(self.replica, now)),
             readings_period: if is_device { DEVICE_READINGS_PERIOD } else { UNIT_READINGS_PERIOD },
         })
     }

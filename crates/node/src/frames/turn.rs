@@ -28,6 +28,8 @@ const REPEAT_PERIOD: Time = 400 * MILLISECOND;
 const PRESSING_FOR: Time = SECOND;
 /// For this long it is repeated back to back, however long the round trip.
 const EAGER_FOR: Time = 300 * MILLISECOND;
+/// An order that no one waits for goes again only when its acknowledgment is overdue, after this many times the usual spacing.
+const UNHURRIED_SPACINGS: Time = 4;
 /// For this long a backlog goes strictly in order.
 const HEAD_FOR: Time = 700 * MILLISECOND;
 /// On a link with a longer round trip, several frames are on their way at once.
@@ -53,6 +55,8 @@ pub struct Role {
     pub readings_period: Time,
     /// How many copies of something urgent may go in each round trip.
     pub copies: Time,
+    /// Whether someone is likely to be waiting for one of the orders that it is owed.
+    pub is_order_awaited: bool,
 }
 
 /// What a link has sent lately.
@@ -65,7 +69,7 @@ pub struct Scheduler {
     sent_at: ByClass<Time>,
     /// Since when roster news has waited for a frame to ride on.
     lazy_since: Option<Time>,
-    /// Since when there have been orders to send. No one waits for a header until an order follows it.
+    /// Since when there have been orders to send that someone waits for.
     orders_since: Option<Time>,
     /// When the roster class goes next, or again, without waiting for a ride or a timeout.
     pub repeat_at: Option<Time>,
@@ -151,9 +155,9 @@ impl Turn {
         grant: Grant,
     ) -> Result<Self, Option<Time>> {
         let has_orders = exchange.outbox.has_any(Class::Orders, |_| true);
-        let is_awaited = exchange.outbox.has_any(Class::Orders, |key| !matches!(key, Key::Command(_, Part::Header)));
         let scheduler = &mut exchange.scheduler;
-        scheduler.orders_since = scheduler.orders_since.filter(|_| has_orders).or(is_awaited.then_some(now));
+        let lasts = |since: &Time| has_orders && (role.is_order_awaited || now - since < PRESSING_FOR);
+        scheduler.orders_since = scheduler.orders_since.filter(lasts).or(role.is_order_awaited.then_some(now));
         let silence = now - session.heard_at();
         let is_silent = session.overdue(now) > SILENT_AFTER && silence > SILENT_AFTER;
         let is_lossy = session.estimate().is_lossy() && silence < LOSSY_FOR;
@@ -306,6 +310,10 @@ impl Exchange {
                 _ if !outbox.has_any(class, |_| true) => None,
                 Class::Orders if scheduler.orders_since.is_some_and(|since| now - since < EAGER_FOR) => Some(now),
                 Class::Orders if is_lossy || scheduler.orders_since.is_some() => spaced,
+                // Copies of what a unit is only catching up on would take two thirds of the air.
+                Class::Orders if outbox.has_any(class, |key| !matches!(key, Key::Command(_, Part::Header))) => {
+                    Some(scheduler.sent_at[class as usize] + REPEAT_PERIOD.max(UNHURRIED_SPACINGS * spacing))
+                }
                 Class::Maydays if is_lossy => spaced,
                 // On a crowded link the copies ride on other frames.
                 Class::Maydays if is_crowded && !is_idle => None,
@@ -415,6 +423,7 @@ mod tests {
                 vigilance: None,
                 readings_period: SECOND,
                 copies: 3,
+                is_order_awaited: false,
             };
             let mut exchange = Exchange::default();
             exchange.outbox.mark(Class::Roster, Key::MaydayFix(NodeId(9)));
