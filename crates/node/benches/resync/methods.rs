@@ -44,7 +44,7 @@ pub fn ranges(lower: &[Record], upper: &[Record]) -> Outcome {
         for (range, split) in unasked.drain(..unasked.len().min(PROBES_MAX)).collect::<Vec<_>>() {
             let probe = Probe::new(Section::Orders, range.clone(), within(lower, &range), split);
             let (verdict, owed) = probe.answer(0, upper);
-            let messages = [probe.to_wire(), Message::Verdict(verdict)];
+            let messages = [probe.to_wire(Default::default()), Message::Verdict(verdict)];
             outcome.bytes += messages.map(|message| size(&Item::Message { serial: 0, message })).iter().sum::<usize>();
             outcome.found.extend(hashes(&owed));
             for finding in probe.findings(verdict) {

@@ -6,7 +6,7 @@ use echelon_crdt::{MILLISECOND, Time};
 
 use super::shared::Record;
 use crate::peer::Key;
-use crate::wire::{Message, Section, Verdict};
+use crate::wire::{Asker, Message, Section, Verdict};
 
 /// The most that a round has under way at once on a short link.
 pub const PROBES_MAX: usize = 8;
@@ -33,6 +33,17 @@ pub struct Probe {
 fn digest(records: &[Record], range: &Range<u64>) -> [u8; 4] {
     let sum = records.iter().fold(0u64, |sum, record| sum.wrapping_add(record.hash));
     ((sum.wrapping_mul(range.end.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1) >> 32) as u32).to_le_bytes()
+}
+
+/// Whether a mark covers it. Receipts change so often that no two nodes would agree on them for long.
+pub fn is_marked(key: Key) -> bool {
+    !matches!(key, Key::Receipts(..) | Key::Answer(..))
+}
+
+/// The digest of a whole section that a mark carries.
+pub fn mark_of(records: &[Record]) -> [u8; 8] {
+    let marked = records.iter().filter(|record| is_marked(record.key));
+    marked.fold(0u64, |sum, record| sum.wrapping_add(record.hash)).to_le_bytes()
 }
 
 pub fn within<'a>(records: &'a [Record], range: &Range<u64>) -> &'a [Record] {
@@ -80,14 +91,14 @@ impl Probe {
         self.ranges.first().zip(self.ranges.last()).map_or(0..0, |(first, last)| first.0.start..last.0.end)
     }
 
-    pub fn to_wire(&self) -> Message {
+    pub fn to_wire(&self, asker: Asker) -> Message {
         let ranges = self.ranges.iter().map(|(range, digest)| (range.end - range.start, *digest)).collect();
-        Message::Probe { section: self.section, leaf: self.leaf, from: self.span().start, ranges }
+        Message::Probe { section: self.section, leaf: self.leaf, from: self.span().start, ranges, asker }
     }
 
     /// The verdict of the side that holds `records`, and those of them that it must send.
     pub fn answer(&self, serial: u32, records: &[Record]) -> (Verdict, Vec<Record>) {
-        let mut verdict = Verdict { probe: serial, differs: 0, empty: 0 };
+        let mut verdict = Verdict { probe: serial, differs: 0, empty: 0, is_early: false };
         let mut owed = Vec::new();
         for (index, (range, theirs)) in self.ranges.iter().enumerate() {
             let records = within(records, range);

@@ -3,7 +3,6 @@
 use echelon_crdt::{CommandId, Entry, Header, IssuedAt, SECOND, Sample, Sighting, Time, TrackId};
 use echelon_incident::{AmendmentId, NodeId};
 
-use super::probe::Probe;
 use super::{Replicating, bare};
 use crate::coding::Malformed;
 use crate::peer::{Key, Peer};
@@ -230,8 +229,8 @@ impl Replicating<'_> {
 
     fn receive_message(&mut self, origin: Origin, serial: u32, message: Message) {
         match message {
-            Message::Probe { section, leaf, from, ranges } => {
-                self.receive_probe(origin.peer, serial, &Probe::from_wire(section, leaf, from, ranges));
+            Message::Probe { .. } | Message::Verdict(_) | Message::Mark(..) => {
+                self.receive_comparison(origin.peer, serial, message)
             }
             Message::Missing(stream, numbers) => self.receive_missing(origin.peer, stream, &numbers),
             Message::OutOfReach(stream, numbers, is_lost) if self.way_to(stream.issuer) == Some(origin.peer) => {
@@ -252,7 +251,6 @@ impl Replicating<'_> {
             Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
             Message::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),
             Message::Since(device, version, age) => self.receive_since(device, version, age, origin),
-            Message::Verdict(verdict) => self.receive_verdict(origin.peer, verdict),
             Message::Piece { .. } => self.counters.items_malformed += 1,
         }
     }

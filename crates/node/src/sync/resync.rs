@@ -6,6 +6,8 @@
 //! [`Resync`] decides when to ask what. This file joins it to the node: it lends it the records and the link, and acts on
 //! what it finds.
 
+mod answering;
+mod early;
 mod gifts;
 mod machine;
 mod sections;
@@ -20,25 +22,20 @@ use machine::{Conditions, Difference, Lack, Step, Upstream};
 use sections::rules;
 
 use super::Replicating;
-use super::probe::{ANSWERS_MAX, Probe};
-use super::repair::MANY_STARTS;
+use super::probe::Probe;
 use super::shared::{Record, shared};
 use crate::change::Change;
 use crate::peer::{Class, Cue, Exchange, Key, Part, Peer};
 use crate::replica::{Interest, Replica};
 use crate::telemetry::Carriage;
-use crate::wire::{Message, Section, Verdict};
-
-/// An early comparison holds these back, as the upper node may be about to learn of their cancellation.
-fn may_be_cancelled(section: Section, key: Key) -> bool {
-    rules(section).may_be_early && matches!(key, Key::Command(_, Part::Body))
-}
+use crate::wire::{Asker, Message, Section, Verdict};
 
 /// The link to an upstream, and our side's records.
 struct Uplink<'a> {
     exchange: &'a mut Exchange,
     replica: &'a Replica,
     side: &'a Interest,
+    is_filled: bool,
     now: Time,
 }
 
@@ -48,7 +45,8 @@ impl Upstream for Uplink<'_> {
     }
 
     fn ask(&mut self, probe: &Probe) -> u32 {
-        self.exchange.outbox.post(self.now, Class::Roster, probe.to_wire())
+        let asker = Asker { advert: self.exchange.ours.0, is_filled: self.is_filled };
+        self.exchange.outbox.post(self.now, Class::Roster, probe.to_wire(asker))
     }
 
     fn drop_delivered(&self, keys: &mut Vec<Key>) {
@@ -84,6 +82,8 @@ impl Replicating<'_> {
         self.announce_arrival(id);
         self.queue_owed_starts(id);
         self.withdraw_standby_copies(id);
+        self.answer_probes(id);
+        self.send_marks(id);
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         for answer in exchange.with_resync(|resync, rest| resync.release_answers(|owed| rest.drop_delivered(owed))) {
             exchange.outbox.post(self.now, Class::Roster, answer);
@@ -116,13 +116,13 @@ impl Replicating<'_> {
         let conditions = Conditions {
             readiness: exchange.advert().map(|advert| advert.readiness).unwrap_or_default(),
             round_trip: estimate.and_then(|estimate| estimate.round_trip()).unwrap_or(0),
-            is_side_changing: exchange.outbox.is_pending(Key::Advert) || self.route.is_stale,
+            is_side_changing: self.route.is_stale,
             is_busy: has_backlog || estimate.is_some_and(|estimate| estimate.is_lossy()),
-            is_device: self.is_device,
             reaches_post,
         };
+        let (side, is_filled) = (&self.route.interest, self.saver.meta.filled);
         let steps = exchange.with_resync(|resync, exchange| {
-            let mut uplink = Uplink { exchange, replica: self.replica, side: &self.route.interest, now: self.now };
+            let mut uplink = Uplink { exchange, replica: self.replica, side, is_filled, now: self.now };
             resync.tick(self.now, &conditions, &mut uplink, self.random)
         });
         for step in steps {
@@ -139,16 +139,30 @@ impl Replicating<'_> {
         self.peers.live_upstreams().all(|(_, peer)| peer.leads_to_post(&self.incident.tree))
     }
 
-    pub(crate) fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {
+    pub(super) fn receive_comparison(&mut self, id: NodeId, serial: u32, message: Message) {
+        match message {
+            Message::Probe { section, leaf, from, ranges, asker } => {
+                self.receive_probe(id, serial, asker, Probe::from_wire(section, leaf, from, ranges));
+            }
+            Message::Verdict(verdict) => self.receive_verdict(id, verdict),
+            Message::Mark(section, mark) => {
+                self.peers.exchange_mut(id).into_iter().for_each(|with| with.resync.take_mark(section, mark));
+            }
+            _ => self.counters.items_malformed += 1,
+        }
+    }
+
+    fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let difference = exchange.with_resync(|resync, exchange| {
-            let uplink = Uplink { exchange, replica: self.replica, side: &self.route.interest, now: self.now };
-            resync.take_verdict(verdict, |section, places| uplink.shared(section, places))
+            let (side, link) = (&self.route.interest, Some(exchange.carriage()));
+            resync.take_verdict(verdict, |section, places| shared(self.replica, side, link, section, places))
         });
-        let Some(Difference { section, is_early, lacked }) = difference else { return };
+        let Some(Difference { section, is_early, mut lacked }) = difference else { return };
+        lacked.retain(|&(key, _)| !is_early || self.goes_up_early(key));
         let (lacked, disowned) = self.sort_lacked(id, lacked);
         let mut lacked: Vec<Key> = lacked.into_iter().flat_map(|key| self.spell_out(id, key)).collect();
-        lacked.retain(|&key| !(is_early && may_be_cancelled(section, key)));
+        lacked.retain(|&key| !is_early || self.goes_up_early(key));
         lacked.iter().for_each(|&key| self.repair(id, key));
         lacked.retain(|_| rules(section).makes_level);
         self.ask_after_sweeps(id, &lacked);
@@ -216,39 +230,6 @@ impl Replicating<'_> {
             {
                 exchange.strays.add(id.stream);
             }
-        }
-    }
-
-    pub(crate) fn receive_probe(&mut self, id: NodeId, serial: u32, probe: &Probe) {
-        let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        let queued = exchange.outbox.count_messages(|message| matches!(message, Message::Verdict(_)));
-        if exchange.resync.answers_waiting() + queued > ANSWERS_MAX {
-            self.counters.items_unauthorised += 1;
-            return;
-        }
-        let records = shared(self.replica, &exchange.interest, Some(exchange.carriage()), probe.section, probe.span());
-        let (verdict, mut owed) = probe.answer(serial, &records);
-        let is_early = !exchange.ours.1.readiness.can_answer(Section::Orders);
-        owed.retain(|record| !(is_early && may_be_cancelled(probe.section, record.key)));
-        let mut awaited = Vec::new();
-        if probe.span().is_empty() {
-            awaited.extend(exchange.outbox.owed(Class::Roster).filter(|key| matches!(key, Key::Card(_))));
-        }
-        for record in owed {
-            let keys = self.spell_out(id, record.key);
-            keys.iter().for_each(|&key| self.repair(id, key));
-            // A verdict that waited for them all would hold up the device's orders.
-            if keys.len() <= MANY_STARTS || probe.section == Section::Roster {
-                awaited.extend(keys);
-            }
-        }
-        if let Some(exchange) = self.peers.exchange_mut(id) {
-            for &key in &awaited {
-                if let Key::Track(track) = key {
-                    exchange.telemetry.put_first(track);
-                }
-            }
-            exchange.resync.answer_after(probe.section, awaited, Message::Verdict(verdict));
         }
     }
 }

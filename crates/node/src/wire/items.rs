@@ -131,6 +131,17 @@ pub struct Verdict {
     pub differs: u16,
     /// The sender holds nothing there.
     pub empty: u16,
+    /// The sender has yet to catch up on that section, so this proves nothing. A `Mark` follows once it has.
+    pub is_early: bool,
+}
+
+/// What a probe says of its sender.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asker {
+    /// The version of the advert that says what its side needs. The answer waits for that, or for a later one.
+    pub advert: u32,
+    /// Whether its disk has ever caught up, so that it is likely to hold most of what it should.
+    pub is_filled: bool,
 }
 
 /// A [`Sighting`] on the wire.
@@ -183,8 +194,11 @@ pub enum Message {
         leaf: bool,
         from: u64,
         ranges: Vec<(u64, [u8; 4])>,
+        asker: Asker,
     },
     Verdict(Verdict),
+    /// The sender has caught up on a section in which it gave early verdicts, and this is its digest of it.
+    Mark(Section, [u8; 8]),
     /// Part of an item too long for a frame. `held` is how long ago that item was encoded.
     Piece {
         index: u8,

@@ -5,9 +5,11 @@
 //! | [`Resync::note`], for what has happened to the link or to our side | |
 //! | [`Resync::tick`] | probes, and the [`Step`]s that it has made |
 //! | [`Resync::take_verdict`] | what the upstream lacks |
+//! | [`Resync::take_mark`] | |
 //! | the `await_*` methods, for what the caller has queued about that | |
 //! | [`Resync::answer_after`], on the upper node | each answer, from [`Resync::release_answers`] |
 
+mod marks;
 mod round;
 #[cfg(test)]
 mod tests;
@@ -17,6 +19,7 @@ use std::ops::Range;
 
 use echelon_crdt::{SECOND, StreamId, Time};
 use echelon_incident::NodeId;
+use marks::OwedMarks;
 use rand::Rng;
 use round::Round;
 
@@ -26,7 +29,7 @@ use crate::peer::{Cue, Key};
 use crate::period::{Period, Timer};
 use crate::sync::probe::Probe;
 use crate::sync::shared::Record;
-use crate::wire::{Item, Message, Readiness, Section, Verdict};
+use crate::wire::{Asker, Item, Message, Readiness, Section, Verdict};
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
 const BACKLOG_PATIENCE: Time = 300 * SECOND;
@@ -38,20 +41,12 @@ const SETTLING: Timer = Timer::new(5 * SECOND, 3);
 pub struct Conditions {
     pub readiness: Readiness,
     pub round_trip: Time,
-    /// The upstream has yet to learn what this side needs, and can't compare until it has.
+    /// Our advert has yet to say what this side needs.
     pub is_side_changing: bool,
     /// A routine round would find little but a backlog that is already on its way, or the link has no air for one.
     pub is_busy: bool,
-    pub is_device: bool,
     /// Whether this is a device whose upstreams all lead to a command post.
     pub reaches_post: bool,
-}
-
-impl Conditions {
-    /// Whether the upstream still lacks from above what a unit may compare early.
-    fn is_uninformed(&self) -> bool {
-        sections_where(|rules| rules.may_be_early).any(|section| !self.readiness.can_answer(section))
-    }
 }
 
 /// What a round needs of the link and of our records.
@@ -83,7 +78,7 @@ pub enum Step {
 /// What one verdict shows the upstream to lack.
 pub struct Difference {
     pub section: Section,
-    /// Whether the upstream had yet to catch up on commands.
+    /// Whether the upstream had yet to catch up on that section.
     pub is_early: bool,
     pub lacked: Vec<(Key, Lack)>,
 }
@@ -121,6 +116,10 @@ pub struct Resync {
     pub period: Period,
 
     // On the upper node.
+    /// The probes that have overtaken the advert by which they are to be answered, each with its serial.
+    unanswered: Vec<(u32, Asker, Probe)>,
+    is_peer_filled: bool,
+    pub marks: OwedMarks,
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
     answers: Vec<(Section, Message, Vec<Key>)>,
 
@@ -195,7 +194,7 @@ impl Resync {
         self.urgent |= conditions.reaches_post && std::mem::take(&mut self.awaits_post);
         let mut steps = Vec::new();
         if self.round.is_none() && !conditions.is_side_changing && self.is_due(now, conditions, upstream) {
-            self.begin(now, conditions, upstream);
+            self.begin(now, upstream);
             steps.push(Step::Began);
         }
         let Some(round) = &mut self.round else { return steps };
@@ -232,11 +231,11 @@ impl Resync {
             || (self.owes_tracks && !upstream.is_being_introduced())
     }
 
-    fn begin(&mut self, now: Time, conditions: &Conditions, upstream: &impl Upstream) {
+    fn begin(&mut self, now: Time, upstream: &impl Upstream) {
         let split = std::mem::take(&mut self.urgent) && !self.is_level;
         (self.due, self.is_wider, self.owes_tracks) = (None, false, upstream.is_being_introduced());
         let sections = sections_where(|rules| !(self.owes_tracks && rules.waits_for_introductions));
-        self.round = Some(Round::new(now, sections, split, !conditions.is_device && conditions.is_uninformed()));
+        self.round = Some(Round::new(now, sections, split));
     }
 
     fn start_by(&mut self, at: Time) {
@@ -270,6 +269,10 @@ impl Resync {
         let difference = self.round.as_mut()?.take_verdict(verdict, shared)?;
         self.stall.end();
         Some(difference)
+    }
+
+    pub fn take_mark(&mut self, section: Section, mark: [u8; 8]) {
+        self.round.iter_mut().for_each(|round| round.take_mark(section, mark));
     }
 
     /// We are not informed until these have crossed, and any ages that they ask for have come.
@@ -324,6 +327,19 @@ impl Resync {
 
 // On the upper node.
 impl Resync {
+    pub fn take_probe(&mut self, serial: u32, asker: Asker, probe: Probe) {
+        self.is_peer_filled |= asker.is_filled;
+        self.unanswered.push((serial, asker, probe));
+    }
+
+    /// A probe that can be answered by this version of the peer's advert, with its serial.
+    pub fn next_probe(&mut self, advert: u32, may_go: impl Fn(Section) -> bool) -> Option<(u32, Probe)> {
+        let is_due = |(_, asker, probe): &mut (u32, Asker, Probe)| asker.advert <= advert && may_go(probe.section);
+        let (serial, _, probe) = self.unanswered.extract_if(.., is_due).next()?;
+        self.unanswered.shrink_to_fit();
+        Some((serial, probe))
+    }
+
     /// Holds an answer until those records have crossed.
     pub fn answer_after(&mut self, section: Section, keys: Vec<Key>, answer: Message) {
         self.answers.push((section, answer, keys));
@@ -339,10 +355,10 @@ impl Resync {
     }
 
     pub fn answers_waiting(&self) -> usize {
-        self.answers.len()
+        self.answers.len() + self.unanswered.len()
     }
 
     pub fn is_answering(&self) -> bool {
-        !self.answers.is_empty()
+        !self.answers.is_empty() || self.marks.are_waiting()
     }
 }

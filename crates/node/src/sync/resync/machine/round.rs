@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use echelon_crdt::{StreamId, Time};
 
+use super::marks::Proof;
 use super::{Conditions, Difference, Lack, Upstream};
 use crate::peer::Key;
-use crate::sync::probe::{Probe, probes_max, within};
+use crate::sync::probe::{Probe, mark_of, probes_max, within};
 use crate::sync::resync::sections::{rules, sections_where};
 use crate::sync::shared::Record;
 use crate::wire::{Section, Verdict};
@@ -45,9 +46,10 @@ pub(super) struct Round {
     finished: Vec<Section>,
     /// Those that are to be compared again once what is out has been answered, as the two ends may have had different trees.
     outdated: Vec<Section>,
-    /// Whether commands are being compared while the upstream still lacks those above it. That gets their receipts and
-    /// ages across meanwhile, and counts for nothing else.
-    is_early: bool,
+    /// For each section of the picture.
+    proofs: [Proof; 2],
+    /// Whether the upstream says that it has caught up on a section whose mark has not come.
+    is_mark_due: bool,
     /// The streams whose ages it has asked for.
     pub undated: BTreeSet<StreamId>,
     /// On a unit that has just started, the streams of standing commands that the upstream lacked, and so may have swept.
@@ -55,9 +57,9 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub fn new(now: Time, sections: impl Iterator<Item = Section>, split: bool, is_early: bool) -> Self {
+    pub fn new(now: Time, sections: impl Iterator<Item = Section>, split: bool) -> Self {
         let unasked = sections.map(|section| Unasked::new(section, &EVERYTHING, split)).collect();
-        Self { began_at: now, unasked, is_early, ..Self::default() }
+        Self { began_at: now, unasked, ..Self::default() }
     }
 
     pub fn has_taken_all(&self) -> bool {
@@ -77,7 +79,7 @@ impl Round {
     }
 
     pub fn awaits_answers(&self) -> bool {
-        !self.asked.is_empty() || !self.undated.is_empty()
+        !self.asked.is_empty() || !self.undated.is_empty() || self.is_mark_due
     }
 
     pub fn compare_picture_again(&mut self) {
@@ -105,6 +107,12 @@ impl Round {
 
     /// Gives up on the probes that are out, so that their ranges are asked about anew.
     pub fn take_back_probes(&mut self) {
+        for (section, proof) in Section::PICTURE.into_iter().zip(&mut self.proofs) {
+            if self.is_mark_due && proof.awaits_mark() {
+                *proof = Proof::default();
+                self.unasked.insert(Unasked::new(section, &EVERYTHING, true));
+            }
+        }
         for probe in std::mem::take(&mut self.asked).into_values() {
             let was_split = probe.leaf || probe.ranges().nth(1).is_some();
             self.unasked.insert(Unasked::new(probe.section, &probe.span(), was_split));
@@ -113,27 +121,41 @@ impl Round {
 
     /// Asks all that can be asked now. Returns the sections that have just ended.
     pub fn advance(&mut self, conditions: &Conditions, upstream: &mut impl Upstream) -> Vec<Section> {
-        if self.is_early && !conditions.is_uninformed() {
-            self.end_early_comparison();
-        }
         upstream.drop_delivered(&mut self.pushed);
         upstream.drop_delivered(&mut self.gifts);
         self.ask_for_later_cards();
         self.unvouched.retain(|&stream| upstream.owes_stock(stream));
         self.ask_again_if_outdated();
-        self.send_probes(conditions, upstream);
+        self.check_marks(conditions, upstream);
+        self.send_probes(conditions.round_trip, upstream);
         let has_ended = |section: &Section| !self.is_open(*section) && !self.finished.contains(section);
         let ended: Vec<Section> = Section::ALL.into_iter().filter(has_ended).collect();
         self.finished.extend(&ended);
         ended
     }
 
-    fn end_early_comparison(&mut self) {
-        self.is_early = false;
-        self.asked.retain(|_, probe| !rules(probe.section).may_be_early);
-        self.unasked.retain(|range| !rules(range.section).may_be_early);
-        let afresh = sections_where(|rules| rules.may_be_early).map(|section| Unasked::new(section, &EVERYTHING, true));
-        self.unasked.extend(afresh);
+    pub fn take_mark(&mut self, section: Section, mark: [u8; 8]) {
+        self.proofs.get_mut(section as usize).into_iter().for_each(|proof| proof.mark = Some(mark));
+    }
+
+    /// A mark may have overtaken some records. So while its section is compared again, it can still come to match.
+    fn check_marks(&mut self, conditions: &Conditions, upstream: &impl Upstream) {
+        self.is_mark_due = false;
+        for section in Section::PICTURE {
+            let is_asking = self.is_asking(section);
+            let proof = &mut self.proofs[section as usize];
+            self.is_mark_due |= proof.awaits_mark() && conditions.readiness.can_answer(section);
+            let Some(mark) = proof.mark.filter(|_| proof.is_needed && (proof.has_failed || !is_asking)) else {
+                continue;
+            };
+            if (proof.has_failed && !is_asking) || mark == mark_of(&upstream.shared(section, EVERYTHING)) {
+                *proof = Proof::default();
+                self.asked.retain(|_, probe| probe.section != section);
+                self.unasked.retain(|range| range.section != section);
+            } else if !std::mem::replace(&mut proof.has_failed, true) {
+                self.unasked.insert(Unasked::new(section, &EVERYTHING, true));
+            }
+        }
     }
 
     /// The verdict on an empty range waits for the cards that the upstream has queued.
@@ -145,13 +167,13 @@ impl Round {
         }
     }
 
-    fn send_probes(&mut self, conditions: &Conditions, upstream: &mut impl Upstream) {
-        let (is_early, trip) = (self.is_early, conditions.round_trip);
-        let may_ask = |&Unasked { section, .. }: &Unasked| {
-            conditions.readiness.can_answer(section) || (is_early && rules(section).may_be_early)
-        };
-        while self.asked.len() < probes_max(trip) {
-            let Some(Unasked { section, start, end, split }) = self.unasked.extract_if(.., may_ask).next() else {
+    fn send_probes(&mut self, trip: Time, upstream: &mut impl Upstream) {
+        loop {
+            // The roster has a window of its own, so that it never waits for a backlog of commands.
+            let of_roster = self.asked.values().filter(|probe| probe.section == Section::Roster).count();
+            let out = |section| if section == Section::Roster { of_roster } else { self.asked.len() };
+            let has_room = |range: &Unasked| out(range.section) < probes_max(trip);
+            let Some(Unasked { section, start, end, split }) = self.unasked.extract_if(.., has_room).next() else {
                 return;
             };
             let probe = Probe::new(section, start..end, &upstream.shared(section, start..end), split);
@@ -163,11 +185,15 @@ impl Round {
         }
     }
 
-    fn is_open(&self, section: Section) -> bool {
+    fn is_asking(&self, section: Section) -> bool {
         self.asked.values().any(|probe| probe.section == section)
             || self.unasked.iter().any(|range| range.section == section)
+    }
+
+    fn is_open(&self, section: Section) -> bool {
+        self.is_asking(section)
             || self.outdated.contains(&section)
-            || (self.is_early && rules(section).may_be_early)
+            || self.proofs.get(section as usize).is_some_and(|proof| proof.is_needed)
             || (section == Section::Orders && !(self.undated.is_empty() && self.unvouched.is_empty()))
     }
 
@@ -178,6 +204,8 @@ impl Round {
         shared: impl FnOnce(Section, Range<u64>) -> Vec<Record>,
     ) -> Option<Difference> {
         let probe = self.asked.remove(&verdict.probe)?;
+        let proof = self.proofs.get_mut(probe.section as usize).filter(|_| verdict.is_early);
+        let is_early = proof.map(|proof| proof.is_needed = true).is_some();
         let records = if verdict.differs == 0 { Vec::new() } else { shared(probe.section, probe.span()) };
         let mut lacked = Vec::new();
         for finding in probe.findings(verdict) {
@@ -200,6 +228,6 @@ impl Round {
                 lacked.push((record.key, lack));
             }
         }
-        Some(Difference { section: probe.section, is_early: self.is_early, lacked })
+        Some(Difference { section: probe.section, is_early, lacked })
     }
 }

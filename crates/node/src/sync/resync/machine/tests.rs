@@ -5,6 +5,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::sync::probe::mark_of;
 
 /// One end's records: in each section, the places that it holds.
 #[derive(Default, Clone, PartialEq, Debug)]
@@ -45,7 +46,9 @@ impl Upstream for Link {
     }
 
     fn ask(&mut self, probe: &Probe) -> u32 {
-        let Message::Probe { section, leaf, from, ranges } = probe.to_wire() else { panic!("it is no probe") };
+        let Message::Probe { section, leaf, from, ranges, .. } = probe.to_wire(Asker::default()) else {
+            panic!("it is no probe")
+        };
         self.probes_sent += 1;
         self.probes.push_back((self.probes_sent, Probe::from_wire(section, leaf, from, ranges)));
         self.probes_sent
@@ -96,7 +99,8 @@ impl Bench {
 
     fn answer(&mut self, serial: u32, probe: &Probe) -> Option<()> {
         let Link { ours, theirs, .. } = &mut self.link;
-        let (verdict, owed) = probe.answer(serial, &theirs.list(probe.section, probe.span()));
+        let (mut verdict, owed) = probe.answer(serial, &theirs.list(probe.section, probe.span()));
+        verdict.is_early = !self.conditions.readiness.can_answer(probe.section);
         owed.iter().for_each(|record| ours.add(probe.section, record.key));
         let difference = self.resync.take_verdict(verdict, |section, places| ours.list(section, places))?;
         let keys: Vec<Key> = difference.lacked.iter().map(|&(key, _)| key).collect();
@@ -118,6 +122,21 @@ impl Bench {
 
     fn settle(&mut self) -> Vec<Step> {
         self.settle_only(&Section::ALL)
+    }
+
+    /// A first pass with an upstream that has yet to catch up.
+    fn early(ours: Records) -> Self {
+        let mut bench = Self::new(ours, Records::default());
+        bench.conditions.readiness = Readiness::default();
+        assert!(!bench.settle().contains(&Step::Compared(Section::Orders)));
+        bench.conditions.readiness.informed = [true; 2];
+        bench
+    }
+
+    fn send_marks(&mut self) {
+        for section in Section::PICTURE {
+            self.resync.take_mark(section, mark_of(&self.link.theirs.list(section, 0..u64::MAX)));
+        }
     }
 
     fn begins_at(&mut self, now: Time) -> bool {
@@ -239,17 +258,40 @@ fn a_side_that_grows_in_a_round_is_compared_again_without_waiting_for_history() 
 }
 
 #[test]
-fn an_early_comparison_counts_for_nothing_and_a_device_makes_none() {
-    for is_device in [false, true] {
-        let mut bench = Bench::new(Records::of(Section::Orders, [1]), Records::default());
-        (bench.conditions.readiness, bench.conditions.is_device) = (Readiness::default(), is_device);
-        assert!(!bench.settle().contains(&Step::Compared(Section::Orders)));
-        assert_eq!(bench.link.theirs == bench.link.ours, !is_device);
-        bench.link.theirs.add(Section::Orders, Key::Card(NodeId(2)));
-        bench.conditions.readiness.informed = [true; 2];
-        assert!(bench.settle().contains(&Step::Level));
-        assert_eq!(bench.link.ours, Records::of(Section::Orders, [1, 2]));
-    }
+fn early_verdicts_prove_nothing_and_a_matching_mark_then_needs_no_probe() {
+    let mut bench = Bench::early(Records::of(Section::Orders, [1]));
+    assert_eq!(bench.link.theirs, bench.link.ours);
+    assert_eq!(bench.tick(), []);
+    bench.send_marks();
+    assert!(bench.tick().contains(&Step::Level) && bench.link.probes.is_empty());
+}
+
+#[test]
+fn a_mark_that_does_not_match_has_its_section_compared_again() {
+    let mut bench = Bench::early(Records::of(Section::Orders, [1]));
+    bench.link.theirs.add(Section::Orders, Key::Card(NodeId(2)));
+    bench.send_marks();
+    assert!(!bench.tick().contains(&Step::Compared(Section::Orders)) && !bench.resync.is_informed());
+    assert!(bench.settle().contains(&Step::Level));
+    assert_eq!(bench.link.ours, Records::of(Section::Orders, [1, 2]));
+}
+
+#[test]
+fn a_mark_that_has_overtaken_a_record_matches_once_that_comes() {
+    let mut bench = Bench::early(Records::default());
+    bench.link.theirs.add(Section::Roster, Key::Card(NodeId(2)));
+    bench.send_marks();
+    assert!(!bench.tick().contains(&Step::Level));
+    bench.link.ours.add(Section::Roster, Key::Card(NodeId(2)));
+    assert!(bench.tick().contains(&Step::Level));
+}
+
+#[test]
+fn a_section_whose_mark_never_comes_is_compared_again() {
+    let mut bench = Bench::early(Records::default());
+    bench.tick();
+    assert!((0..60).any(|seconds| bench.resync.review_stall(seconds * SECOND, || true).is_some()));
+    assert!(bench.settle().contains(&Step::Level));
 }
 
 #[test]

@@ -1,0 +1,92 @@
+//! The upper node's part in a comparison: verdicts, and the marks that follow early ones.
+
+use echelon_incident::NodeId;
+
+use super::early::may_have_ended;
+use crate::peer::{Class, Key, Part};
+use crate::sync::Replicating;
+use crate::sync::probe::{ANSWERS_MAX, Probe, mark_of};
+use crate::sync::repair::MANY_STARTS;
+use crate::sync::shared::{Record, shared};
+use crate::wire::{Asker, Message, Section};
+
+impl Replicating<'_> {
+    pub(super) fn receive_probe(&mut self, id: NodeId, serial: u32, asker: Asker, probe: Probe) {
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        let queued = exchange.outbox.count_messages(|message| matches!(message, Message::Verdict(_)));
+        if exchange.resync.answers_waiting() + queued > ANSWERS_MAX {
+            self.counters.items_unauthorised += 1;
+            return;
+        }
+        exchange.resync.take_probe(serial, asker, probe);
+        self.answer_probes(id);
+    }
+
+    /// A device's history has the words of its cancelled orders. Those wait for the cancellations, which standing orders follow.
+    pub(super) fn answer_probes(&mut self, id: NodeId) {
+        let is_cancel = |key| matches!(key, Key::Command(_, Part::Cancel));
+        while let Some(exchange) = self.peers.exchange_mut(id) {
+            let advert = exchange.theirs.as_ref().map_or(0, |&(version, _)| version);
+            let is_held_up = || exchange.interest.is_device() && exchange.outbox.has_any(Class::Orders, is_cancel);
+            let may_go = |section| section != Section::History || !is_held_up();
+            let Some((serial, probe)) = exchange.resync.next_probe(advert, may_go) else { return };
+            self.answer_probe(id, serial, &probe);
+        }
+    }
+
+    fn answer_probe(&mut self, id: NodeId, serial: u32, probe: &Probe) {
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        let records = shared(self.replica, &exchange.interest, Some(exchange.carriage()), probe.section, probe.span());
+        let (mut verdict, mut owed) = probe.answer(serial, &records);
+        verdict.is_early = !self.progress.readiness.can_answer(probe.section);
+        if verdict.is_early {
+            let withheld = owed.extract_if(.., |record| may_have_ended(record.key));
+            exchange.resync.marks.owe(probe.section, withheld.map(|record| record.key));
+        }
+        let mut awaited = Vec::new();
+        if probe.span().is_empty() {
+            awaited.extend(exchange.outbox.owed(Class::Roster).filter(|key| matches!(key, Key::Card(_))));
+        }
+        for record in owed {
+            let keys = self.spell_out(id, record.key);
+            keys.iter().for_each(|&key| self.repair(id, key));
+            // A verdict that waited for them all would hold up the device's orders.
+            if keys.len() <= MANY_STARTS || probe.section == Section::Roster {
+                awaited.extend(keys);
+            }
+        }
+        if let Some(exchange) = self.peers.exchange_mut(id) {
+            for &key in &awaited {
+                if let Key::Track(track) = key {
+                    exchange.telemetry.put_first(track);
+                }
+            }
+            exchange.resync.answer_after(probe.section, awaited, Message::Verdict(verdict));
+        }
+    }
+
+    /// All that a neighbour's side should hold of a section of the picture.
+    fn shared_with(&self, id: NodeId, section: Section) -> Vec<Record> {
+        let side = self.peers.get(&id).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.interest);
+        side.map_or_else(Vec::new, |side| shared(self.replica, side, None, section, 0..u64::MAX))
+    }
+
+    pub(super) fn send_marks(&mut self, id: NodeId) {
+        while let Some(exchange) = self.peers.exchange_mut(id)
+            && let Some((section, withheld)) = exchange.resync.marks.next_caught_up(self.progress.readiness)
+        {
+            let mut keys: Vec<Key> = self.shared_with(id, section).iter().map(|record| record.key).collect();
+            keys.iter().filter(|key| withheld.contains(key)).for_each(|&key| self.repair(id, key));
+            let Some(exchange) = self.peers.exchange_mut(id) else { return };
+            keys.retain(|&key| exchange.is_pending(key));
+            exchange.resync.marks.send_behind(section, keys);
+        }
+        while let Some(exchange) = self.peers.exchange_mut(id).filter(|with| with.resync.marks.are_waiting())
+            && let Some(section) =
+                exchange.with_resync(|resync, rest| resync.marks.next_due(|keys| rest.drop_delivered(keys)))
+        {
+            let mark = Message::Mark(section, mark_of(&self.shared_with(id, section)));
+            self.peers.post(self.now, id, Class::Roster, mark, |_| true);
+        }
+    }
+}
