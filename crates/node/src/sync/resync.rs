@@ -117,7 +117,7 @@ impl Replicating<'_> {
             readiness: exchange.advert().map(|advert| advert.readiness).unwrap_or_default(),
             round_trip: estimate.and_then(|estimate| estimate.round_trip()).unwrap_or(0),
             is_side_changing: self.route.is_stale,
-            is_busy: has_backlog || estimate.is_some_and(|estimate| estimate.is_lossy()),
+            is_busy: has_backlog || exchange.is_on_busy_net() || estimate.is_some_and(|estimate| estimate.is_lossy()),
             reaches_post,
         };
         let (side, is_filled) = (&self.route.interest, self.saver.meta.filled);
