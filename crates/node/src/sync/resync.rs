@@ -171,7 +171,7 @@ impl Replicating<'_> {
             gifts.iter().chain(&lacked).for_each(|&key| exchange.outbox.promote(key));
             exchange.resync.await_gifts(&gifts);
             exchange.resync.await_delivery(&lacked);
-            if lacked.iter().any(|key| matches!(key, Key::TreeChange(_))) {
+            if exchange.resync.brings_new_tree(&lacked) {
                 exchange.resync.note(self.now, Cue::TreeChanged { is_of_chain: section == Section::Orders });
             }
             if !disowned.is_empty() {

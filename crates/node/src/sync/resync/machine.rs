@@ -283,6 +283,13 @@ impl Resync {
         round.pushed.extend(keys);
     }
 
+    /// Whether these pushes have a change to the tree that this round has not pushed before. An upstream that has dropped one
+    /// as history goes on lacking it, and the round must still end.
+    pub fn brings_new_tree(&mut self, keys: &[Key]) -> bool {
+        let Some(round) = &mut self.round else { return false };
+        keys.iter().filter(|&&key| matches!(key, Key::TreeChange(_)) && round.tree_changes.insert(key)).count() > 0
+    }
+
     /// The link is not level until these have crossed, but we can learn nothing by it.
     pub fn await_gifts(&mut self, keys: &[Key]) {
         self.round.iter_mut().for_each(|round| round.gifts.extend(keys));

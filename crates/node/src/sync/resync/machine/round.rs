@@ -43,6 +43,8 @@ pub(super) struct Round {
     pub gifts: Vec<Key>,
     /// Whether any push was of a visitor's card. The upstream may answer one with a later card, which no comparison covers.
     pub awaits_cards: bool,
+    /// Those that it has pushed.
+    pub tree_changes: BTreeSet<Key>,
     finished: Vec<Section>,
     /// Those that are to be compared again once what is out has been answered, as the two ends may have had different trees.
     outdated: Vec<Section>,
