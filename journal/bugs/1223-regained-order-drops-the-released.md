@@ -12,7 +12,7 @@ The deputy came back on an old disk, and got its evacuation back. `ic` then revo
 An issuer listed a radio that leaves the roster only on orders that its disk had kept, as it may get an old revocation after an order that came later.
 
 ## Fix
-It also lists it once it has heard the posts, or if a retirement's age shows that it was made after the start. Either way the order is the older.
+It also lists it once it has heard the posts, or if a retirement's age shows that it was made after the start. Either way the order is the older, even if it comes back only afterwards.
 
 ## What failed
 To put it under `maybe_left` in the other cases was weighed. But after a lost disk orders come before revocations, so every radio that was ever revoked would be named.

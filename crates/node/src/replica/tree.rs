@@ -27,6 +27,8 @@ pub struct Surroundings<'a> {
     pub chain: IdSet,
     pub divisions: IdSet,
     devices: IdSet,
+    /// The enrolled radios that its roll calls name.
+    named: IdSet,
 }
 
 impl Interest {
@@ -40,6 +42,7 @@ impl Interest {
             chain: tree.with_all_ever_above(self.issuers(tree).iter().map(NodeId)),
             divisions: IdSet::union(held().map(|unit| tree.units_in(unit)).chain([tree.child_set(tree.top())])),
             devices: IdSet::union(at_home.chain(self.served().cloned())),
+            named: IdSet::default(),
         }
     }
 
@@ -62,10 +65,13 @@ impl Interest {
 }
 
 impl Surroundings<'_> {
-    /// The retirement of a visitor changes the roster too, wherever its unit was.
+    /// The retirement of a visitor changes the roster too, wherever its unit was. That of a former member changes its roll calls.
     pub fn with_visitors(mut self, replica: &Replica) -> Self {
         let visitors = replica.away.iter().filter(|(_, crew)| self.divisions.contains(crew.0));
         visitors.for_each(|(device, _)| _ = self.devices.insert(device.0));
+        if !self.side.is_device() && self.tree.changes().iter().any(|held| self.tree.is_spent(&held.change)) {
+            self.named = self.side.enrolled_in_roll_calls(replica);
+        }
         self
     }
 
@@ -77,7 +83,8 @@ impl Surroundings<'_> {
         } else if takes_ours || change.changes_any(&self.divisions) {
             Some(Nearness::Division)
         } else {
-            (!self.tree.is_spent(change)).then_some(Nearness::Far)
+            let is_named = change.retirees().is_some_and(|retirees| retirees.devices.meets(&self.named));
+            (is_named || !self.tree.is_spent(change)).then_some(Nearness::Far)
         }
     }
 

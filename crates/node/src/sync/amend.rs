@@ -65,6 +65,10 @@ impl Replicating<'_> {
         for &radio in amendment.newcomer().into_iter().flat_map(|newcomer| &newcomer.replaces) {
             self.list_leaver(radio, self.now);
         }
+        // A new radio's retirement can overtake its enrolment.
+        if let Some(by) = self.incident.tree.retirements_of(id.device).map(|change| change.by).next() {
+            self.list_released(&amendment.retires().iter().map(|radio| radio.0).collect(), by == self.me, source);
+        }
         self.note_retirements(amendment.retires());
         if !self.replica.join_amendment(amendment) {
             return;

@@ -3,7 +3,7 @@
 use echelon_crdt::CommandId;
 use echelon_incident::NodeId;
 
-use super::Replicating;
+use super::{Replicating, Replicator};
 use crate::peer::{Class, Part};
 use crate::replica::Interest;
 use crate::wire::{Message, Section};
@@ -13,14 +13,24 @@ use crate::wire::{Message, Section};
 pub struct Arrival {
     /// The crew that it left, until the new one has been told.
     untold_from: Option<NodeId>,
+    /// The crew that it has left last.
+    from: NodeId,
     /// The last command of each unit above, as of the move. A spare link may since have brought one past a gap.
     lasts: Vec<CommandId>,
+}
+
+impl Replicator {
+    /// A crew whose units this device may still be in, as the one that it has joined may have been moved there.
+    pub fn may_not_have_left(&self) -> Option<NodeId> {
+        Some(self.arrival.as_ref()?.from)
+    }
 }
 
 impl Replicating<'_> {
     pub(super) fn arrive(&mut self, from: NodeId) {
         let arrival = self.state.arrival.get_or_insert_default();
         arrival.untold_from.get_or_insert(from);
+        arrival.from = from;
         let last_of = |issuer| self.replica.commands().range(CommandId::all_of(issuer)).next_back();
         arrival.lasts = self.replica.superiors().filter_map(last_of).map(|(&id, _)| id).collect();
     }

@@ -78,7 +78,7 @@ impl Replicating<'_> {
         if let Some(retirees) = change.retirees() {
             self.list_released(&retirees.devices, change.by == self.me, source);
             if source.is_some() && made_since >= Some(self.started_at) {
-                self.list_as_targets(&retirees.devices, |_, _| true);
+                self.list_as_targets(&retirees.devices, true);
             }
             self.note_retirements(&Vec::from_iter(retirees.devices.iter().map(NodeId)));
         }

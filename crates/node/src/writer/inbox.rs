@@ -165,12 +165,23 @@ impl Drafting<'_> {
             // Whatever age a relay gives it, a receipt shows that some start has had it.
             _ if replica.has_receipt(id, Receipts::APPLIED, self.me) => LineKind::BeforeStart,
             Some(Doubt::OrderUnknown) => LineKind::OrderUnknown,
+            None if self.may_pass_one_over(id) => LineKind::OrderUnknown,
             None if self.own.has_had_twin(replica, id, self.me) => LineKind::Repeat,
             None => LineKind::Applied,
         };
         self.own.unshown.extend((kind == LineKind::Twin).then_some(id));
         self.draft_line(draft, kind, id, entry.body.as_deref().expect("a command that is due has its body"));
         draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
+    }
+
+    /// Whether an earlier command that it has walked away from may turn out to bind it still.
+    fn may_pass_one_over(&self, id: CommandId) -> bool {
+        let Some(crew) = self.replicator.may_not_have_left() else { return false };
+        let mut earlier = self.replica.commands().range(*CommandId::all_of(id.issuer()).start()..id);
+        earlier.any(|(&id, entry)| {
+            let is_owed = entry.standing().is_some() && !self.own.inbox.has(id) && entry.header.target != crew;
+            is_owed && self.replica.binds_in(id, entry, self.me, crew) && !self.replica.binds(id, entry, self.me)
+        })
     }
 
     pub(super) fn draft_line(&self, draft: &mut Draft, kind: LineKind, id: CommandId, body: &Body) {

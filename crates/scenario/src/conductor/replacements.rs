@@ -42,7 +42,11 @@ impl Conductor {
 
     pub(super) fn enrol(&mut self, due: Micros, replacement: Replacement) {
         if self.stage < Stage::Check {
-            let device = NewDevice { device: self.name(replacement.device), replace: true, ..NewDevice::default() };
+            // A retirement does not take a name that is revoked just then, which needs another crew.
+            let gone = Some(self.whereabouts().unit(replacement.device)).filter(|&crew| !self.serves(crew));
+            let crew = gone.and_then(|crew| self.nearest_serving(crew)).map(|crew| self.name(crew));
+            let device =
+                NewDevice { device: self.name(replacement.device), crew, replace: true, ..NewDevice::default() };
             self.write(due, TOP, Request::Enrol { device, key: None }, None, Write::Enrol(replacement));
         }
     }

@@ -160,8 +160,17 @@ impl Conductor {
 
     /// Its move has then lost, and it goes back.
     fn is_under_the_retired(&self, unit: NodeId) -> bool {
-        let is_retired = |node: NodeId| self.contacts[node.0 as usize].is_retired;
-        !is_retired(unit) && self.tree().parent(unit).is_some_and(is_retired)
+        self.serves(unit) && self.tree().parent(unit).is_some_and(|parent| !self.serves(parent))
+    }
+
+    pub(super) fn serves(&self, node: NodeId) -> bool {
+        !self.contacts[node.0 as usize].is_retired
+    }
+
+    /// Of the same tier.
+    pub(super) fn nearest_serving(&self, unit: NodeId) -> Option<NodeId> {
+        let tree = self.tree();
+        tree.lineage(unit).find_map(|above| tree.below(above, tree.tier(unit)).into_iter().rfind(|&it| self.serves(it)))
     }
 
     fn relink(&mut self, unit: NodeId, parent: NodeId) {
@@ -189,16 +198,14 @@ impl Conductor {
     /// If the post has lost its disk since, no one goes home until it shows the retirement again. Nor does anyone while a unit
     /// that stays would be left with no link. The post moves that, as its alarm asks.
     fn dismiss(&mut self, farewell: Farewell) {
-        let (tree, serves) = (self.tree(), |unit: &NodeId| !self.contacts[unit.0 as usize].is_retired);
+        let tree = self.tree();
         let children =
             farewell.nodes.iter().filter(|&&node| tree.tier(node) < Tier::Crew).flat_map(|&it| tree.children(it));
         let rescue = |unit| {
-            let tier = tree.tier(unit).above()?;
-            let parent =
-                tree.lineage(unit).skip(1).find_map(|above| tree.below(above, tier).into_iter().rfind(serves))?;
+            let parent = self.nearest_serving(tree.parent(unit)?)?;
             Some(TreeChange::MoveUnit { unit: tree.name(unit), parent: tree.name(parent) })
         };
-        let rescues = Vec::from_iter(children.filter(serves).filter_map(rescue));
+        let rescues = Vec::from_iter(children.filter(|&unit| self.serves(unit)).filter_map(rescue));
         if !rescues.is_empty() {
             rescues.into_iter().for_each(|change| self.change_tree(farewell.post, change));
             self.plan_chore(self.now + RESCUE_TAKES, Chore::Dismiss(farewell));

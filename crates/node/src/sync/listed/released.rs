@@ -40,14 +40,19 @@ impl Replicating<'_> {
             // A command that it has lost is from before its start, and what the posts send after they are heard is from later.
             let posts = self.incident.tree.posts();
             let is_news = self.progress.ready && posts.iter().all(|post| self.progress.heard.has(NodeId(post)));
-            self.list_as_targets(radios, |it, id| is_news || it.is_kept(id));
+            self.list_as_targets(radios, is_news);
         }
     }
 
-    /// For radios that are leaving the roster, on each own command that `is_earlier` than that.
-    pub(in crate::sync) fn list_as_targets(&mut self, radios: &IdSet, is_earlier: impl Fn(&Self, CommandId) -> bool) {
+    /// For radios that are leaving the roster. If that `is_news` since the start, it is later than any command that this disk had
+    /// lost, even one that has yet to come back.
+    pub(in crate::sync) fn list_as_targets(&mut self, radios: &IdSet, is_news: bool) {
+        if is_news && !self.is_device {
+            let ours = self.replica.on_the_ground_in(self.me).intersection(radios);
+            self.replica.amendments.revoked_here.insert_all(&ours);
+        }
         for (id, radios) in to_list_on_release(self.replica, radios) {
-            if is_earlier(self, id) {
+            if is_news || self.is_kept(id) {
                 self.merge_receipts(id, Receipts::LISTED, &radios, None);
             }
         }

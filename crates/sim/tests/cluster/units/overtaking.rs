@@ -1,10 +1,12 @@
 //! No name and no mayday is dropped, in whatever order a node hears of changes to the tree and to the roster.
 
+use echelon_api::EntryType;
 use echelon_crdt::Card;
 use echelon_incident::{NodeId, Tier};
 use echelon_node::wire::Item;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
+use super::bring_in;
 use crate::maydays::{critical, list};
 use crate::support::*;
 
@@ -77,4 +79,52 @@ fn a_unit_whose_post_restarts_as_it_adds_it_makes_no_one_stale() {
     cluster.heal();
     cluster.expect("it has the news", |cluster| parent_at(cluster, "d1", "Engine 1").is_some());
     assert_eq!(cluster.at("d1").status().unheard, [""; 0]);
+}
+
+#[test]
+fn a_name_stays_if_the_retirement_of_its_new_radio_overtakes_the_enrolment() {
+    let mut cluster = Cluster::changing("1x1x2x1", true, &[], 1);
+    cluster.kill(DEVICE);
+    let id = cluster.at("ic2").evacuate("ic");
+    cluster.run_for(10 * SECOND);
+    cluster.kill("ic2");
+    enrol(&mut cluster, replacement(DEVICE));
+    cluster.call("ic", retirement(CREW, true)).unwrap();
+    cluster.start("ic2", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(released(&mut cluster, "ic2", &id), [DEVICE]);
+}
+
+#[test]
+fn an_emptied_issuer_learns_that_an_added_unit_was_retired_in_another_division() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[("d1", "1x1")], 1);
+    let nodes @ [team, _, device] = ["d1-s2", "d1-s2-c1", "d1-s2-c1-u1"];
+    bring_in(&mut cluster, &nodes);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.expect_delivery(device, &id);
+    for request in [transfer(team, "d2"), retirement(team, false)] {
+        cluster.call("ic", request).unwrap();
+        cluster.run_for(30 * SECOND);
+    }
+    cluster.switch_off(team);
+    ["d1", STRIKE, CREW, DEVICE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+    cluster.run_for(MINUTE);
+    assert_eq!(released(&mut cluster, "d1", &id), [device]);
+}
+
+#[test]
+fn a_radio_that_joins_a_crew_of_whose_move_it_has_not_heard_applies_nothing_out_of_order() {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::changing("2x1x1x1", false, &[], seed);
+        cluster.run_for(20 * SECOND);
+        cluster.cut(STRIKE);
+        cluster.call("ic", transfer("d2-s1-c1", STRIKE)).unwrap();
+        let ids = [STRIKE, "ic"].map(|target| cluster.at("ic").evacuate(target));
+        cluster.run_for(20 * SECOND);
+        cluster.at(DEVICE).call(place("d2-s1-c1")).unwrap();
+        cluster.walk(DEVICE, "d2-s1-c1");
+        ids.iter().for_each(|id| cluster.expect_delivery(DEVICE, id));
+        let first = &cluster.at(DEVICE).inbox()[0];
+        assert!(first.id == ids[0] || first.entry_type == EntryType::Repeat, "{seed}");
+    }
 }
