@@ -66,11 +66,11 @@ export async function until(holds) {
   }
 }
 
-export function useIncident(roster = ROSTER, beforeItStarts = () => {}) {
+export function useIncident(roster = ROSTER, beforeItStarts = () => {}, hasDeputy = false) {
   before(async () => {
     rig = await Rig.launch();
     writeFileSync(join(rig.dir, "roster.csv"), roster);
-    rig.run("init", "--roster", "roster.csv");
+    rig.run("init", "--roster", "roster.csv", ...(hasDeputy ? ["--deputy"] : []));
     beforeItStarts();
     await rig.start(["up", "--no-traffic"], /Ctrl-C/);
     await see(await open("ic"), /\b([1-9]\d*) of \1 present/);
