@@ -7,7 +7,7 @@ A relay's key was in every node's directory for good. A stolen one evacuated its
 ## The key
 
 A unit keeps its id, and a signed change gives it another key. A new id would have been a new unit, with every child moved and every order's target changed. That was not built.
-Replacements form a register like moves, so two posts' conflict has one winner and an alarm. But none is dropped, as an old key must still check what it signed.
+Replacements form a register like moves. But none is dropped, as an old key must still check what it signed.
 
 A node accepts any key that a post has certified for the unit, unless it knows that key to be an earlier one. So a new relay can link before the news has come.
 
@@ -18,6 +18,27 @@ A node accepts any key that a post has certified for the unit, unless it knows t
 
 The second was added after the swarm ran a thief at the new relay's address. A parent on an empty disk then never linked with the new relay. One on an old disk showed
 positions about 1.1 s fresher than they were. Both runs hold with the change. We did not trace the false ages, and suspect the two relays' sessions taking turns.
+
+## Two posts, two relays
+
+At first a fixed rule chose one of two replacements that had not seen each other. If people had started the other, the unit had no relay ([1031](bugs/1031-wrong-answers-beside-a-running-thief.md)).
+Two stories give the same records. In the usual one, both posts answer one loss, and one folder is started. In the other, the first post's relay is started and stolen, and the second post, which has never heard of it, calls it stolen.
+
+| option | why, or why not |
+| --- | --- |
+| Both keys work for good | The thief of the second story is never shut out |
+| `--stolen` distrusts every key that the post had not seen | In the first story it kills the relay that was started |
+| The later change wins | It needs a wall clock, and still ignores which one was started |
+| The posts settle it by the changes' ages | Ages are lost at a restart, and in the packet by which a new relay tells of itself |
+| Both work, until one that is being served signs a claim | **Chosen,** and the only one built |
+
+A dialler tries both keys in turn. If both relays run, a neighbour serves the one that has run for the shorter time, since people start a second only because the first is out of their hands.
+After 20 s of service a relay signs its claim. If a post made it after a theft, the claim also distrusts the loser. Until then that post takes no order from the other key.
+
+The time is each relay's own word, and a thief who rewrites the program can claim at once. No record can tell the two stories apart, so both posts have the alarm `change_lost`, which says to check who is running.
+One more replacement ends it, and distrusts both.
+
+The first claim went by whether a link seemed alive. A link that has ended seems so for 10 s or more, and in one test of three the thief claimed too and won. A claim now needs a frame heard after the 20 s.
 
 ## What a stolen key still signs
 
@@ -41,4 +62,4 @@ Of two cancellations of one order, the one with the higher signature used to win
 
 ## What is left
 
-A post can't be replaced. That needs a record signed by `authority.key` which names the old key's last valid change, and none of it was built.
+On a shared net a hello does not say how long its relay has run. If two rivals both run there, the first to claim wins. [A stolen post](stolen-posts.md) has a design of its own.

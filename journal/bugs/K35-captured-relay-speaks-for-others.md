@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed, but for four limits
 
 # K35: A captured relay can confirm and clear for others
 
@@ -21,10 +21,20 @@ Every clearing of a sealed mayday is signed. A unit signs the id, the seal and i
 and sends a whole signature with its key and certificate. A mayday of an earlier release has no seal, and is cleared as before.
 
 ## What is left
-A captured relay can still clear a mayday that it has heard, in its own name. The caller's page says who did, and can call again. Once it is [replaced as stolen](../new-relays.md), its links are refused, and the clearings that the post had not seen are undone. Those that the post had seen stand.
-It can also invent maydays or events in a device's name until that device is at its [limits](../../docs/api.md#limits).
+Once a relay is [replaced as stolen](../new-relays.md), its links are refused, and whatever it signed unknown to the post is undone or is an alarm. The post can't tell when the theft was. So its reply has the doubt `maybe_stolen`,
+which names the relay's orders, cancellations and clearings that stand, and says to issue again whatever was confirmed through it. Before that news, four things can't be known.
 
-Forged receipts are a limit. Take two histories of one order to 2,000 devices behind a relay. In one they all confirm. In the other some are off, and the relay says that they confirmed. The issuer can tell these apart only by
+**Its own orders.** Take two histories. In one the unit's leader gives an order, and in the other a thief gives it on the same relay. Every packet is the same, so every node does the same. The first must be obeyed within 60 s, even behind a ridge
+where no one else can be asked. So the second is too.
+
+**Its clearings.** The same holds for a mayday of its own unit. For a caller of the next crew, take the history in which that caller has just moved in, and is out of everyone else's reach. The thief can send the same card, as cards are not signed, and
+[signing them](#what-failed) misses the deadline of an emptied node. That half is a limit of air time and not of knowledge. The caller's page names who cleared, and can call again. For the same reason a relay can invent events in a device's name, up to its [limits](../../docs/api.md#limits).
+
+**Ages and order.** Take a device whose only path is the relay. In one history an order is issued now. In the other it was issued an hour ago, and the relay has held it and says that it is new. The signed bytes are the same, as no shared clock dates them.
+Only a round trip to the issuer could tell, and an order must be delivered though its issuer has died. Likewise the relay can withhold order 1, and say that it was for others. To refute that, a device needs the signed header of every order that is for others.
+That is about 80 B each, where a gap is a few bytes for any number. A backlog of 1,400 would then fill a link's minute, and the promise is that others' orders delay no one whose links they need not cross. A relay can always withhold an order, and it can't forge or alter one.
+
+**Receipts.** Take two histories of one order to 2,000 devices behind a relay. In one they all confirm. In the other some are off, and the relay says that they confirmed. The issuer can tell these apart only by
 something from each device that the relay can't make. If that has b bits, a guess passes once in 2^b, so it takes 4 B to be of use. Sets of receipts come by two ways and overlap, and a sum of tags can't be joined with another, so each
 tag must cross by itself: 8 kB for each order on a link that carries 1,750 B/s. That is 4.6 s, against a target of 1 s, and 13 orders in a minute would fill the link. The relay could still drop the order and the receipt, which shows as
 `pending`. So the roll call is as true as the relays on its way.
@@ -58,4 +68,4 @@ A replacement's is about 170 B. A node reads the clearing from its disk when a c
 
 ## Test
 `clearings::forged`. Two of its tests were expected failures. A third requires what is left, in place of one that wanted it impossible. `open_bounds::open_a_captured_relay_cannot_confirm_for_a_device_that_is_off` shows the limit.
-Lies about ages and order have no such test.
+`new_relays::a_post_names_what_a_stolen_relay_signed_before_anyone_knew` has the doubt. Lies about ages and order have no such test.

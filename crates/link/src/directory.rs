@@ -27,8 +27,8 @@ pub trait Directory: Send + Sync {
     /// What tells this relay's resets from those of the unit's others. The first relay has none.
     fn initial_of(&self, unit: NodeId, own_key: &[u8; 32]) -> Option<u8>;
 
-    /// Whether that initial is known to be of a relay that has been shut out.
-    fn is_shut_out(&self, unit: NodeId, initial: Option<u8>) -> bool;
+    /// Whether the relay with that initial serves the unit. `None` if no news of it has come.
+    fn serves(&self, unit: NodeId, initial: Option<u8>) -> Option<bool>;
 
     /// The unit and the link key of a genuine proof, and what follows it.
     fn read_proof<'a>(&self, bytes: &'a [u8]) -> Option<(NodeId, [u8; 32], &'a [u8])>;
@@ -68,12 +68,13 @@ impl Directory for Incident {
         self.tree.replacement_with(self.tree.host_of(unit), own_key).map(|_| own_key[0])
     }
 
-    fn is_shut_out(&self, unit: NodeId, initial: Option<u8>) -> bool {
+    fn serves(&self, unit: NodeId, initial: Option<u8>) -> Option<bool> {
         let unit = self.tree.host_of(unit);
         let has_it = |change: &Arc<TreeChange>| change.is_replacement() && change.key().map(|key| key[0]) == initial;
-        self.tree.last_replacement(unit).is_some()
-            && (initial.is_none() || self.tree.changes_of(unit).any(has_it))
-            && !self.tree.serving_replacements(unit).any(has_it)
+        match initial {
+            None => Some(self.tree.last_replacement(unit).is_none()),
+            Some(_) => self.tree.changes_of(unit).any(has_it).then(|| self.tree.serving_replacements(unit).any(has_it)),
+        }
     }
 
     fn read_proof<'a>(&self, bytes: &'a [u8]) -> Option<(NodeId, [u8; 32], &'a [u8])> {

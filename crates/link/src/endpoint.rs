@@ -410,14 +410,20 @@ impl<T> Endpoint<T> {
         };
         let is_from_peer = self.has_heard_at(from);
         match self.links.iter_mut().find(|(_, link)| is_meant(link)) {
-            Some((&peer, link)) => {
+            Some((&peer, link)) => match self.identity.directory.serves(peer, relay) {
                 // An old relay that runs on hears the frames for its successor, and can read none of them.
-                if !self.identity.directory.is_shut_out(peer, relay) && link.doubt(now) {
-                    Incoming::Reset(peer)
-                } else {
-                    Incoming::Ignored
+                Some(false) => Incoming::Ignored,
+                serves => {
+                    if link.doubt(now) {
+                        Incoming::Reset(peer)
+                    } else if serves.is_none() && link.may_ask_for_key(now) {
+                        // The session that seems sound may be with a thief.
+                        Incoming::Answer(self.transmit(peer, Packet::KeyWanted(&KEY_WANTED_PADDING).to_bytes()))
+                    } else {
+                        Incoming::Ignored
+                    }
                 }
-            }
+            },
             // We may have forgotten that peer since it was sent.
             None if !is_from_peer => Incoming::Ignored,
             None => Incoming::Refused(Refusal::Replayed, None),

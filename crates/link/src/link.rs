@@ -48,6 +48,8 @@ pub struct Link<T> {
     pub ticket: Option<Ticket>,
     /// How many packets in a row from its address could not be read.
     unreadable: u8,
+    /// The low bits of the second in which it was last asked for its key.
+    key_asked_in: u8,
 }
 
 impl<T> Default for Link<T> {
@@ -63,6 +65,7 @@ impl<T> Default for Link<T> {
             welcome: None,
             ticket: None,
             unreadable: 0,
+            key_asked_in: 0,
         }
     }
 }
@@ -98,6 +101,12 @@ impl<T> Link<T> {
             self.unreadable = self.unreadable.saturating_add(1);
             self.unreadable <= DAMAGED_MAX || self.is_sound(now)
         }
+    }
+
+    /// At most once in each second.
+    pub fn may_ask_for_key(&mut self, now: Time) -> bool {
+        let second = (now / SECOND) as u8;
+        std::mem::replace(&mut self.key_asked_in, second) != second
     }
 
     pub fn is_at(&self, from: Address) -> bool {

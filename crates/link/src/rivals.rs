@@ -11,7 +11,7 @@ use crate::link::Link;
 use crate::{SECOND, Time};
 
 /// After this much silence a relay no longer keeps its rival out.
-const HELD_FOR: Time = 30 * SECOND;
+const HELD_FOR: Time = 300 * SECOND;
 
 /// When each new relay that has dialled us first started, by its unit and its link key.
 #[derive(Default)]

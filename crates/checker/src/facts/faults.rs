@@ -20,6 +20,8 @@ pub struct Loss {
 #[derive(Debug, Clone, Default)]
 pub struct NodeFaults {
     pub dead: Spans,
+    /// From its relay's first theft on. That relay runs on its links, whatever becomes of the new one.
+    pub stolen: Spans,
     pub paused: Spans,
     pub disk_full: Spans,
     pub unreadable: Spans,
@@ -33,6 +35,11 @@ impl NodeFaults {
     /// When it could be counted on to do its work.
     pub fn running(&self) -> Spans {
         self.dead.clone().or(&self.paused).or(&self.unreadable).complement()
+    }
+
+    /// When nothing could pass through it.
+    fn silent(&self) -> Spans {
+        self.dead.clone().minus(&self.stolen)
     }
 
     /// The last start by `at`. The first, before the history, is not one.
@@ -177,6 +184,11 @@ impl Faults {
         self.links.get(&(from, to)).map(|way| way.cut.clone().or(&way.useless)).unwrap_or_default()
     }
 
+    pub(super) fn steal(&mut self, unit: NodeId, at: Micros) {
+        let stolen = &mut self.nodes[unit.0 as usize].stolen;
+        *stolen = Spans::of(at, NEVER).or(stolen);
+    }
+
     /// When both nodes ran and packets passed both ways.
     pub fn two_way(&self, a: NodeId, b: NodeId) -> Spans {
         self.of(a).running().and(&self.of(b).running()).minus(&self.blocked(a, b).or(&self.blocked(b, a)))
@@ -184,12 +196,13 @@ impl Faults {
 
     /// When neither node was dead and packets passed at least one way. A paused node's socket keeps what it is sent.
     pub fn any_way(&self, a: NodeId, b: NodeId) -> Spans {
-        self.blocked(a, b).and(&self.blocked(b, a)).or(&self.of(a).dead).or(&self.of(b).dead).complement()
+        self.blocked(a, b).and(&self.blocked(b, a)).or(&self.of(a).silent()).or(&self.of(b).silent()).complement()
     }
 
     /// When something that one node sent could get to another. A paused node's socket keeps what it is sent.
     pub fn one_way(&self, from: NodeId, to: NodeId) -> Spans {
-        self.blocked(from, to).or(&self.of(from).dead).or(&self.of(from).paused).or(&self.of(to).dead).complement()
+        let paused = self.of(from).paused.clone().minus(&self.of(from).stolen);
+        self.blocked(from, to).or(&self.of(from).silent()).or(&paused).or(&self.of(to).silent()).complement()
     }
 
     /// When any link carried less than the usual one, so that what was due may have been late by chance.

@@ -1,6 +1,7 @@
 //! What a relay signed before its theft counts as the thief's, unless the post that replaced it knew of it.
 
 use echelon_api::CommandState;
+use echelon_incident::NodeId;
 
 use super::commands::Id;
 use super::{Call, Facts, Fate};
@@ -8,13 +9,18 @@ use crate::chart::TreeChange;
 use crate::spans::NEVER;
 
 impl Facts {
-    /// Goes by the commands that the post listed as it was asked.
-    pub(super) fn distrust_stolen_relays(&mut self) {
-        let thefts = self.tree.changes().filter_map(|write| match write.value.change {
+    /// Each unit whose relay may have been replaced as stolen, with that call.
+    pub fn thefts(&self) -> impl Iterator<Item = (NodeId, Call)> {
+        self.tree.changes().filter_map(|write| match write.value.change {
             TreeChange::ReplaceRelay { unit, stolen: true } => Some((unit, write.call)),
             _ => None,
-        });
-        for (unit, theft) in Vec::from_iter(thefts) {
+        })
+    }
+
+    /// Goes by the commands that the post listed as it was asked.
+    pub(super) fn distrust_stolen_relays(&mut self) {
+        for (unit, theft) in Vec::from_iter(self.thefts()) {
+            self.faults.steal(unit, theft.sent);
             let is_then = |at| at == theft.sent && !self.faults.of(theft.node).started_within(at, theft.done);
             let shown = self.commands.states().filter(|(_, read, _)| read.node == theft.node && is_then(read.sent));
             let known = Vec::from_iter(shown.map(|(id, _, state)| (id, state)));

@@ -141,8 +141,8 @@ struct Replay<'a> {
     /// The last entry that applied or repeated each command, and the last that cancelled it.
     taken: HashMap<Id, &'a Appearance>,
     cancelled: HashMap<Id, &'a Appearance>,
-    /// By issuer. A stolen relay's commands are in no order with those of the new one.
-    newest: HashMap<(NodeId, bool), Newest<'a>>,
+    /// By issuer, and the time of its theft. A stolen relay's commands are in no order with those of its unit's other relays.
+    newest: HashMap<(NodeId, Option<Micros>), Newest<'a>>,
     /// The reads of its status that said so.
     ready: Vec<Read>,
     repeats: &'a mut Repeats,
@@ -189,7 +189,8 @@ impl<'a> Replay<'a> {
             format!("{}, which was in its inbox at {}", what(), Secs(twice.unwrap_or_default()))
         });
 
-        let newest = self.newest.entry((order.issuer, order.call.is_stolen)).or_default();
+        let theft = self.truth.facts.tree.theft_of(&order.call).map(|theft| theft.sent);
+        let newest = self.newest.entry((order.issuer, theft)).or_default();
         let later = if is_applied { newest.taken } else { newest.applied.filter(|_| before.is_none()) };
         let later = later.filter(|later| later.sent > order.done);
         newest.note(order, is_applied);

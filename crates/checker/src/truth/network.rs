@@ -12,9 +12,10 @@ use thread_local::ThreadLocal;
 
 use super::placement::Placement;
 use crate::chart::Chart;
-use crate::facts::Facts;
+use crate::facts::{Call, Facts};
 use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
+use crate::time::GRACE;
 
 /// The label of a unit that is not running.
 const OFF: u32 = u32::MAX;
@@ -65,6 +66,24 @@ impl Epochs {
         let is_joined = |labels: &[u32]| labels[a.0 as usize] != OFF && labels[a.0 as usize] == labels[b.0 as usize];
         let epochs = (0..self.starts.len()).filter(|&epoch| is_joined(&self.labels[epoch]));
         epochs.map(|epoch| (self.starts[epoch], self.end(epoch))).collect()
+    }
+
+    /// Takes out of a link's time that in which only a thief ran at one end, and the other end surely had the news.
+    fn unless_shut_out(&self, facts: &Facts, [a, b]: [NodeId; 2], mut open: Spans) -> Spans {
+        for (unit, other) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
+            let unknown = |(_, theft): (NodeId, Call)| {
+                let keeps =
+                    [theft.node, other].iter().all(|&it| !facts.faults.of(it).lost_disk_within(theft.sent, NEVER));
+                let path = self.joined(theft.node, other).within(theft.done, NEVER).minus(&facts.faults.degraded());
+                let long = path.iter().find(|&(from, to)| keeps && to - from >= GRACE);
+                Spans::of(theft.sent, long.map_or(NEVER, |(from, _)| from + GRACE))
+            };
+            let unknown = facts.thefts().filter(|theft| theft.0 == unit).map(unknown).reduce(|all, one| all.or(&one));
+            if let Some(unknown) = unknown {
+                open = open.minus(&facts.faults.of(unit).dead.clone().minus(&unknown));
+            }
+        }
+        open
     }
 
     /// For each unit, the last moment from which news of it could be at `to` during `epoch`, relayed and stored on the
@@ -169,10 +188,13 @@ impl<'a> Network<'a> {
         let uppers = tree.units().zip(over_time(facts, |tree, unit| tree.uppers(unit, facts.setup.header.neighbours)));
         let links: Vec<Link> =
             uppers.flat_map(|(unit, all)| all.into_iter().map(move |(upper, when)| (unit, upper, when))).collect();
+        let two_way = Epochs::new(tree, &links, |a, b| facts.faults.two_way(a, b));
         Self {
             facts,
-            two_way: Epochs::new(tree, &links, |a, b| facts.faults.two_way(a, b)),
-            any_way: Epochs::new(tree, &links, |a, b| facts.faults.any_way(a, b)),
+            any_way: Epochs::new(tree, &links, |a, b| {
+                two_way.unless_shut_out(facts, [a, b], facts.faults.any_way(a, b))
+            }),
+            two_way,
             links,
             teams: over_time(facts, |tree, unit| if tree.is_crew(unit) { tree.team(unit) } else { Vec::new() }),
             senders: OnceLock::new(),
@@ -225,6 +247,7 @@ impl<'a> Network<'a> {
         let senders = self.senders.get_or_init(|| {
             let mut senders = vec![Vec::new(); tree.unit_count() as usize];
             for &(unit, upper, ref when) in &self.links {
+                let when = &self.two_way.unless_shut_out(self.facts, [unit, upper], when.clone());
                 senders[upper.0 as usize].push((unit, faults.one_way(unit, upper).and(when)));
                 senders[unit.0 as usize].push((upper, faults.one_way(upper, unit).and(when)));
             }

@@ -2,7 +2,7 @@
 
 use echelon_api::{Clearing, EntryType, InboxEntry, NewCommand, Request};
 use echelon_checker::chart::TreeChange;
-use echelon_checker::history::{Micros, Outcome};
+use echelon_checker::history::{Disk, Micros, Outcome};
 use echelon_checker::{Checker, Promise};
 
 use crate::model::{CHECK, HIDDEN, Plot, WITNESS, entry, mayday_id, maydays, s, write};
@@ -96,4 +96,19 @@ fn a_mayday_that_a_post_has_cleared_too_is_listed_again_only_where_that_can_not_
     };
     listed_again(s(163)).passes();
     listed_again(s(220)).breaks(&[Promise::Critical], "after its clearing");
+}
+
+#[test]
+fn a_thief_can_carry_news_while_the_new_relay_is_off_but_only_until_it_is_known() {
+    let fresh_at = |at, stolen| {
+        let change = TreeChange::ReplaceRelay { unit: "d2".into(), stolen };
+        let mut history = History::of(Plot { changes: vec![(s(60), change)], ..Plot::default() });
+        ["d1", "d2"].into_iter().for_each(|division| history.restart(division, s(63), at + s(1), Disk::Kept));
+        history.read_again("ic", at, |reply| matches!(reply, echelon_api::Reply::Summary(it) if it.unit == "d2"));
+        alter!(history, "ic", at..at + s(1), Summary(summary) => summary.events = 0);
+        history
+    };
+    fresh_at(s(90), true).passes();
+    fresh_at(s(90), false).breaks(&[Promise::TrueAge], "had no news of it");
+    fresh_at(s(130), true).breaks(&[Promise::TrueAge], "had no news of it");
 }

@@ -75,12 +75,20 @@ impl Topology {
         lists.peek().is_none() || lists.any(|kept| kept.binary_search(&signature_digest(signature)).is_ok())
     }
 
-    /// Whether a signature counts that this key of the unit has made. A post can't name a key that it has not seen. So when the relay
-    /// that it made after a theft shuts out a rival, that rival counts as the stolen one.
+    /// Whether a signature counts that this key of the unit has made.
     pub(crate) fn trusts(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
+        match self.kept_of(unit, key).next() {
+            Some(_) => self.is_kept(unit, key, signature),
+            None => !self.is_stolen(unit, key),
+        }
+    }
+
+    /// A post can't name a key that it has not seen. So when the relay that it made after a theft shuts out a rival, that rival
+    /// counts as stolen too.
+    pub fn is_stolen(&self, unit: NodeId, key: &Key) -> bool {
         let mut after_thefts = self.replacements(unit).filter(|change| change.tells_of_theft());
-        let own = self.replacement_with(unit, key).filter(|_| self.kept_of(unit, key).next().is_none());
-        self.is_kept(unit, key, signature) && !own.is_some_and(|own| after_thefts.any(|it| self.has_ousted(it, own)))
+        self.kept_of(unit, key).next().is_some()
+            || self.replacement_with(unit, key).is_some_and(|own| after_thefts.any(|it| self.has_ousted(it, own)))
     }
 
     /// The keys that may be the one which this post has called stolen, until a claim says which relay is running.

@@ -36,7 +36,10 @@ impl Drafting<'_> {
         let kept = new.stolen.then(|| self.signed_by(unit)).transpose()?;
         let present = self.incident.keys.unit(tree, unit).expect("a serving unit has a key").to_bytes();
         let stolen = tree.rivals_of(unit, &present).filter_map(|rival| rival.key()).chain([&present]);
-        let distrust = stolen.filter_map(|&key| Some(Act::Distrust { key, kept: kept.clone()? }));
+        // What this post took from a thief before the news must not become valid by a second theft.
+        let is_doubted = |key: &_| tree.is_stolen(unit, key) || tree.suspects_of(self.me, unit).any(|it| it == key);
+        let kept_of = |key| kept.clone().map(|kept| if is_doubted(&key) { Vec::new() } else { kept });
+        let distrust = stolen.filter_map(|&key| Some(Act::Distrust { key, kept: kept_of(key)? }));
         // A post that has lost its disk must not give out the stolen key again.
         let salt = fingerprint(&(self.incarnation, self.now, tree.changes_of(unit).count())).to_be_bytes();
         let acts =

@@ -247,3 +247,21 @@ fn a_thief_at_the_new_relays_address_ends_none_of_its_sessions() {
         cluster.expect_service(DEVICE);
     }
 }
+
+#[test]
+fn a_radio_leaves_a_thief_once_the_new_relay_hears_its_frames() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.change_uplink(DEVICE, echelon_radio::LinkOverride { loss: Some(0.0), ..Default::default() });
+    cluster.steal(CREW);
+    let key = key_from(&mut cluster, "ic", new_relay(CREW, true, None));
+    cluster.at(DEVICE).emit(event(EventClass::Critical, None));
+    cluster.run_for(SECOND / 2);
+    cluster.start_new(CREW, &key);
+    let order = cluster.at(CREW).evacuate(CREW);
+    // The thief's answers keep the session sound.
+    for _ in 0..40 {
+        cluster.at(DEVICE).emit(event(EventClass::Critical, None));
+        cluster.run_for(SECOND / 4);
+    }
+    assert_ne!(cluster.at(DEVICE).entries_for(&order), []);
+}

@@ -18,6 +18,11 @@ impl Replicating<'_> {
         let (tree, key) = (&self.incident.tree, self.signing_key.verifying_key().to_bytes());
         let serving = || tree.serving_replacements(self.me);
         let has_rival = serving().count() > 1 && serving().any(|change| change.key() == Some(&key));
+        // A neighbour that has let the rival in sends no reset to that one's address.
+        for peer in self.peers.values_mut().filter(|peer| has_rival && peer.is_dialled && !peer.is_alive) {
+            peer.hello.get_or_insert((self.now, 0));
+            peer.wake();
+        }
         let is_served = || self.peers.values().any(|peer| peer.is_dialled && peer.is_alive);
         let since = (has_rival && is_served()).then(|| since.unwrap_or(self.now))?;
         // A link that has ended seems alive for a while.

@@ -43,3 +43,40 @@ fn a_relay_that_is_stolen_before_the_post_has_heard_of_it_gives_way_and_is_distr
         cluster.expect_service(DEVICE);
     }
 }
+
+#[test]
+fn the_stolen_rival_does_not_take_the_links_back_during_a_pause() {
+    for (seed, restarts_parent, pause_s) in [(1, true, 4), (2, false, 60)] {
+        let mut cluster = Cluster::changing("1x1x1x1", true, &[], seed);
+        cluster.partition([&["ic"], &["ic2", "d1"]]);
+        for post in ["ic2", "ic"] {
+            cluster.steal(STRIKE);
+            let key = key_from(&mut cluster, post, new_relay(STRIKE, true, None));
+            cluster.start_new(STRIKE, &key);
+            cluster.run_for(10 * SECOND);
+        }
+        cluster.pause(STRIKE);
+        if restarts_parent {
+            cluster.restart("d1", StartDisk::Kept);
+        }
+        cluster.run_for(pause_s * SECOND);
+        cluster.resume(STRIKE);
+        cluster.run_for(MINUTE);
+        assert!(reaches_command(&mut cluster, STRIKE), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_second_theft_makes_nothing_valid_that_a_stolen_rival_has_signed() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    cluster.partition([&["ic"], &["ic2", "d1"]]);
+    let keys = ["ic2", "ic"].map(|post| key_from(&mut cluster, post, new_relay(STRIKE, true, None)));
+    cluster.start_new(STRIKE, &keys[0]);
+    let forged = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.run_for(30 * SECOND);
+    cluster.start_new(STRIKE, &keys[1]);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    key_from(&mut cluster, "ic2", new_relay(STRIKE, true, None));
+    assert!(cluster.at("ic2").roll_call(&forged).command.doubts.iter().any(|doubt| doubt.code == "stolen_order"));
+}
