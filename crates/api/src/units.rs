@@ -43,6 +43,9 @@ pub struct UnitAdded {
 pub struct UnitChange {
     /// A unit of the same tier as its present parent.
     pub parent: Option<String>,
+    /// That parent may be of any higher tier, as the unit is to work directly for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub direct: bool,
     /// Where its relay is dialled from now on.
     pub address: Option<String>,
 }

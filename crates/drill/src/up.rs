@@ -134,7 +134,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
         posts_kbps: settings.posts_kbps,
         net: nets(settings),
         start_up: START_UP_USUAL,
-        load: (!args.no_traffic).then(|| sample_load(tree)),
+        load: (!args.no_traffic && tree.devices().next().is_some()).then(|| sample_load(tree)),
         seed,
     };
     let mut rig = site.launch(dir, |_, _| Ok(()))?;

@@ -37,6 +37,9 @@ pub enum UnitVerb {
         /// Its new parent
         #[arg(long, value_name = "PARENT")]
         under: String,
+        /// It is to work directly for that unit, which may be of any higher tier
+        #[arg(long)]
+        direct: bool,
         #[command(flatten)]
         unit: UnitArgs,
     },
@@ -99,7 +102,9 @@ pub fn unit(verb: UnitVerb) -> Result<()> {
         UnitVerb::Replace { stolen, relay, unit } => {
             add(NewUnit { replace: true, stolen, ..NewUnit::default() }, relay, unit)
         }
-        UnitVerb::Move { under, unit } => change(UnitChange { parent: Some(under), ..UnitChange::default() }, unit),
+        UnitVerb::Move { under, direct, unit } => {
+            change(UnitChange { parent: Some(under), direct, ..UnitChange::default() }, unit)
+        }
         UnitVerb::Address { unit, address } => {
             change(UnitChange { address: Some(address), ..UnitChange::default() }, unit)
         }

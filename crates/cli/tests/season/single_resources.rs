@@ -30,6 +30,11 @@ fn a_dozer_stays_served_when_its_team_is_moved_replaced_and_retired() {
     ground.until("roster", |roster| names(&roster["members"], "crew") == "Ash Birch Bravo T2");
     ground.assert_evacuates("Bravo", "a2 b1 dozer");
 
+    ground.refused("unit move Ash --under Bravo", "direct");
+    ground.ok("unit move Ash --under Bravo --direct");
+    ground.until("units", |list| !list.to_string().contains("also_under"));
+    ground.assert_evacuates("Bravo", "a1 a2 b1 dozer");
+
     // With no crew's relay left, only the team's new one can serve the dozer. The stolen one keeps running.
     ground.ok(&format!("unit replace T2 --stolen --address {}:23599 --out incident/nodes/Spare", host()));
     ground.start("Spare");

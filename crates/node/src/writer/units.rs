@@ -176,10 +176,11 @@ impl Drafting<'_> {
     pub(super) fn draft_unit_change(&self, draft: &mut Draft, name: &str, wanted: &UnitChange) -> Outcome<Unit> {
         self.require_post()?;
         let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
-        if *wanted == UnitChange::default() {
+        if *wanted == (UnitChange { direct: wanted.direct, ..UnitChange::default() }) {
             return Err(bad_request("there is nothing to change; give the unit's new `parent`, or its new `address`"));
         }
-        let berth = wanted.parent.as_deref().map(|parent| self.find_new_parent(unit, parent, false)).transpose()?;
+        let berth =
+            wanted.parent.as_deref().map(|parent| self.find_new_parent(unit, parent, wanted.direct)).transpose()?;
         let address = wanted.address.as_deref().map(read_address).transpose()?;
         if tree.is_post(unit) && unit != self.me {
             let message = format!("neither post can give the other's address; call {}", self.name(unit));

@@ -155,7 +155,7 @@ fn a_change_that_can_not_be_made_is_refused_with_its_cause() {
     let mut cluster = Cluster::ready("2x1x2x1", 1);
     cluster.call("ic", retirement("d2-s1", true)).unwrap();
     let before = units_at(&mut cluster, "ic").units;
-    let half_bad = UnitChange { parent: Some("d2".into()), address: Some("10.0.0.1".into()) };
+    let half_bad = UnitChange { parent: Some("d2".into()), address: Some("10.0.0.1".into()), ..UnitChange::default() };
     let cases = [
         (addition("D1-S1", "d2"), ErrorCode::Conflict, "name of a strike team already"),
         (addition(DEVICE, "d2"), ErrorCode::Conflict, "name of a device already"),

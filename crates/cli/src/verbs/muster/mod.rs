@@ -179,8 +179,11 @@ impl Muster<'_> {
     }
 
     fn make(&self, step: &Step, pending: &mut Pending) -> Result<Vec<Doubt>> {
-        let change =
-            |name, parent, address| Request::ChangeUnit { name, change: UnitChange { parent, address }, key: None };
+        let change = |name, parent, address| Request::ChangeUnit {
+            name,
+            change: UnitChange { parent, address, direct: true },
+            key: None,
+        };
         let request = match step.clone() {
             Step::AddUnit(new) => {
                 let add =
