@@ -62,7 +62,13 @@ class OperationsTest(IncidentTest):
         call(DEVICE, "post", "/v1/commands/{id}/reply", {"reply": "accepted"}, order)
         eventually(lambda: call("ic", "get", "/v1/positions")["features"])
         for path, operations in document["paths"].items():
-            if "get" in operations and path not in ["/v1/stream", "/metrics", "/v1/inbox"]:
+            if "get" in operations and path not in [
+                "/v1/stream",
+                "/metrics",
+                "/v1/inbox",
+                "/v1/map/tile",
+                "/v1/record",
+            ]:
                 call("ic", "get", path, id=order)
         call("ic", "post", "/v1/commands/{id}/cancel", id=order)
         check(

@@ -29,4 +29,5 @@ Nothing.
 ## A second reading
 We took this rest for a limit, and a second reader, a model, did not accept that. One TAK fix looks new if the machine falls asleep just as the gateway hands it to the node.
 That the API takes no age is no proof. An event can now say when it was measured, as `uptime_ms`, and the gateway does. The node saves telemetry that is over 10 s old by that with no age.
+At first that time was the machine's uptime, which would have taken the age from every fix of a gateway on another machine. It is now the node's own.
 To date it back was weighed, but a device's events are coded in the order of their times. `values::a_fix_that_was_measured_long_before_its_saving_has_no_age` covers it.

@@ -72,6 +72,9 @@ pub struct Status {
     pub tier: String,
     pub parent: Option<String>,
     pub state: NodeState,
+    /// Since the node started, with any time that its machine has slept.
+    #[serde(default)]
+    pub uptime_ms: u64,
     /// Covers the incident's keys, its tree and its catalogue. Only nodes that have the same one can link.
     #[serde(default)]
     pub fingerprint: String,

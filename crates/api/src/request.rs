@@ -100,7 +100,7 @@ pub struct Position {
 pub struct NewEvent {
     pub class: EventClass,
     pub position: Option<Position>,
-    /// When telemetry was measured, by the uptime of the node's machine as in `/proc/uptime`, or 0 if that is unknown. The event's
+    /// When telemetry was measured, by the `uptime_ms` of the node's status, or 0 if that is unknown. The event's
     /// age is unknown unless this is within 10 s of its saving. Without it, the event counts as new.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uptime_ms: Option<u64>,

@@ -39,10 +39,6 @@ impl Moment {
         Self { boot: FIRST.boot, uptime: uptime() }
     }
 
-    pub fn uptime_ms(self) -> u64 {
-        self.uptime.as_millis() as u64
-    }
-
     /// It is exact unless the machine has booted since.
     pub fn least_age(self) -> Duration {
         let since = if self.boot == FIRST.boot { self } else { *FIRST };

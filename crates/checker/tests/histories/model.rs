@@ -497,6 +497,7 @@ impl Model {
         let (name, tier) = (self.tree.name(node), self.tree.tier(node));
         let parent = if tier == Tier::Device { Some(self.crew(node, at)) } else { self.tree_at(at).parent(node) };
         let status = Status {
+            uptime_ms: 0,
             node: name.clone(),
             tier: tier.name().into(),
             parent: parent.map(|parent| self.tree.name(parent)),

@@ -34,7 +34,7 @@ pub async fn index(Extension(caller): Extension<Caller>, Extension(files): Files
 }
 
 pub async fn overlay(Extension(caller): Extension<Caller>, Extension(files): Files) -> Result<Response, ErrorBody> {
-    send(caller, JSON, move || Ok(files.overlay()?.as_ref().map(to_json))).await
+    send(caller, JSON, move || Ok(Some(to_json(&files.overlay()?.unwrap_or_default())))).await
 }
 
 pub async fn tile(

@@ -50,6 +50,10 @@ impl From<DiskError> for ApiError {
 }
 
 impl Lookup<'_> {
+    pub fn uptime_ms(&self) -> u64 {
+        ((self.now - self.started_at) / echelon_crdt::MILLISECOND) as u64
+    }
+
     pub fn is_revoked(&self) -> bool {
         self.replica.amendments.shut_out().contains(self.me.0)
     }

@@ -49,9 +49,8 @@ impl Node {
     }
 
     pub(super) fn drafter(&mut self) -> Drafting<'_> {
-        let uptime = (self.now - self.clock_offset) as crate::Micros;
         let Self { own, replicator, credentials, signing_key, .. } = self;
-        Drafting { lookup: lookup!(self), own, replicator, credentials, signing_key, uptime }
+        Drafting { lookup: lookup!(self), own, replicator, credentials, signing_key }
     }
 
     pub(super) fn writer(&mut self) -> Writing<'_> {

@@ -68,6 +68,7 @@ impl View<'_> {
             tier: self.incident.tree.tier(self.me).name().to_owned(),
             parent: parent.map(|parent| self.name(parent)),
             state: if self.progress.ready { NodeState::Ready } else { NodeState::CatchingUp },
+            uptime_ms: self.uptime_ms(),
             fingerprint: self.incident.fingerprint_text(),
             chain: self
                 .replica

@@ -40,8 +40,6 @@ use crate::wire::Section;
 
 /// All that a draft is made from. It can change neither the replica nor the disk.
 pub struct Drafting<'a> {
-    /// The driver's clock.
-    pub uptime: crate::Micros,
     pub own: &'a mut Own,
     /// It is told which commands the inbox waits for.
     pub replicator: &'a mut Replicator,

@@ -106,7 +106,7 @@ impl Drafting<'_> {
         let mut sample =
             Sample { at: Some(self.now), point, readings, note: (note != Note::default()).then(|| Box::new(note)) };
         let class = if is_mayday(&sample) { EventClass::Critical } else { event.class };
-        let is_new = |ms: u64| ms > 0 && ms.abs_diff(self.uptime / 1_000) <= NEW_WITHIN_MS;
+        let is_new = |ms: u64| ms > 0 && ms.abs_diff(self.uptime_ms()) <= NEW_WITHIN_MS;
         sample.at.take_if(|_| class == EventClass::Telemetry && !event.uptime_ms.is_none_or(is_new));
         track.snapshot.observe(&sample);
         let mut delta = Update { id, track: Track { rank: track.rank, ..Track::default() }, samples: Vec::new() };

@@ -64,6 +64,7 @@ impl StandIns {
         let mut outcomes = Vec::new();
         let reply = match request.clone() {
             Request::Status => Reply::Status(Status {
+                uptime_ms: 0,
                 fingerprint: String::new(),
                 maybe_crew: None,
                 maybe_capabilities: None,

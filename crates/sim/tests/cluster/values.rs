@@ -98,15 +98,13 @@ fn no_position_or_reading_keeps_a_mayday_from_command() {
 #[test]
 fn a_fix_that_was_measured_long_before_its_saving_has_no_age() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
-    cluster.kill(DEVICE);
-    let mut radio = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), cluster.disk(DEVICE), cluster.now()).unwrap();
-    radio.run_for(&mut cluster, MINUTE);
+    cluster.run_for(MINUTE);
     for (lat, waited_ms, is_dated) in
         [(40.0, 0, true), (40.1, 40_000, false), (40.2, 900, true), (40.3, u64::MAX, false)]
     {
-        let uptime_ms = Some((cluster.now() / 1_000).saturating_sub(waited_ms));
-        radio.emit(NewEvent { uptime_ms, ..fix(lat) });
-        radio.run_for(&mut cluster, MINUTE / 2);
+        let uptime_ms = Some(cluster.at(DEVICE).status().uptime_ms.saturating_sub(waited_ms));
+        cluster.at(DEVICE).emit(NewEvent { uptime_ms, ..fix(lat) });
+        cluster.run_for(MINUTE / 2);
         let shown = cluster.at("ic").position(DEVICE).unwrap();
         assert_eq!((shown.geometry.coordinates[1], shown.properties.age_ms.is_some()), (lat, is_dated));
     }

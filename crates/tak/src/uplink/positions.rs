@@ -17,7 +17,7 @@ use super::Right;
 use crate::feeds::publish;
 use crate::handset::Notes;
 use crate::moment::Moment;
-use crate::node::{Node, code};
+use crate::node::{Node, ask, code};
 use crate::places::SILENCE_MAX;
 use crate::sight;
 
@@ -243,7 +243,11 @@ impl Positions {
                 continue;
             }
             // The machine may fall asleep before the node reads the request.
-            let uptime_ms = position.as_ref().map(|(_, heard, _)| if is_undated { 0 } else { heard.uptime_ms() });
+            let uptime_ms = match &position {
+                Some(_) if is_undated => Some(0),
+                Some((_, heard, _)) => Some(uptime_at(node, *heard).await),
+                None => None,
+            };
             let save = |battery_pct: Option<f64>| {
                 let readings = battery_pct.map(|pct| ("battery_pct".to_owned(), pct)).into_iter().collect();
                 let event = NewEvent {
@@ -277,4 +281,10 @@ impl Positions {
             sleep(REPORT_GAP).await;
         }
     }
+}
+
+/// The node's uptime at that moment, or a little less. It is 0 if the node does not say.
+async fn uptime_at(node: &Node, moment: Moment) -> u64 {
+    let uptime_ms = ask!(node, Request::Status => Status).map(|status| status.uptime_ms);
+    uptime_ms.map_or(0, |now| now.saturating_sub(moment.least_age().as_millis() as u64))
 }
