@@ -124,8 +124,8 @@ pub fn run(args: InitArgs) -> Result<()> {
     catalogue.capabilities.extend(args.capabilities);
     args.readings.iter().for_each(|reading| reading.apply(catalogue));
 
-    let (tree, mut addresses) = match (args.shape, &args.roster) {
-        (Some(shape), _) => (Tree::from_shape(shape), BTreeMap::new()),
+    let (tree, mut addresses, named) = match (args.shape, &args.roster) {
+        (Some(shape), _) => (Tree::from_shape(shape), BTreeMap::new(), BTreeMap::new()),
         (None, file) => {
             let file = file.as_ref().expect("one of the two is required");
             let roster = read_roster(file, catalogue, args.base_port, settings.net.is_some(), args.confirm_rows)?;
@@ -133,7 +133,7 @@ pub fn run(args: InitArgs) -> Result<()> {
             if let Some(net) = &mut settings.net {
                 net.channels = roster.channels;
             }
-            (roster.tree, roster.addresses)
+            (roster.tree, roster.addresses, roster.named)
         }
     };
     let (deputy, local) = local_deputy(&tree, args.base_port);
@@ -146,7 +146,7 @@ pub fn run(args: InitArgs) -> Result<()> {
         addresses.insert(deputy, given.unwrap_or(local));
     }
     settings.net.iter().try_for_each(|net| net.check_room(&tree))?;
-    let dir = IncidentDir::init_at(&args.dir, tree, &addresses, settings, args.base_port)?;
+    let dir = IncidentDir::init_by_names(&args.dir, tree, &addresses, named, settings, args.base_port)?;
     let (tree, path, ic) = (&dir.incident().founding, args.dir.to_string_lossy(), dir.node(NodeId::IC));
     let named = tree.units().filter(|&unit| !tree.is_hosted(unit)).count();
     let (units, devices) = (named + usize::from(args.deputy.is_some()), tree.device_count());

@@ -124,3 +124,22 @@ fn an_addition_is_safe_to_repeat_and_one_that_is_refused_disturbs_nothing() {
     fs::write(ground.path("incident/addresses.txt"), "ic 192.0.2.1:17000").unwrap();
     ground.refused("unit add Pine --under T1", "--address");
 }
+
+#[test]
+fn units_are_dialled_by_the_dns_names_that_a_roster_or_a_post_gives() {
+    let sockets = [(); 2].map(|()| std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
+    let [ic, birch] = sockets.each_ref().map(|socket| format!("localhost:{}", socket.local_addr().unwrap().port()));
+    let [for_ic, for_birch] = sockets;
+    let mut ground = Ground::made(23_700, &["-,-,Ash"], &format!(",,,,relay,{ic}\n-,-,Ash,a1,-,"), "");
+    drop(for_ic);
+    ground.start("ic Ash a1");
+    ground.until("summary", |summary| summary["present"] == 1);
+    assert_eq!(names(&ground.json("enrol --roster roster.csv")["changes"], "change"), "");
+    ground.refused("unit address Ash ash.example", "no address of a relay");
+    ground.ok(&format!("unit add Birch --under ic --tier crew --address {birch}"));
+    ground.ok("enrol b1 --crew Birch");
+    ground.stop("Ash", Signal::KILL);
+    drop(for_birch);
+    ground.start("Birch b1");
+    ground.assert_evacuates("Birch", "b1");
+}

@@ -1,6 +1,8 @@
-//! Where a node's radio may be told to listen.
+//! Where a node's radio may be told to listen, and where a unit may be dialled.
 
-use std::net::{IpAddr, SocketAddr};
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::str::FromStr;
 
 /// The longest that a change to the tree may give.
 pub const BYTES_MAX: usize = 1_024;
@@ -27,5 +29,83 @@ pub fn check(address: SocketAddr) -> Result<SocketAddr, String> {
             Err("that is the address of a group, so give the radio's own".to_owned())
         }
         _ => Ok(address),
+    }
+}
+
+/// Where a unit is dialled.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Dialled {
+    Ip(SocketAddr),
+    /// A DNS name in small letters, and a port.
+    Name(String, u16),
+}
+
+impl Dialled {
+    pub fn port(&self) -> u16 {
+        self.listening().port()
+    }
+
+    /// Where its relay listens, unless told otherwise. The address may be a gateway's, so it takes all of its own.
+    pub fn listening(&self) -> SocketAddr {
+        match *self {
+            Self::Ip(address) if address.ip().is_loopback() => address,
+            Self::Ip(SocketAddr::V6(address)) => (Ipv6Addr::UNSPECIFIED, address.port()).into(),
+            Self::Ip(address) => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
+            Self::Name(_, port) => (Ipv4Addr::UNSPECIFIED, port).into(),
+        }
+    }
+}
+
+/// Its last label starts with a letter, as a resolver would take `10.0.7` for an IP address.
+fn is_dns_name(name: &str) -> bool {
+    let is_label = |label: &str| {
+        let is_plain = label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+        (1..=63).contains(&label.len()) && is_plain && label.trim_matches('-') == label
+    };
+    let labels = || name.strip_suffix('.').unwrap_or(name).rsplit('.');
+    name.len() <= 253 && labels().all(is_label) && labels().take(1).all(|last| last.starts_with(char::is_alphabetic))
+}
+
+/// Refuses one that no one could dial. The error says what to give instead.
+impl FromStr for Dialled {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let dialled = match text.parse().map(check) {
+            Ok(address) => Some(address?).filter(|at| !at.ip().to_canonical().is_unspecified()).map(Self::Ip),
+            Err(_) => {
+                let parts = text.rsplit_once(':').filter(|(name, _)| is_dns_name(name));
+                parts.and_then(|(name, port)| Some(Self::Name(name.to_ascii_lowercase(), port.parse().ok()?)))
+            }
+        };
+        let advice = "give the IP address or DNS name, and port, that others dial, such as 192.0.2.7:17000 or d1.example.org:17000";
+        dialled.filter(|dialled| dialled.port() != 0).ok_or_else(|| advice.to_owned())
+    }
+}
+
+impl fmt::Display for Dialled {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ip(address) => address.fmt(formatter),
+            Self::Name(name, port) => write!(formatter, "{name}:{port}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_someone_could_dial_is_read() {
+        for good in ["192.0.2.7:1", "[fd00::2]:1", "d1.example.org:17000", "d1.example.org.:1", "relay-7:1"] {
+            assert_eq!(good.to_uppercase().parse::<Dialled>().unwrap().to_string(), good);
+        }
+        let addresses =
+            ["0.0.0.0:1", "224.0.0.1:1", "192.0.2.7:0", "192.0.2:1", "192.0.2.777:1", "0x7f:1", "fd00::2:1"];
+        let names = ["d1.example", "d1.example:0", "d1.example:70000", "udp://d1.example:1", "d1..example:1", "a b:1"];
+        for bad in addresses.into_iter().chain(names) {
+            assert!(bad.parse::<Dialled>().is_err(), "{bad}");
+        }
     }
 }

@@ -47,7 +47,7 @@ pub enum UnitVerb {
     Address {
         #[command(flatten)]
         unit: UnitArgs,
-        /// Such as 192.0.2.7:17000
+        /// Such as 192.0.2.7:17000 or d1.example.org:17000
         #[arg(help_heading = None)]
         address: String,
     },
@@ -84,7 +84,7 @@ pub struct UnitArgs {
 #[derive(clap::Args)]
 pub struct RelayArgs {
     /// Where other nodes dial its relay [default: where it was, or a free port if the incident is on loopback]
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
     /// Where its relay listens [default: its address's port]
     #[arg(long, value_name = "IP:PORT", value_parser = parse::listening)]

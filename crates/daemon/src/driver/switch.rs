@@ -2,27 +2,31 @@
 //!
 //! The host's switch has the sockets. Datagrams pass between nodes by queues that drop what they have no room for, as a radio does.
 
+mod names;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
+use echelon_incident::address::Dialled;
 use echelon_incident::{NodeId, Topology};
 use echelon_node::{Envelope, Micros};
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
+use self::names::Names;
 use super::Radio;
+use crate::clock::now;
 
 const QUEUED_MAX: usize = 1_024;
 /// How many are taken before the node may send again.
 const RECEIVES_MAX: usize = 16;
 
-#[derive(Clone, Copy)]
 pub enum To {
     /// Where a datagram came from.
     Answer(SocketAddr),
-    Dial(SocketAddr),
+    Dial(Dialled),
 }
 
 enum Datagram {
@@ -63,6 +67,7 @@ pub struct Switch {
     host: NodeId,
     /// Only the host has it.
     radio: Option<Radio>,
+    names: Names,
     queues: Queues,
     queue: Receiver<Datagram>,
 }
@@ -70,11 +75,18 @@ pub struct Switch {
 impl Switch {
     pub fn new(host: NodeId, radio: Radio) -> Self {
         let queues = Queues::default();
-        Self { me: host, host, radio: Some(radio), queue: queues.add(host), queues }
+        Self { me: host, host, radio: Some(radio), names: Names::default(), queue: queues.add(host), queues }
     }
 
     pub fn for_hosted(&self, unit: NodeId) -> Self {
-        Self { me: unit, host: self.host, radio: None, queue: self.queues.add(unit), queues: self.queues.clone() }
+        Self {
+            me: unit,
+            host: self.host,
+            radio: None,
+            names: Names::default(),
+            queue: self.queues.add(unit),
+            queues: self.queues.clone(),
+        }
     }
 
     /// Where the host listens, or will.
@@ -106,8 +118,10 @@ impl Switch {
     fn put_out(&mut self, to: To, bytes: Vec<u8>) -> io::Result<()> {
         match (&mut self.radio, to) {
             (Some(radio), To::Answer(address)) => radio.answer(address, &bytes)?,
-            (Some(radio), To::Dial(address)) => radio.dial(address, &bytes)?,
-            (None, _) => self.queues.pass(self.host, Datagram::Out(to, bytes)),
+            (Some(radio), To::Dial(dialled)) => {
+                self.names.resolve(now(), dialled)?.map_or(Ok(()), |address| radio.dial(address, &bytes))?;
+            }
+            (None, to) => self.queues.pass(self.host, Datagram::Out(to, bytes)),
         }
         Ok(())
     }

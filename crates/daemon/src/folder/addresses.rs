@@ -5,6 +5,7 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::path::Path;
 
+use echelon_incident::address::Dialled;
 use echelon_incident::{DEPUTY_NAME, Incident, NodeId, SettingError, Topology, Tree, name};
 
 use super::files::{At, FolderError};
@@ -13,7 +14,8 @@ use super::files::{At, FolderError};
 const SEPARATORS: [char; 4] = [',', ';', '=', ':'];
 const QUOTATION_MARKS: [(char, char); 2] = [('"', '"'), ('“', '”')];
 
-const NOT_AN_ENTRY: &str = "must be a name and an address, such as `d1 10.0.0.2:17001` or `d1 [fd00::2]:17001`";
+const NOT_AN_ENTRY: &str =
+    "must be a name and an address, such as `d1 10.0.0.2:17001`, `d1 d1.example.org:17001` or `d1 [fd00::2]:17001`";
 const NOT_UTF_8: &str = "is not valid UTF-8; save the file as UTF-8";
 
 /// An address, its port, and the interface of a link-local one. Every node holds one for each unit, and this is
@@ -38,6 +40,8 @@ pub struct AddressBook {
     /// By id.
     founders: Vec<Option<Entry>>,
     deputy: Option<(NodeId, Entry)>,
+    /// Those that have DNS names instead.
+    pub(super) named: BTreeMap<NodeId, Dialled>,
     /// Those that are given for one run, and hold whatever a post says.
     pinned: BTreeMap<NodeId, SocketAddr>,
 }
@@ -47,6 +51,7 @@ impl AddressBook {
         Self {
             founders: tree.units().map(|unit| (!tree.is_hosted(unit)).then(|| entry(dialled_at(unit)))).collect(),
             deputy: None,
+            named: BTreeMap::new(),
             pinned: BTreeMap::new(),
         }
     }
@@ -57,11 +62,23 @@ impl AddressBook {
     }
 
     /// Returns the entry that it had.
-    fn replace(&mut self, unit: NodeId, address: SocketAddr) -> Option<Entry> {
-        match self.founders.get_mut(unit.0 as usize) {
-            Some(place) => place.replace(entry(address)),
-            None => self.deputy.replace((unit, entry(address))).map(|(_, earlier)| earlier),
+    fn replace(&mut self, unit: NodeId, address: Dialled) -> Option<Dialled> {
+        let earlier = self.dialled(unit);
+        match (address, self.founders.get_mut(unit.0 as usize)) {
+            (Dialled::Ip(address), place) => {
+                self.named.remove(&unit);
+                match place {
+                    Some(place) => *place = Some(entry(address)),
+                    None => self.deputy = Some((unit, entry(address))),
+                }
+            }
+            (name, _) => _ = self.named.insert(unit, name),
         }
+        earlier
+    }
+
+    pub fn dialled(&self, unit: NodeId) -> Option<Dialled> {
+        self.named.get(&unit).cloned().or_else(|| self.get(unit).map(Dialled::Ip))
     }
 
     pub fn get(&self, unit: NodeId) -> Option<SocketAddr> {
@@ -71,14 +88,21 @@ impl AddressBook {
 
     /// Where a device with no address of its own must listen, if some unit can't be reached from loopback.
     pub fn roaming_address(&self) -> Option<SocketAddr> {
-        let (remote, ..) = self.founders.iter().flatten().find(|(ip, ..)| !ip.is_loopback())?;
+        let listed = self.founders.iter().flatten().map(|&(ip, ..)| ip);
+        let remote =
+            listed.chain(self.named.values().map(|name| name.listening().ip())).find(|ip| !ip.is_loopback())?;
         Some(if remote.is_ipv4() { (Ipv4Addr::UNSPECIFIED, 0).into() } else { (Ipv6Addr::UNSPECIFIED, 0).into() })
     }
 
     /// A post's word takes the place of the file's.
-    pub fn to_dial(&self, tree: &Topology, unit: NodeId) -> Option<SocketAddr> {
+    pub fn to_dial(&self, tree: &Topology, unit: NodeId) -> Option<Dialled> {
         let unit = tree.host_of(unit);
-        self.pinned.get(&unit).copied().or_else(|| tree.address(unit)?.parse().ok()).or_else(|| self.get(unit))
+        self.pinned
+            .get(&unit)
+            .copied()
+            .map(Dialled::Ip)
+            .or_else(|| tree.address(unit)?.parse().ok())
+            .or_else(|| self.dialled(unit))
     }
 
     /// Sets where a unit is dialled in this run. An added unit goes by its code.
@@ -92,7 +116,12 @@ impl AddressBook {
     /// Reads lines of `NAME ADDRESS`, in UTF-8 or whatever a byte-order mark says. A name may have spaces, and may be
     /// in quotation marks. A unit that is left out is never dialled.
     pub fn read(path: &Path, tree: &Tree) -> Result<Self, FolderError> {
-        let mut book = Self { founders: vec![None; tree.unit_count() as usize], deputy: None, pinned: BTreeMap::new() };
+        let mut book = Self {
+            founders: vec![None; tree.unit_count() as usize],
+            deputy: None,
+            named: BTreeMap::new(),
+            pinned: BTreeMap::new(),
+        };
         let bytes = fs::read(path).at(path)?;
         let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
         for (line, number) in text.trim_end_matches('\u{1a}').lines().flat_map(|line| line.split('\r')).zip(1..) {
@@ -115,7 +144,7 @@ impl AddressBook {
         };
         let unit = find_unit(tree, name)?;
         match self.replace(unit, address) {
-            Some(earlier) if earlier != entry(address) => {
+            Some(earlier) if self.dialled(unit).as_ref() != Some(&earlier) => {
                 Err(SettingError(format!("{name:?} has another address on an earlier line; remove one of them")))
             }
             _ => Ok(()),
@@ -126,7 +155,7 @@ impl AddressBook {
     pub fn write(&self, path: &Path, tree: &Tree) -> Result<(), FolderError> {
         let quoted = |name: String| if name.starts_with(['#', '"', '“']) { format!("\"{name}\"") } else { name };
         let units = tree.units().chain([tree.deputy_id()]);
-        let lines = units.filter_map(|unit| Some(format!("{} {}\n", quoted(tree.name(unit)), self.get(unit)?)));
+        let lines = units.filter_map(|unit| Some(format!("{} {}\n", quoted(tree.name(unit)), self.dialled(unit)?)));
         let text: String = lines.collect();
         fs::write(path, format!("# Where each unit is dialled. A node reads this when it starts.\n{text}")).at(path)
     }
@@ -156,10 +185,11 @@ fn unquoted(text: &str) -> &str {
 }
 
 /// If that is all that the text holds.
-fn address_in(text: &str) -> Option<SocketAddr> {
+fn address_in(text: &str) -> Option<Dialled> {
     let text = text.trim_start_matches(is_separator);
     let (address, rest) = text.split_at(text.find(|c| c == '#' || (c != ':' && is_separator(c))).unwrap_or(text.len()));
-    unquoted(address).parse().ok().filter(|_| is_blank(rest))
+    let address = unquoted(address);
+    address.parse().map(Dialled::Ip).or_else(|_| address.parse()).ok().filter(|_| is_blank(rest))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use echelon_incident::address::Dialled;
 use echelon_incident::{Authority, DEPUTY_NAME, Incident, NodeId, Settings, Shape, Tree};
 
 use super::files::{self, At, FolderError};
@@ -60,6 +61,18 @@ impl IncidentDir {
         settings: Settings,
         base_port: u16,
     ) -> Result<Self, FolderError> {
+        Self::init_by_names(path, tree, given, BTreeMap::new(), settings, base_port)
+    }
+
+    /// The same, where the units in `named` are dialled by those DNS names, and only listen at their addresses.
+    pub fn init_by_names(
+        path: &Path,
+        tree: Tree,
+        given: &BTreeMap<NodeId, SocketAddr>,
+        named: BTreeMap<NodeId, Dialled>,
+        settings: Settings,
+        base_port: u16,
+    ) -> Result<Self, FolderError> {
         let last = tree.node_count();
         let local = |node: NodeId| local_address(base_port, node.0.min(last));
         let deputy = given.get(&tree.deputy_id()).copied();
@@ -71,6 +84,7 @@ impl IncidentDir {
             return Err(FolderError::new(path, problem));
         }
         let mut book = AddressBook::from_fn(&tree, |unit| given.get(&unit).copied().unwrap_or_else(|| local(unit)));
+        book.named = named;
         if let Some(address) = deputy {
             book = book.with_deputy(&tree, address);
         }

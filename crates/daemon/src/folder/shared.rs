@@ -4,6 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
 
 use echelon_api::Unit;
+use echelon_incident::address::Dialled;
 use echelon_incident::{Incident, NodeId};
 
 use super::AddressBook;
@@ -29,11 +30,11 @@ impl SharedFiles {
     }
 
     /// Where a unit that a node has listed is dialled.
-    pub fn address_of(&self, unit: &Unit) -> Option<SocketAddr> {
+    pub fn address_of(&self, unit: &Unit) -> Option<Dialled> {
         match &unit.address {
             Some(given) => given.parse().ok(),
             // An added unit may have the name of a founder that has gone.
-            None => self.book.get(self.incident.tree.find(&unit.name).filter(|_| unit.code.is_none())?),
+            None => self.book.dialled(self.incident.tree.find(&unit.name).filter(|_| unit.code.is_none())?),
         }
     }
 

@@ -1,7 +1,7 @@
 //! The folder of a device that is enrolled in a running incident, or of the relay of a unit that is added to it.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use echelon_api::{Enrolled, UnitAdded};
@@ -86,11 +86,7 @@ impl SpareFolder {
             if self.predecessor.is_some() && incident.tree.address(unit).is_none() {
                 return None;
             }
-            Some(match self.shared.book.to_dial(&incident.tree, unit)? {
-                dialled if SocketAddr::ip(&dialled).is_loopback() => dialled,
-                SocketAddr::V4(dialled) => (Ipv4Addr::UNSPECIFIED, dialled.port()).into(),
-                SocketAddr::V6(dialled) => (Ipv6Addr::UNSPECIFIED, dialled.port()).into(),
-            })
+            Some(self.shared.book.to_dial(&incident.tree, unit)?.listening())
         };
         self.fill_with(&added.key, added, listen.or_else(by_its_address))
     }

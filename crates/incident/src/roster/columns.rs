@@ -1,9 +1,9 @@
 //! Which column is which, and what its cells mean.
 
 use std::collections::HashSet;
-use std::net::SocketAddr;
 
 use super::sheet::{Row, Sheet};
+use crate::address::Dialled;
 use crate::{Catalogue, SettingError};
 
 pub const TIERS: [&str; 4] = ["division", "strike_team", "crew", "device"];
@@ -146,11 +146,14 @@ pub fn amount(cell: &str) -> Result<i32, String> {
     }
 }
 
-/// Where a node listens. Without a port, at `port`.
-pub fn address(cell: &str, port: u16) -> Result<SocketAddr, String> {
-    let address = crate::address::read(cell, port)?;
+/// Where a node listens. Without a port, at `port`. A relay may instead have a DNS name, with its port.
+pub fn address(cell: &str, port: u16, is_relay: bool) -> Result<Dialled, String> {
+    let address = match crate::address::read(cell, port) {
+        Err(advice) if is_relay => return cell.parse().map_err(|_| format!("{advice}, or a DNS name with its port")),
+        address => address?,
+    };
     if address.port() == 0 || address.ip().to_canonical().is_unspecified() {
         return Err("give an IP address and port at which others can dial it, such as 192.0.2.7:17000".to_owned());
     }
-    Ok(address)
+    Ok(Dialled::Ip(address))
 }

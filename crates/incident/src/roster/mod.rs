@@ -13,6 +13,7 @@ use columns::{ABSENT, Columns, NONE, TIERS};
 use outline::Outline;
 use sheet::{Row, Sheet};
 
+use crate::address::Dialled;
 use crate::{Catalogue, Channels, Listing, Listings, NodeId, SettingError, Shape, Tree, name};
 
 /// The `kind` of a row that gives the address of a unit's own node.
@@ -24,7 +25,10 @@ pub struct Roster {
     pub tree: Tree,
     /// The catalogue that was given, with any capabilities that the columns add.
     pub catalogue: Catalogue,
+    /// Where nodes listen.
     pub addresses: BTreeMap<NodeId, SocketAddr>,
+    /// The units that are dialled by DNS names.
+    pub named: BTreeMap<NodeId, Dialled>,
     /// The nodes whose addresses were written with no port.
     pub portless: BTreeSet<NodeId>,
     pub channels: Channels,
@@ -95,12 +99,32 @@ impl Roster {
             kind: &entry.kind,
             capabilities: entry.capabilities.clone(),
         });
-        let addresses = tree.nodes().zip(&entries).filter_map(|(node, entry)| Some((node, entry.address?))).collect();
+        let (mut addresses, mut named) = (BTreeMap::new(), BTreeMap::new());
+        for (node, address) in
+            tree.nodes().zip(&entries).filter_map(|(node, entry)| Some((node, entry.address.clone()?)))
+        {
+            if let Dialled::Ip(address) = address {
+                addresses.insert(node, address);
+            } else {
+                addresses.insert(node, address.listening());
+                named.insert(node, address);
+            }
+        }
         let portless = tree.nodes().filter(|node| entries[node.0 as usize].is_portless).collect();
         let tree = tree.with_listings(Listings::new(&listings.collect::<Vec<_>>()));
         let doubts = doubts::find(&sheet, &columns);
         let channels = entries.iter().filter_map(|entry| Some((&*entry.name, &*entry.channel.as_ref()?.0))).collect();
-        Ok(Self { tree, catalogue, addresses, portless, channels, unused_columns: columns.unused, qualified, doubts })
+        Ok(Self {
+            tree,
+            catalogue,
+            addresses,
+            named,
+            portless,
+            channels,
+            unused_columns: columns.unused,
+            qualified,
+            doubts,
+        })
     }
 }
 
@@ -112,7 +136,7 @@ struct Reader<'a> {
     port: u16,
     outline: Outline,
     /// The row that gave each address.
-    addressed: HashMap<SocketAddr, usize>,
+    addressed: HashMap<Dialled, usize>,
 }
 
 impl Reader<'_> {
@@ -159,12 +183,12 @@ impl Reader<'_> {
         }
         let kind = columns.kind.map_or("", |index| row.cell(index));
         name::check(kind).map_err(|problem| format!("the kind {problem}"))?;
-        let address = columns
-            .address
-            .filter(|&index| !row.cell(index).is_empty())
-            .map(|index| columns::address(row.cell(index), self.port).map_err(|advice| about(index, advice)));
+        let is_of_unit = kind.eq_ignore_ascii_case(RELAY) && ["", NONE].contains(&row.cell(columns.tiers[3]));
+        let address = columns.address.filter(|&index| !row.cell(index).is_empty()).map(|index| {
+            columns::address(row.cell(index), self.port, is_of_unit).map_err(|advice| about(index, advice))
+        });
         let address = address.transpose()?;
-        let has_port = columns.address.is_some_and(|index| row.cell(index).parse::<SocketAddr>().is_ok());
+        let has_port = columns.address.is_some_and(|index| row.cell(index).parse::<Dialled>().is_ok());
         let amounts = columns.capabilities.iter().map(|&(index, place)| {
             columns::amount(row.cell(index)).map(|amount| (place, amount)).map_err(|advice| about(index, advice))
         });
@@ -182,7 +206,7 @@ impl Reader<'_> {
         entry.may_be_empty |= rest.is_empty();
         if let Some(address) = address {
             entry.is_portless = !has_port;
-            if let Some(other) = self.addressed.insert(address, row.number) {
+            if let Some(other) = self.addressed.insert(address.clone(), row.number) {
                 return Err(format!("the address {address} is a duplicate: row {other} has it; give each its own"));
             }
             if let Some(first) = entry.address.replace(address) {

@@ -1,10 +1,10 @@
 //! The tree as the rows spell it out, and the one name that each node gets in it.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 
 use super::Problems;
 use super::columns::{NONE, TIERS};
+use crate::address::Dialled;
 use crate::{Amounts, name};
 
 /// A node, in the order in which the rows first mention it.
@@ -16,7 +16,7 @@ pub struct Entry {
     pub may_be_empty: bool,
     pub kind: String,
     pub capabilities: Amounts,
-    pub address: Option<SocketAddr>,
+    pub address: Option<Dialled>,
     pub is_portless: bool,
     /// The label of the net that it heads, and the first row to give it.
     pub channel: Option<(String, usize)>,

@@ -2,7 +2,6 @@
 
 mod hosting;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use echelon_api::{ApiError, Doubt, ErrorCode, NewUnit, Reply, Request, Unit, UnitAdded, UnitChange, UnitRetired};
@@ -21,12 +20,8 @@ pub(super) fn noun(tier: Tier) -> &'static str {
 }
 
 pub(super) fn read_address(text: &str) -> Outcome<String> {
-    let problem = match text.trim().parse::<SocketAddr>().map(address::check) {
-        Ok(Ok(address)) if address.port() != 0 && !address.ip().is_unspecified() => return Ok(address.to_string()),
-        Ok(Err(problem)) => problem,
-        _ => "give the IP address and port that others dial, such as 192.0.2.7:17000".to_owned(),
-    };
-    Err(bad_request(format!("{text:?} is no address of a relay; {problem}")))
+    let address = text.trim().parse::<address::Dialled>().map(|address| address.to_string());
+    address.map_err(|problem| bad_request(format!("{text:?} is no address of a relay; {problem}")))
 }
 
 impl Drafting<'_> {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use echelon_api::{Member, NewDevice, NewUnit, Unit};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, SharedFiles};
+use echelon_incident::address::Dialled;
 use echelon_incident::{DEPUTY_NAME, NodeId, Roster, Tier, name};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,8 @@ pub enum Step {
     },
     Address {
         unit: String,
-        from: Option<SocketAddr>,
-        to: SocketAddr,
+        from: Option<String>,
+        to: String,
     },
     Enrol {
         device: NewDevice,
@@ -115,34 +116,37 @@ impl<'a> Planner<'a> {
         let addresses =
             self.present.units.iter().filter_map(|unit| Some((unit.name.clone(), shared.address_of(unit)?)));
         let mut addresses = BTreeMap::from_iter(addresses);
-        let mut taken = Vec::from_iter(addresses.values().chain(file.addresses.values()).copied());
-        let usual_port = addresses.get("ic").map_or(BASE_PORT_DEFAULT, SocketAddr::port);
+        let mut taken =
+            Vec::from_iter(addresses.values().map(Dialled::listening).chain(file.addresses.values().copied()));
+        let usual_port = addresses.get("ic").map_or(BASE_PORT_DEFAULT, Dialled::port);
         let mut given = Vec::new();
         for node in file.tree.units().filter(|&unit| !file.tree.is_hosted(unit)) {
             let (known, parent) = (self.matched.get(&node).copied(), self.parent_name(node));
             let unit = known.map_or_else(|| file.tree.name(node), |known| known.name.clone());
-            let (old, mut address) = (addresses.get(&unit).copied(), file.addresses.get(&node).copied());
+            let (old, mut address) = (addresses.get(&unit).cloned(), file.addresses.get(&node).copied());
             if let Some(address) = address.as_mut().filter(|_| file.portless.contains(&node)) {
-                address.set_port(old.map_or(usual_port, |old| old.port()));
+                address.set_port(old.as_ref().map_or(usual_port, Dialled::port));
             }
+            let mut address = file.named.get(&node).cloned().or(address.map(Dialled::Ip));
             if let Some(known) = known {
                 if let Some((from, to)) = known.parent.clone().zip(parent).filter(|(from, to)| from != to) {
                     self.steps.push(Step::MoveUnit { unit: unit.clone(), from, to });
                 }
-                address = address.filter(|_| address != old);
-                self.steps.extend(address.map(|to| Step::Address { unit: unit.clone(), from: old, to }));
+                address = address.filter(|address| Some(address) != old.as_ref());
+                let [from, to] = [&old, &address].map(|address| address.as_ref().map(Dialled::to_string));
+                self.steps.extend(to.map(|to| Step::Address { unit: unit.clone(), from, to }));
                 if address.is_some() && node == NodeId::IC && post != unit {
                     self.problems
                         .push("ic has a new address, which only ic can give; call ic, or remove that row".into());
                 }
             } else {
                 self.check_free(&unit);
-                address = address.or_else(|| shared.free_local_address(&taken));
+                address = address.or_else(|| shared.free_local_address(&taken).map(Dialled::Ip));
                 if address.is_none() && !shared.has_nets() {
                     let advice = "give it a row of kind `relay` with an address";
                     self.problems.push(format!("{unit:?} is new, and no one could dial its relay; {advice}"));
                 }
-                let address = address.map(|address| address.to_string());
+                let address = address.as_ref().map(Dialled::to_string);
                 let is_direct = file.tree.named_parent(node) != file.tree.parent(node);
                 let tier = is_direct.then(|| file.tree.tier(node).name().to_owned());
                 self.steps.push(Step::AddUnit(NewUnit {
@@ -154,8 +158,8 @@ impl<'a> Planner<'a> {
                 }));
             }
             if let Some(address) = address {
-                taken.push(address);
-                addresses.insert(unit.clone(), address);
+                taken.push(address.listening());
+                addresses.insert(unit.clone(), address.clone());
                 given.push((unit, address));
             }
         }

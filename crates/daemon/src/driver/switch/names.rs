@@ -1,0 +1,111 @@
+//! Looks up the DNS names of units, and never makes the node wait for that.
+//!
+//! A unit that answers is sent to where it was last heard. So a name is asked for only while its unit is silent, and is then looked
+//! up again and again. A lookup that fails leaves the last answer in place, as the name server may be what is out of reach.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread::{self, JoinHandle};
+
+use echelon_incident::address::{self, Dialled};
+use echelon_node::Micros;
+
+const LOOK_UP_EVERY: Micros = 5_000_000;
+/// A lost device hails every crew.
+const AT_ONCE_MAX: usize = 8;
+
+type Found = io::Result<Vec<SocketAddr>>;
+
+#[derive(Default)]
+struct Entry {
+    addresses: Vec<SocketAddr>,
+    problem: Option<String>,
+    due: Micros,
+    lookup: Option<JoinHandle<Found>>,
+}
+
+impl Entry {
+    fn take(&mut self, found: Found) {
+        let can_work = |at: &SocketAddr| !at.ip().is_unspecified() && address::check(*at).is_ok();
+        match found.map(|all| Vec::from_iter(all.into_iter().filter(can_work))) {
+            Ok(addresses) if addresses.is_empty() => {
+                self.problem = Some("it has no address that can be dialled".into())
+            }
+            Ok(addresses) => self.addresses = addresses,
+            Err(error) => self.problem = Some(error.to_string()),
+        }
+    }
+}
+
+pub struct Names {
+    entries: HashMap<(String, u16), Entry>,
+    look_up: fn((String, u16)) -> Found,
+}
+
+impl Default for Names {
+    fn default() -> Self {
+        Self { entries: HashMap::new(), look_up: |name| name.to_socket_addrs().map(Vec::from_iter) }
+    }
+}
+
+impl Names {
+    /// `None` until a name's first lookup has ended. One with several addresses gives any, so that each is soon tried.
+    pub fn resolve(&mut self, now: Micros, dialled: Dialled) -> io::Result<Option<SocketAddr>> {
+        let name = match dialled {
+            Dialled::Ip(address) => return Ok(Some(address)),
+            Dialled::Name(name, port) => (name, port),
+        };
+        let entry = self.entries.entry(name.clone()).or_default();
+        if let Some(Ok(found)) = entry.lookup.take_if(|lookup| lookup.is_finished()).map(JoinHandle::join) {
+            entry.take(found);
+        }
+        let outcome = match (&entry.addresses[..], &entry.problem) {
+            ([], Some(problem)) => Err(io::Error::other(format!("the name {} can't be used: {problem}", name.0))),
+            ([], None) => Ok(None),
+            (addresses, _) => Ok(Some(addresses[now as usize % addresses.len()])),
+        };
+        if entry.lookup.is_none() && entry.due <= now {
+            self.begin_lookup(now, name);
+        }
+        outcome
+    }
+
+    fn begin_lookup(&mut self, now: Micros, name: (String, u16)) {
+        let under_way = self.entries.values().flat_map(|entry| &entry.lookup).filter(|lookup| !lookup.is_finished());
+        let (has_room, look_up) = (under_way.count() < AT_ONCE_MAX, self.look_up);
+        if let Some(entry) = self.entries.get_mut(&name).filter(|_| has_room) {
+            entry.lookup = thread::Builder::new().name("lookup".to_owned()).spawn(move || look_up(name)).ok();
+            entry.due = now + LOOK_UP_EVERY;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    #[test]
+    fn a_name_is_looked_up_again_and_keeps_its_last_answer_through_a_failure() {
+        static ASKED: AtomicUsize = AtomicUsize::new(0);
+        const ANSWERS: [&[&str]; 5] =
+            [&["0.0.0.0:1"], &["192.0.2.1:1"], &[], &["0.0.0.0:1"], &["192.0.2.2:1", "192.0.2.3:1"]];
+        let look_up = |_| match ANSWERS[ASKED.fetch_add(1, Ordering::Relaxed)] {
+            [] => Err(io::Error::other("no server")),
+            answer => Ok(answer.iter().map(|address| address.parse().unwrap()).collect()),
+        };
+        let (mut names, name) = (Names { look_up, ..Names::default() }, Dialled::Name("d1.example".into(), 1));
+        let mut resolve = |now| {
+            let _ = names.resolve(now, name.clone());
+            while names.entries.values().flat_map(|entry| &entry.lookup).any(|lookup| !lookup.is_finished()) {
+                thread::yield_now();
+            }
+            names.resolve(now, name.clone()).map_or_else(|error| error.to_string(), |found| found.unwrap().to_string())
+        };
+        assert!(resolve(0).contains("d1.example can't be used"));
+        assert_eq!([1, 2, 3].map(|round| resolve(round * LOOK_UP_EVERY)), ["192.0.2.1:1"; 3]);
+        assert_eq!([0, 1].map(|later| resolve(4 * LOOK_UP_EVERY + later)), ANSWERS[4]);
+    }
+}
