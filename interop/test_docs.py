@@ -11,6 +11,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
 PAGES = [
+    "docs/areas.md",
     "README.md",
     *(
         f"docs/{name}.md"

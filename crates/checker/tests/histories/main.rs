@@ -1,6 +1,7 @@
 //! The checker accepts what the promises allow, and rejects each way of breaking them.
 
 mod allowed;
+mod areas;
 mod broken_commands;
 mod broken_events;
 mod broken_pictures;
