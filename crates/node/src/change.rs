@@ -42,6 +42,8 @@ pub enum Change {
     // From the replicator, of commands.
     /// Any part of one is new here, or it has expired.
     Command,
+    /// This node has given it.
+    Issued(CommandId),
     /// Some command is no longer hearsay.
     Vouched,
     /// More devices stand on this rung of some command's receipts.

@@ -41,20 +41,29 @@ impl Lookup<'_> {
         (!self.progress.ready || !unheard.is_empty() || self.saver.unread.is_some(), unheard)
     }
 
-    /// A reply's `stale` and `unheard`, over all that an order names.
-    pub fn staleness_of_order(&self, id: CommandId, entry: &Entry) -> (bool, Vec<String>) {
+    fn units_of_order(&self, id: CommandId, entry: &Entry) -> IdSet {
         let scope = |target| {
             let unit = self.replica.unit_of(target);
             if self.incident.tree.may_command(id.issuer(), unit) { unit.0 } else { id.issuer().0 }
         };
-        let (mut stale, mut unheard) = (false, Vec::new());
-        for unit in self.replica.targets_of(entry).map(scope).collect::<IdSet>().iter() {
-            let (is_stale, mut names) = self.staleness(NodeId(unit));
-            names.retain(|name| !unheard.contains(name));
-            stale |= is_stale;
-            unheard.extend(names);
+        self.replica.targets_of(entry).map(scope).collect()
+    }
+
+    /// Whether it can give a command's roll call. That of a new order may come before the node is ready.
+    pub fn is_ready_for(&self, id: CommandId, entry: &Entry) -> bool {
+        self.units_of_order(id, entry).iter().all(|unit| self.progress.is_ready_for(self.replica, id, NodeId(unit)))
+    }
+
+    /// A reply's `stale` and `unheard`, over all that an order names.
+    pub fn staleness_of_order(&self, id: CommandId, entry: &Entry) -> (bool, Vec<String>) {
+        let (heard, mut unheard) = (self.progress.heard_for(self.replica, id), Vec::new());
+        for unit in self.units_of_order(id, entry).iter() {
+            let mut units = heard.unheard(self.replica, NodeId(unit));
+            units.retain(|unit| !unheard.contains(unit));
+            unheard.extend(units);
         }
-        (stale, unheard)
+        let is_current = self.is_ready_for(id, entry) && unheard.is_empty() && self.saver.unread.is_none();
+        (!is_current, unheard.into_iter().map(|unit| self.name(unit)).collect())
     }
 
     /// For the replies that have no `stale`, and for the maydays.

@@ -207,7 +207,13 @@ impl<'a> Composer<'a> {
 
     /// On a lossy link, copies of what is periodic would make every frame longer, and so the tries fewer.
     pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool, is_lossy: bool) {
-        self.add_advert();
+        // An order's roll call waits for a muster, so that rides on every frame until it is acknowledged.
+        let (outbox, has_muster) = (&self.exchange.outbox, self.exchange.ours.1.word.muster.is_some());
+        if has_muster && outbox.is_queued(Class::Roster, Key::Advert) && !outbox.is_in_pieces(Key::Advert) {
+            self.add_key(Class::Roster, Key::Advert);
+        } else {
+            self.add_advert();
+        }
         let is_crowded = self.exchange.telemetry.is_crowded();
         if !matches!(lead, Some(Class::Orders | Class::Maydays)) {
             let riding = [(Class::Maydays, is_crowded), (Class::Urgent, repeats_criticals)];

@@ -76,7 +76,9 @@ impl Key {
             Self::Command(..) => &[Class::Orders, Class::Roster, Class::Archive, Class::Backfill],
             Self::Gap(_) => &[Class::Orders, Class::Roster],
             Self::Receipts(..) => &[Class::Urgent, Class::Roster, Class::Archive],
-            Self::Amendment(_) | Self::Answer(..) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
+            Self::Amendment(_) | Self::Answer(..) | Self::Card(_) | Self::Clearing(_) => {
+                &[Class::Urgent, Class::Roster]
+            }
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             Self::TreeChange(_) | Self::TreeSaved(_) => &[Class::Roster, Class::Repair],
             Self::Mayday(_) => &[Class::Maydays],

@@ -63,12 +63,14 @@ impl Outbox {
         self.counts[class as usize] += u32::from(self.keys.insert((class, key), None).is_none());
     }
 
+    fn unmark(&mut self, class: Class, key: Key) {
+        let count = &mut self.counts[class as usize];
+        *count -= u32::from(*count > 0 && self.keys.remove(&(class, key)).is_some());
+    }
+
     /// The peer has it, or no longer needs it.
     pub fn forget(&mut self, key: Key) {
-        for &class in key.classes() {
-            let count = &mut self.counts[class as usize];
-            *count -= u32::from(*count > 0 && self.keys.remove(&(class, key)).is_some());
-        }
+        key.classes().iter().for_each(|&class| self.unmark(class, key));
         match key {
             Key::Message(serial) => {
                 self.messages.remove(&serial);
@@ -305,6 +307,8 @@ impl Outbox {
         // It may have been promoted on its way.
         let class = if class == Class::Archive && !self.is_queued(class, key) { Class::Roster } else { class };
         match self.keys.get(&(class, key)).and_then(Option::as_deref) {
+            // That was an extra copy. The card may have changed since, and been queued in its usual class.
+            Some(_) if delivered && class == Class::Urgent && matches!(key, Key::Card(_)) => self.unmark(class, key),
             Some(&(first, _)) if delivered && first <= frame => {
                 self.forget(key);
                 key.event().into_iter().for_each(|id| self.withdraw_critical(id));

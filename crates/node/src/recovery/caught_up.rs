@@ -21,7 +21,7 @@ pub(super) struct Returns {
 }
 
 impl Peer {
-    fn caught_up(&self) -> Option<&IdSet> {
+    pub(super) fn caught_up(&self) -> Option<&IdSet> {
         let CaughtUp { units, as_of } = &self.own_level_advert()?.word.caught_up;
         (*as_of == self.exchange.as_ref()?.fence.returns.count).then_some(units)
     }

@@ -3,6 +3,7 @@
 use echelon_crdt::Time;
 
 use super::caught_up::Returns;
+use super::muster::MusterOnLink;
 use crate::wire::{CaughtUp, Word};
 
 use crate::peer::Exchange;
@@ -15,6 +16,7 @@ pub struct Fence {
     caught_up: Held<CaughtUp>,
     pub(super) challenged: Option<Received>,
     pub(super) returns: Returns,
+    pub(super) muster: MusterOnLink,
 }
 
 #[derive(Default)]
@@ -60,7 +62,7 @@ impl Exchange {
     /// As much of the word as may be said now.
     pub fn vouch(&mut self, mut word: Word) -> Word {
         let (challenge, caught_up) = (word.challenge.take(), std::mem::take(&mut word.caught_up));
-        let late_copies = std::mem::take(&mut word.late_copies);
+        let (late_copies, muster) = (std::mem::take(&mut word.late_copies), word.muster.take());
         let owed = || {
             let classes = Class::ALL.into_iter().filter(|&class| ![Class::Maydays, Class::Backfill].contains(&class));
             let owed = classes.flat_map(|class| self.outbox.queued(class)).chain(self.outbox.owed(Class::Maydays));
@@ -74,7 +76,14 @@ impl Exchange {
         self.fence.word.offer(word, Word::intersection, owed).iter().for_each(|&key| self.outbox.promote(key));
         self.advance_fence();
         let Fence { word, caught_up, returns, .. } = &self.fence;
-        Word { challenge, caught_up: caught_up.said.clone(), returns: returns.count, late_copies, ..word.said.clone() }
+        Word {
+            challenge,
+            caught_up: caught_up.said.clone(),
+            returns: returns.count,
+            late_copies,
+            muster,
+            ..word.said.clone()
+        }
     }
 
     /// Returns whether there is more to say.

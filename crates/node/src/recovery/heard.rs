@@ -22,7 +22,7 @@ const DESERTED_AFTER: Time = 60 * SECOND;
 
 /// The units that this start has heard from.
 pub struct Heard {
-    me: NodeId,
+    pub(super) me: NodeId,
     pub(super) nodes: IdSet,
     /// Those that have been moved under this node since its start. It has lost nothing of theirs, so an upstream's word will do.
     pub(super) arrived: IdSet,
@@ -90,12 +90,16 @@ impl Heard {
                 && (!children.is_empty() || (is_ready && self.is_surely_empty(replica, unit)))
                 && children.minus(&self.nodes).minus(detoured).is_empty()
         };
-        // A post takes the word of all the divisions for the other's, and the rest of the incident takes that post's.
+        let relays = silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed);
+        relays.chain(self.bypassed_post(replica)).map(|unit| unit.0).collect()
+    }
+
+    /// A post takes the word of all the divisions for the other's, and the rest of the incident takes that post's.
+    pub(super) fn bypassed_post(&self, replica: &Replica) -> Option<NodeId> {
+        let tree = replica.tree();
         let has_all_divisions = |_: &NodeId| tree.serving_children(tree.top()).minus(&self.nodes).is_empty();
         let is_away = |&post: &NodeId| !self.has(post) && !replica.reach().contains(post.0);
-        let other_post = tree.other_post(self.me).filter(is_away).filter(has_all_divisions);
-        let relays = silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed);
-        relays.chain(other_post).map(|unit| unit.0).collect()
+        tree.other_post(self.me).filter(is_away).filter(has_all_divisions)
     }
 
     fn note_manned(&mut self, replica: &Replica, now: Time) {

@@ -2,12 +2,14 @@
 //!
 //! A node is `ready` once it is level with its upstream and has all that its live children hold. It waits only so long
 //! for a neighbour that it doesn't hear, counted afresh after a pause or an outage of all its links, and longer if it
-//! is alone on an empty disk. Being ready does not make its picture current: see `heard.rs`.
+//! is alone on an empty disk. Being ready does not make its picture current: see `heard.rs`. The roll call of a new order
+//! waits for less: see `muster.rs`.
 
 mod caught_up;
 mod fence;
 mod heard;
 mod late_copies;
+mod muster;
 mod own_card;
 mod silence;
 #[cfg(test)]
@@ -22,6 +24,7 @@ use echelon_incident::NodeId;
 pub use fence::Fence;
 use heard::Heard;
 use late_copies::LateCopies;
+use muster::Mustering;
 use silence::Silence;
 
 use crate::change::{Change, Changes};
@@ -46,7 +49,7 @@ const GRACES_IF_EMPTY: Time = 3;
 /// Progress is reviewed every second, so a longer gap means that the node itself was not running.
 const PAUSE_MIN: Time = 3 * SECOND;
 
-/// Each step, once reached, holds until the next start, but for `gathered`, `caught_up` and `late_copies`.
+/// Each step, once reached, holds until the next start, but for `gathered`, `caught_up`, `late_copies` and a muster.
 pub struct Progress {
     /// Which comparisons it can answer for those below. That comes before `ready`, and clients never see it.
     pub readiness: Readiness,
@@ -62,6 +65,10 @@ pub struct Progress {
     /// The units from which all has come that an outage held back.
     pub caught_up: IdSet,
     pub late_copies: LateCopies,
+    /// From when it gives an order until it has caught up.
+    mustering: Option<Box<Mustering>>,
+    /// Whether a neighbour wants our digest for a muster, or has given one that ours has yet to match.
+    is_in_muster: bool,
     /// On a device: it has compared commands with a neighbour that has its card, and so knows its own crew.
     pub may_apply: bool,
     /// Since when it has compared them with any, and had a way to `ic`.
@@ -108,6 +115,8 @@ impl Progress {
             heard: Heard::new(me),
             caught_up: IdSet::of(me.0),
             late_copies: LateCopies::default(),
+            mustering: None,
+            is_in_muster: false,
             gathered: false,
             has_been_informed: false,
             ready: false,
@@ -126,7 +135,7 @@ pub struct Recovering<'a> {
     /// Of this it changes only the mark of having caught up.
     pub saver: &'a mut Saver,
     pub changes: &'a mut Changes,
-    /// Of these it changes only each link's [`Fence`].
+    /// Of these it changes only each link's [`Fence`], and queues the cards that a muster waits for.
     pub peers: &'a mut Peers,
     pub route: &'a Route,
     pub replica: &'a Replica,
@@ -142,12 +151,14 @@ impl Recovering<'_> {
         self.review_progress();
         self.hear_past_dead_relays();
         self.review_late_copies();
+        self.review_muster();
     }
 
     pub fn note(&mut self, change: &Change) {
         if let Change::Tree(reshaping) = change {
             self.follow_tree(reshaping);
         }
+        self.note_for_muster(change);
         if let Change::Compared(section, upstream) = *change {
             self.progress.has_whole_tree |= section == Section::History;
             let mut readiness = self.progress.readiness;

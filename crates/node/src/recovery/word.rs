@@ -95,12 +95,17 @@ impl Recovering<'_> {
     }
 
     fn word_for(&self, id: NodeId, peer: &Peer) -> Word {
+        let is_level = peer.exchange.as_ref().is_some_and(|with| with.resync.is_level());
+        self.with_muster(id, peer, self.word_if(id, peer, is_level))
+    }
+
+    pub(super) fn word_if(&self, id: NodeId, peer: &Peer, is_level: bool) -> Word {
         match &peer.exchange {
             Some(with) if peer.is_attached() && self.may_vouch_for(&with.interest) => {
                 let late_copies = self.late_copies_for(peer);
                 Word { late_copies, ..self.with_caught_up(id, peer, self.word_down(id, peer, &with.interest)) }
             }
-            Some(with) if peer.is_upstream && with.resync.is_level() && self.progress.gathered => {
+            Some(with) if peer.is_upstream && is_level && self.progress.gathered => {
                 let late_copies = self.progress.late_copies.told.clone();
                 Word { late_copies, ..self.with_caught_up(id, peer, self.word_up(id, with.resync.is_current())) }
             }
@@ -172,10 +177,11 @@ impl Recovering<'_> {
         let has_told = |peer: &Peer| peer.own_level_advert().is_some_and(|advert| !advert.word.heard.is_empty());
         self.progress.heard.is_told |= self.peers.live_upstreams().any(|(_, peer)| has_told(peer));
         self.hear_of(&vouched);
+        self.take_early_words();
     }
 
     /// Only an upstream's word on the rest of the incident needs no proof.
-    fn vouched_by(&self, id: NodeId, is_above: bool, advert: &Advert) -> IdSet {
+    pub(super) fn vouched_by(&self, id: NodeId, is_above: bool, advert: &Advert) -> IdSet {
         let (tree, claimed) = (&self.incident.tree, self.claimed_by(id, is_above, advert));
         let proved = proved_by(id, advert);
         let covered = proved.iter().map(NodeId).filter(|&node| tree.is_unit(node)).map(|unit| self.spoken_for_by(unit));

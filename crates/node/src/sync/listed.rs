@@ -38,7 +38,7 @@ impl Replicating<'_> {
     pub(crate) fn list_as_saved(&mut self, id: CommandId, listed: &IdSet) {
         self.merge_receipts(id, Receipts::LISTED, listed, None);
         if self.replica.commands().contains_key(&id) {
-            self.list_among(id, &self.progress.heard.members(self.replica));
+            self.list_among(id, &self.progress.heard_for(self.replica, id).members(self.replica));
         }
     }
 
@@ -81,8 +81,14 @@ impl Replicating<'_> {
     /// Once more of the roster is known to be current.
     pub(super) fn list_heard_targets(&mut self) {
         let own = self.own_commands();
-        let heard = if own.is_empty() { return } else { self.progress.heard.members(self.replica) };
-        own.into_iter().for_each(|id| self.list_among(id, &heard));
+        let (progress, replica) = (self.progress, &*self.replica);
+        let are_alike = |&one: &CommandId, &other: &CommandId| {
+            std::ptr::eq(progress.heard_for(replica, one), progress.heard_for(replica, other))
+        };
+        for ids in Vec::from_iter(own.chunk_by(are_alike)) {
+            let heard = progress.heard_for(self.replica, ids[0]).members(self.replica);
+            ids.iter().for_each(|&id| self.list_among(id, &heard));
+        }
     }
 
     /// A device is about to be moved out of a crew that has not been heard. It was a target of what this disk has issued
@@ -93,7 +99,7 @@ impl Replicating<'_> {
         }
         for id in self.own_commands() {
             let had_gone = id.earliest(self.replica.commands(), self.now) > Some(moved_by);
-            if !self.is_kept(id) {
+            if !self.is_kept(id) || self.progress.heard_for(self.replica, id).has(self.replica.crew_of(device)) {
                 continue;
             }
             if !had_gone {
@@ -169,8 +175,10 @@ impl Replicating<'_> {
             self.replica.past_visitors.remove(device.0);
         }
         // An old card, which a later one is about to replace, must not list anyone.
-        let placed = if self.progress.heard.has(self.replica.crew_of(device)) { one.clone() } else { IdSet::default() };
-        self.own_commands().into_iter().for_each(|id| self.list_among(id, &placed));
+        for id in self.own_commands() {
+            let is_heard = self.progress.heard_for(self.replica, id).has(self.replica.crew_of(device));
+            self.list_among(id, &if is_heard { one.clone() } else { IdSet::default() });
+        }
         for id in if self.incident.tree.is_retired(device) { self.own_commands() } else { Vec::new() } {
             let awaited = self.replica.leaving_under(id, &self.replica.commands()[&id]).intersection(&one);
             self.merge_receipts(id, Receipts::LISTED, &awaited, None);

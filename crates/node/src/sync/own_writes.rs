@@ -4,6 +4,7 @@ use echelon_crdt::{CommandId, Entry, Incarnation, Issuing};
 use echelon_incident::NodeId;
 
 use super::{Replicating, Replicator};
+use crate::change::Change;
 use crate::disk::Row;
 use crate::replica::Replica;
 
@@ -18,6 +19,7 @@ impl Replicating<'_> {
         if entry.cancel.is_none() && id.stream.incarnation == self.incarnation {
             self.state.last_issued = Some(id);
             self.replica.issued_by.insert(id, self.now);
+            self.changes.push_back(Change::Issued(id));
         }
         self.merge_entry(id, entry, None);
 

@@ -130,8 +130,10 @@ impl View<'_> {
 
     /// With `may_wait`, gives `None` while it is the same as that of `query.after`, which it sets if there is none.
     pub(super) fn roll_call(&self, name: &str, query: &mut RollCallQuery, may_wait: bool) -> Outcome<Option<Read>> {
-        self.require_ready(query.stale)?;
         let (id, entry, body) = self.find_command(name)?;
+        if !self.is_ready_for(id, entry) {
+            self.require_ready(query.stale)?;
+        }
         let roll = self.roll(id, entry);
         let mut command = self.show_command((id, entry, body));
         let earlier_radios = self.replica.amendments.predecessors_of(&roll.targets);

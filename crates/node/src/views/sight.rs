@@ -64,9 +64,9 @@ impl View<'_> {
     }
 
     /// Of `units`, the nearest that are in reach and have more on its way.
-    fn behind(&self, units: &IdSet) -> Vec<String> {
+    fn behind(&self, units: &IdSet, caught_up: &IdSet) -> Vec<String> {
         let tree = &self.incident.tree;
-        let all = units.intersection(self.replica.reach()).minus(&self.progress.caught_up);
+        let all = units.intersection(self.replica.reach()).minus(caught_up);
         let own = self.replica.unit_of(self.me);
         let is_nearest =
             |&unit: &NodeId| tree.contains(unit, own) || tree.parent(unit).is_none_or(|parent| !all.contains(parent.0));
@@ -87,7 +87,7 @@ impl View<'_> {
         Partial {
             whole_on: (!is_held).then(|| self.name(unit)),
             out_of_reach,
-            behind: self.behind(&issuers),
+            behind: self.behind(&issuers, &self.progress.caught_up),
             absent: 0,
         }
         .if_any()
@@ -129,7 +129,7 @@ impl View<'_> {
             absent.insert_all(&self.replica.members(unit).minus(self.presence.vouched()));
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
-        let mut behind = self.behind(&self.incident.tree.units_in(scope));
+        let mut behind = self.behind(&self.incident.tree.units_in(scope), &self.progress.caught_up);
         for (id, peer) in self.peers.holding_back(&self.incident.tree) {
             let (tree, unit) = (&self.incident.tree, self.replica.unit_of(id));
             let has_scope = peer.exchange.as_ref().is_some_and(|with| with.interest.touches(tree, scope));
@@ -209,7 +209,7 @@ impl View<'_> {
             awaited.extend(self.yet_to_answer(id, entry, unit));
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
-        let mut behind = self.behind(&sources);
+        let mut behind = self.behind(&sources, self.progress.caught_up_for(self.replica, id));
         awaited.extend(self.progress.late_copies.below.contains(issuer.0).then_some(issuer));
         for name in awaited.into_iter().map(|unit| self.name(unit)) {
             if !behind.contains(&name) {

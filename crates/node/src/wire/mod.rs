@@ -13,7 +13,7 @@ pub use forgery::Forgery;
 pub use items::*;
 pub use next_item::{LastItem, NextCard, NextItem};
 pub use presence::{Ago, Report};
-pub use word::{CaughtUp, Challenge, Word};
+pub use word::{CaughtUp, Challenge, EarlyWord, Muster, Word};
 
 pub use crate::signing::Statement;
 pub use crate::telemetry::{decode_samples, encode_samples};

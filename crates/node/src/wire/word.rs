@@ -22,6 +22,27 @@ pub struct Word {
     pub returns: u8,
     /// To an upstream, the issuers whose receipts are held up here or further down.
     pub late_copies: IdSet,
+    pub muster: Option<Box<Muster>>,
+}
+
+/// For a unit that has given an order before it has caught up.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Muster {
+    /// Whether the sender is one.
+    pub is_asking: bool,
+    /// Whether its own digest differs from the last answer's.
+    pub differs: bool,
+    /// If the receiver is one.
+    pub answer: Option<EarlyWord>,
+}
+
+/// A word that has waited for no record. It counts only where the receiver's own digest is the same.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyWord {
+    pub heard: IdSet,
+    pub caught_up: CaughtUp,
+    /// Of the records that say who is where.
+    pub digest: [u8; 8],
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +73,9 @@ impl Word {
 
     /// Its sets of nodes, but for `heard`.
     pub fn nodes(&self) -> impl Iterator<Item = &IdSet> {
-        self.challenge.iter().chain(&self.response).map(|challenge| &challenge.nodes).chain([
+        let early =
+            self.muster.iter().flat_map(|muster| &muster.answer).flat_map(|it| [&it.heard, &it.caught_up.units]);
+        self.challenge.iter().chain(&self.response).map(|challenge| &challenge.nodes).chain(early).chain([
             &self.in_touch,
             &self.caught_up.units,
             &self.late_copies,
@@ -64,6 +87,7 @@ impl Word {
         let is_own = |response: &Challenge| response.nodes.iter().all(|id| id == device.0);
         [&self.heard, &self.in_touch, &self.caught_up.units, &self.late_copies].iter().all(|units| units.is_empty())
             && self.response.as_ref().is_none_or(is_own)
+            && self.muster.is_none()
     }
 
     /// A device says no more than this.

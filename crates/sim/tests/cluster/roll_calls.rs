@@ -1,5 +1,6 @@
 //! No target vanishes from a roll call, and none is added that was not one.
 
+mod new_orders;
 mod released;
 mod sight;
 mod visitors;
