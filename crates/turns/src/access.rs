@@ -14,12 +14,14 @@ use crate::floor::{Floor, caller_name};
 use crate::frame::{Frame, Letter};
 use crate::load::Load;
 use crate::parts::Parts;
-use crate::roll::{Reply, Roll};
+use crate::roll::{RECEIPT_BYTES, Reply, Roll};
 use crate::timing::{Size, Timing};
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
 /// The standby calls once it has heard nothing of the head's rounds for this long.
 const HEAD_SILENT_AFTER: Time = 1_800 * MILLISECOND;
+/// A head would have sent a fresh order at once.
+const HEAD_SILENT_ON_ORDER_AFTER: Time = 900 * MILLISECOND;
 /// A child takes another net for its own once it has not heard its own for this long, or for far longer if they share a channel.
 const NET_LEFT_AFTER: Time = 3 * SECOND;
 const NET_LEFT_AFTER_MAX: Time = 25 * SECOND;
@@ -47,7 +49,7 @@ pub enum Slot {
     Sequel,
     /// It has no room at all.
     Knock,
-    /// A station's turn that is shorter than it wished, for a roll call.
+    /// A station's turn in a roll call, with room for little but receipts.
     Brief,
     Turn,
 }
@@ -73,6 +75,8 @@ pub struct Grant {
 pub struct Heard {
     pub from: NodeId,
     pub letters: Vec<Letter>,
+    /// Whether it is from this child's head, and that seems to have started again.
+    pub has_restarted: bool,
 }
 
 pub struct Access {
@@ -88,6 +92,8 @@ pub struct Access {
     head_heard_at: Time,
     need: Need,
     is_lost: bool,
+    /// Since when this standby has had a fresh order, and whether it has heard its head since.
+    order_in_reserve: Option<(Time, bool)>,
     random: ChaCha8Rng,
     parts: Parts,
 
@@ -105,6 +111,9 @@ pub struct Access {
     is_roll_call: bool,
     /// How many of the standby's calls we have heard since any frame of the head's.
     calls_without_head: u8,
+    /// When the head was last heard after it had seemed gone, and the mark of its start.
+    head_back_at: Time,
+    head_start: Option<Size>,
     /// How often we have knocked since our last turn.
     knocks: u32,
     blind_knock_at: Time,
@@ -143,17 +152,21 @@ impl Access {
             head_heard_at: now,
             need: Need::None,
             is_lost: false,
+            order_in_reserve: None,
             parts: Parts::default(),
             turn: None,
             next_door: None,
             turn_had_at: now,
             sent_until: now,
-            wish: Size::FRAME,
+            // A head asks for no turn, so its wish tells its starts apart.
+            wish: if role == Role::Head { Size(random.random_range(0..=Size::MAX.0)) } else { Size::FRAME },
             backlog_bytes: 0,
             asked: Need::None,
             doors: 1,
             is_roll_call: false,
             calls_without_head: 0,
+            head_back_at: LONG_AGO,
+            head_start: None,
             knocks: 0,
             blind_knock_at: now + timing.scaled(BLIND_KNOCK_PERIOD),
             period: timing.scaled(SECOND),
@@ -220,6 +233,11 @@ impl Access {
         self.is_lost = is_lost;
     }
 
+    /// Whether this standby has a fresh order that its head should be sending.
+    pub fn set_order_in_reserve(&mut self, now: Time, has_order: bool) {
+        self.order_in_reserve = has_order.then(|| self.order_in_reserve.unwrap_or((now, false)));
+    }
+
     /// The longest letter that a full frame takes, whoever it is from and to.
     pub fn letter_bytes(&self) -> usize {
         let far = NodeId((1 << 21) - 1);
@@ -237,8 +255,12 @@ impl Access {
     }
 
     /// Gives a station a short turn in every round until this time.
-    pub fn watch(&mut self, station: NodeId, until: Time) {
-        self.roll.watch(station, until);
+    pub fn watch(&mut self, now: Time, station: NodeId, until: Time) {
+        self.roll.watch(now, station, until);
+    }
+
+    pub fn is_watched(&self, now: Time, station: NodeId) -> bool {
+        self.roll.is_watched(now, station)
     }
 
     /// Whether any station is being given those.
@@ -267,7 +289,10 @@ impl Access {
     }
 
     fn stands_in_at(&self) -> Time {
-        self.head_heard_at + self.timing.scaled(HEAD_SILENT_AFTER) * (1 + 2 * self.floor.callers_beside(self.net))
+        let wait = |time| self.timing.scaled(time) * (1 + 2 * self.floor.callers_beside(self.net));
+        let unsent = self.order_in_reserve.filter(|&(_, has_heard)| !has_heard);
+        let for_order = unsent.map_or(Time::MAX, |(since, _)| since + wait(HEAD_SILENT_ON_ORDER_AFTER));
+        for_order.min(self.head_heard_at + wait(HEAD_SILENT_AFTER))
     }
 
     /// `None` for what is not a frame of ours. A child only joins a net whose head `may_serve` it.
@@ -278,6 +303,7 @@ impl Access {
             let net = if may_serve(frame.net) { frame.net } else { self.net };
             if std::mem::replace(&mut self.net, net) != net {
                 (self.turn_had_at, self.knocks, self.calls_without_head) = (LONG_AGO, 0, 0);
+                self.head_start = None;
             }
         }
         let (is_ours, until) = (frame.net == self.net, now + Time::from(frame.taken) * self.timing.step());
@@ -293,7 +319,12 @@ impl Access {
         if is_ours && (frame.role == Role::Head || (frame.taken > 0 && now > self.round_until + self.period)) {
             self.head_heard_at = now;
         }
+        let mut has_restarted = false;
         if is_ours && frame.role == Role::Head && self.role != Role::Head {
+            has_restarted =
+                self.role == Role::Child && self.head_start.replace(frame.wish).is_some_and(|it| it != frame.wish);
+            self.head_back_at = if self.is_head_gone() { now } else { self.head_back_at };
+            self.order_in_reserve.iter_mut().for_each(|(_, has_heard)| *has_heard = true);
             self.calls_without_head = 0;
             self.roll.keep_only_lost();
             if self.roll.present() == 0 {
@@ -325,7 +356,7 @@ impl Access {
         let is_for_us = |to: Option<NodeId>| is_ours && frame.role != self.role && to.is_none_or(|to| to == self.me);
         let letters: Vec<_> = frame.letters.iter().filter(|(letter, _)| is_for_us(letter.to)).cloned().collect();
         let letters = letters.into_iter().filter_map(|(letter, part)| self.parts.add(frame.from, letter, part));
-        Some(Heard { from: frame.from, letters: letters.collect() })
+        Some(Heard { from: frame.from, letters: letters.collect(), has_restarted })
     }
 
     fn name(&self) -> NodeId {
@@ -349,7 +380,7 @@ impl Access {
             _ => return None,
         };
         let (slot, length) = match size {
-            Some(size) if self.is_roll_call && size < self.wish.min(Size::FRAME) => {
+            Some(size) if self.is_roll_call && size <= self.timing.size_for(RECEIPT_BYTES, true) => {
                 (Slot::Brief, self.timing.turn(size))
             }
             Some(size) => (Slot::Turn, self.timing.turn(size)),

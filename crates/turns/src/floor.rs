@@ -71,6 +71,10 @@ impl Floor {
         (self.is_ours_next, self.luck) = (next == Some(me), luck);
     }
 
+    pub fn forget_head(&mut self, net: NodeId) {
+        self.rivals.remove(&NodeId(net.0 << 1));
+    }
+
     pub fn take_at(&mut self, at: Time) {
         (self.taken_until, self.is_ours_next) = (at, true);
     }

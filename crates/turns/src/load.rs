@@ -88,7 +88,7 @@ impl Load {
         self.spread(letter, frames);
     }
 
-    fn frames_for(&self, letter: &Letter) -> usize {
+    pub fn frames_for(&self, letter: &Letter) -> usize {
         if letter.length(None) > self.frame_room { letter.bytes.len().div_ceil(self.part_bytes()) } else { 1 }
     }
 

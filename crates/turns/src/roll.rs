@@ -22,11 +22,13 @@ const TURNS_FOR: Time = 750 * MILLISECOND;
 const ROUTINE_TURN_BYTES: usize = 90;
 const ROUTINE_SPACING: Time = 4;
 /// A frame with an acknowledgment, and one with receipts too.
-const ACKNOWLEDGMENT_BYTES: usize = 26;
-const RECEIPT_BYTES: usize = 40;
+const ACKNOWLEDGMENT_BYTES: usize = 29;
+pub(crate) const RECEIPT_BYTES: usize = 40;
 /// What a turn takes in the frame that calls it, with the caller's acknowledgment.
 const CALLING_BYTES: usize = 21;
 const NEWCOMERS_WITHIN: Time = 4 * SECOND;
+/// For this long a roll call gives no one else a turn, but for what is urgent.
+const ROLL_CALL_ALONE_FOR: Time = 2_200 * MILLISECOND;
 const FEW_ANSWERS: usize = 5;
 /// The losses that a broadcast allows for, which rest on the last 200 turns or so. A station that loses more is better served by letters.
 const LOSS_MIN: f64 = 0.1;
@@ -95,6 +97,8 @@ pub(crate) struct Roll {
     pub wait: Time,
     /// Whether the last round had no room for some who were due.
     has_left_some: bool,
+    /// When the last roll call began.
+    roll_call_at: Time,
 }
 
 impl Roll {
@@ -108,6 +112,7 @@ impl Roll {
             newcomer_at: LONG_AGO,
             wait: 0,
             has_left_some: false,
+            roll_call_at: LONG_AGO,
         }
     }
 
@@ -167,8 +172,13 @@ impl Roll {
         self.stations.entry(id).and_modify(|station| station.owes = station.owes.max(Some(reply)));
     }
 
-    pub fn watch(&mut self, id: NodeId, until: Time) {
+    pub fn watch(&mut self, now: Time, id: NodeId, until: Time) {
+        self.roll_call_at = if until > now { now } else { self.roll_call_at };
         self.stations.entry(id).and_modify(|station| station.watched_until = until);
+    }
+
+    pub fn is_watched(&self, now: Time, id: NodeId) -> bool {
+        self.stations.get(&id).is_some_and(|station| station.is_answering(now))
     }
 
     pub fn has_answered(&self, id: NodeId) -> bool {
@@ -260,7 +270,7 @@ impl Roll {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((2, shortest))?,
                 () if station.is_answering(now)
                     && station.need < Need::Urgent
-                    && waited < 2 * routine
+                    && (waited < 2 * routine || station.heard_at == LONG_AGO)
                     && is_brevity_worth_it =>
                 {
                     (0, for_receipts)
@@ -286,7 +296,9 @@ impl Roll {
             let since = if station.misses == 1 { station.heard_at } else { station.called_at };
             Some((rank, since - if station.need == Need::Urgent { self.routine } else { 0 }, id, size))
         };
-        let mut due: Vec<_> = self.stations.iter().filter_map(turn).collect();
+        let is_alone = answering > 0 && now - self.roll_call_at < timing.scaled(ROLL_CALL_ALONE_FOR);
+        let may_speak = |(_, it): &(&NodeId, &Station)| !is_alone || it.is_answering(now) || it.need == Need::Urgent;
+        let mut due: Vec<_> = self.stations.iter().filter(may_speak).filter_map(turn).collect();
         due.sort_unstable();
         let backlogs = due.iter().filter(|(.., size)| *size > Size::FRAME).count();
         let (mut left, longest) = (timing.scaled(TURNS_FOR), Size(Size::MAX.0 + 1 - backlogs.clamp(1, 3) as u8));

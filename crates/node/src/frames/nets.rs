@@ -21,6 +21,8 @@ use crate::peer::{Class, Key, Net, Peer, share_net};
 
 /// A child turns to the standby once its head has given it no letter for this long, and four periods more.
 const LOST_AFTER: Time = 8 * SECOND;
+/// A head that is back has the net to itself for this long, and two periods more, to win back the children that hear it.
+const RETURNING_FOR: Time = 8 * SECOND;
 /// A standby spends no more of its turns on a child that has not answered for this long.
 const GONE_AFTER: Time = 15 * SECOND;
 
@@ -66,7 +68,7 @@ impl Framing<'_> {
         let is_crowded = self.peers.nets.iter().filter_map(|nets| nets.get(role)).any(|net| net.access.is_crowded());
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let on_net = exchange.on_net.get_or_insert_default();
-        (on_net.heard_on, on_net.is_crowded) = (Some(role), is_crowded);
+        on_net.note_letter(self.now, role, is_crowded);
         if !exchange.outbox.has_any(Class::Orders, |_| true) {
             on_net.order_bursts = 0;
         }
@@ -76,7 +78,7 @@ impl Framing<'_> {
             net.served_at = self.now;
         }
         if has_answered {
-            net.access.watch(id, self.now);
+            net.access.watch(self.now, id, self.now);
         }
         if net.access.has_answered(id) {
             self.give_up(id);
@@ -111,6 +113,11 @@ impl Framing<'_> {
     }
 
     fn review_net(&mut self, net: &mut Net) {
+        if net.role == Role::Standby {
+            let has_order = |id: NodeId| self.peers[&id].exchange.as_ref()?.pressing_order(self.replica, self.now);
+            net.access
+                .set_order_in_reserve(self.now, self.peers_on(net, None).into_iter().any(|id| has_order(id).is_some()));
+        }
         let stood_in = std::mem::replace(&mut net.stands_in, net.access.stands_in(self.now));
         if net.stands_in && !stood_in {
             net.invite_children(self.replica);
@@ -121,7 +128,8 @@ impl Framing<'_> {
         if net.role == Role::Child {
             let standby = self.incident.tree.ring_next(net.access.net()).and_then(|id| self.peers.get(&id));
             let is_unserved = self.now - net.served_at > LOST_AFTER + 4 * net.access.period();
-            net.access.set_lost(is_unserved || standby.is_some_and(|peer| peer.is_upstream));
+            let is_returning = self.now - net.access.head_back_at() < RETURNING_FOR + 2 * net.access.period();
+            net.access.set_lost(!is_returning && (is_unserved || standby.is_some_and(|peer| peer.is_upstream)));
         }
         let need = self.need_of_net(net, true);
         net.access.set_need(need);
@@ -143,6 +151,7 @@ impl Framing<'_> {
             .then(|| self.incident.tree.ring_next(head))
             .flatten();
         let is_there = |id: NodeId| match net.role {
+            Role::Child if id == head && net.access.is_head_silent() => false,
             Role::Child => [Some(head), standby, caller].contains(&Some(id)),
             Role::Head => net.access.misses(id).is_some(),
             Role::Standby => {

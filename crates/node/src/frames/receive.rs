@@ -49,7 +49,10 @@ impl Framing<'_> {
             } else if !item.is_authorised(self.incident, origin.peer) {
                 self.counters.items_unauthorised += 1;
             } else if !self.has_come_before(origin.peer, &item) {
-                self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.resync.note_item(&item));
+                if let Some(with) = self.peers.exchange_mut(origin.peer) {
+                    with.resync.note_item(&item);
+                    with.on_net.iter_mut().for_each(|on_net| on_net.note_item(self.now, &item));
+                }
                 return Some(item);
             }
         }

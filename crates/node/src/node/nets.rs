@@ -50,13 +50,16 @@ impl Node {
         let Some(net) = nets.get_mut(role) else { return };
         let before = net.access.net();
         let may_serve = |head| tree.is_unit(head) && tree.tier(head) == tree.tier(before);
-        let Some(Heard { from, letters }) = net.access.hear(now, bytes, may_serve) else {
+        let Some(Heard { from, letters, has_restarted }) = net.access.hear(now, bytes, may_serve) else {
             self.counters.net_frames_foreign += 1;
             return;
         };
         if net.access.net() != before {
             net.served_at = now + JOINING_FOR;
             self.router().choose_neighbours();
+        }
+        if has_restarted {
+            self.framer().seek_new_session(from);
         }
         for Letter { to, bytes } in letters {
             let mut incoming = match to {

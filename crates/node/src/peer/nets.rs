@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use echelon_crdt::{CommandId, LONG_AGO, Time};
+use echelon_crdt::{CommandId, LONG_AGO, SECOND, Time};
 use echelon_incident::{Incident, NodeId, Role};
 use echelon_link::RadioId;
 use echelon_turns::{Access, Letter};
 
 use super::Exchange;
 use crate::replica::Replica;
+use crate::wire::Item;
 
 pub struct Net {
     pub role: Role,
@@ -100,19 +101,37 @@ pub struct OnNet {
     pub letter_at: Time,
     /// When a caller may next tell this station who is present.
     pub presence_at: Time,
+    /// As of its last letter: whether the net had no air to spare, and whether cards kept coming, so that one was always on its way.
     pub is_crowded: bool,
+    pub is_changing: bool,
+    /// When the last few letters with cards came, the latest first.
+    pub cards_at: [Option<Time>; 3],
 }
 
 impl Exchange {
-    /// Whether the session crosses a net that has long had no air to spare.
+    /// Whether the session crosses a net on which a routine comparison would cost much, and find only what is on its way.
     pub fn is_on_busy_net(&self) -> bool {
-        self.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded)
+        self.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded || on_net.is_changing)
     }
 }
 
 impl OnNet {
     /// After so many bursts, orders are a backlog.
     const NEW_FOR_BURSTS: u8 = 3;
+    const CHANGING_FOR: Time = 12 * SECOND;
+
+    pub fn note_item(&mut self, now: Time, item: &Item) {
+        if matches!(item, Item::Card { .. }) && self.cards_at[0] != Some(now) {
+            self.cards_at.rotate_right(1);
+            self.cards_at[0] = Some(now);
+        }
+    }
+
+    pub fn note_letter(&mut self, now: Time, role: Role, is_crowded: bool) {
+        (self.heard_on, self.is_crowded) = (Some(role), is_crowded);
+        self.is_changing =
+            self.cards_at[0] > Some(now - Self::CHANGING_FOR) && self.cards_at[2] > Some(now - 3 * Self::CHANGING_FOR);
+    }
 
     /// Whether this order is worth cutting into a round for.
     pub fn is_new(&self, order: CommandId) -> bool {

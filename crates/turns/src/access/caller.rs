@@ -50,7 +50,10 @@ impl Access {
     }
 
     fn is_busy(&self, now: Time) -> bool {
-        self.need > Need::None || self.roll.is_pressing(now) || self.roll.has_waiting() || self.floor.callers() > 1
+        (self.need > Need::None && self.roll.present() > 0)
+            || self.roll.is_pressing(now)
+            || self.roll.has_waiting()
+            || self.floor.callers() > 1
     }
 
     fn is_hushed(&self) -> bool {
@@ -69,6 +72,9 @@ impl Access {
         }
         if now < self.round_until {
             self.unheard_turns = 0;
+        }
+        if self.stands_in(now) {
+            self.floor.forget_head(self.net);
         }
         // Voice silences a head too.
         if self.stands_in(now) && self.heard_at <= self.head_heard_at {

@@ -13,15 +13,27 @@ pub(super) const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
 /// How many others a station takes to want the doors, by how often it has knocked in vain. The highest suits two whole crews that
 /// move at once. The last two alternate, as the last of a crowd has the doors to itself.
 const RIVALS: [u32; 8] = [1, 1, 2, 3, 6, 10, 4, 16];
+/// What someone waits for goes twice if it is this short, as its loss would cost a whole turn.
+const DOUBLED_BYTES_MAX: usize = 70;
 /// With so many doors a knock is likely to be heard, and is in no mayday's way.
 const MANY_DOORS: u8 = 4;
 /// A head and its standby call in turn, with two or three copies each.
-const HEAD_GONE_AFTER_CALLS: u8 = 12;
+const HEAD_GONE_AFTER_CALLS: u8 = 10;
+const HEAD_SILENT_AFTER_CALLS: u8 = 4;
 
 impl Access {
     /// Whether this child has long heard the standby call, and nothing of the head. Voice would have silenced both.
     pub fn is_head_gone(&self) -> bool {
         self.calls_without_head >= HEAD_GONE_AFTER_CALLS
+    }
+
+    /// Whether the head has missed a round or two, so that it is unlikely to hear what is said in the standby's.
+    pub fn is_head_silent(&self) -> bool {
+        self.calls_without_head >= HEAD_SILENT_AFTER_CALLS
+    }
+
+    pub fn head_back_at(&self) -> Time {
+        self.head_back_at
     }
 
     /// Finds our turn in a call, or else its door.
@@ -73,7 +85,9 @@ impl Access {
         let likely_lost = if load.first_frames() > 1 { load.bytes() / 3 } else { 0 };
         let (bytes, header) = (self.backlog_bytes + likely_lost, self.frame().length());
         let bytes = bytes + header * bytes.div_ceil(self.timing.frame_bytes - header);
-        let wish = self.timing.size_for(bytes, self.need >= Need::Urgent);
+        let wish = self
+            .timing
+            .size_for(bytes, self.need >= Need::Urgent || (self.need == Need::Soon && bytes <= DOUBLED_BYTES_MAX));
         // The backlog is only an estimate, so a turn that was too small is followed by a longer one.
         let growth = if self.wish < Size::FRAME { Size::FRAME.0 } else { self.wish.0 + 2 };
         self.wish = match has_rest {

@@ -78,7 +78,7 @@ fn is_card(key: &Key) -> bool {
 }
 
 pub(super) fn owes_many_cards(outbox: &Outbox) -> bool {
-    outbox.waiting(Class::Roster).filter(is_card).nth(BULK_CARDS_MIN).is_some()
+    outbox.queued(Class::Roster).filter(is_card).nth(BULK_CARDS_MIN).is_some()
 }
 
 impl Framing<'_> {
@@ -190,9 +190,11 @@ impl Framing<'_> {
             sending.net.access.expect(*id, reply.min(Reply::Acknowledgment));
         }
 
-        let risk = MISSES / frames.len() as f64;
+        let stations = frames.len() as f64;
         let letter = Letter { to: None, bytes: self.endpoint.seal_broadcast(self.now, &payload, frames) };
         let Sending { net, grant, .. } = sending;
+        // Each miss of a long one costs many letters.
+        let risk = MISSES.min(1.0 / grant.load.frames_for(&letter) as f64) / stations;
         let before = grant.load.air_bytes();
         grant.load.add_surely(letter, net.access.loss(), if scope == Scope::FreshOrder { RISK_OF_ORDER } else { risk });
         let took = net.access.air_time(grant.load.air_bytes() - before);

@@ -84,7 +84,7 @@ impl Framing<'_> {
             let on_net = exchange.on_net.get_or_insert_default();
             if is_worth_haste && on_net.is_new(order) {
                 is_fresh = true;
-                sending.net.access.watch(id, until);
+                sending.net.access.watch(self.now, id, until);
             }
             (on_net.order_bursts, on_net.last_order) = (on_net.order_bursts.saturating_add(1), Some(order));
         }
@@ -117,6 +117,8 @@ impl Framing<'_> {
                 continue;
             };
             let is_due = match called.contains(&id) {
+                // It then says all its receipts again, which costs less.
+                true if sending.net.is_lean && sending.net.access.is_watched(self.now, id) => false,
                 true => session.ack_due().is_some() || !(sending.net.is_lean || session.is_all_confirmed()),
                 false => !sending.net.is_lean && session.ack_due().is_some_and(|due| due < session.heard_at() + SECOND),
             };

@@ -25,9 +25,9 @@ const MANY_RANGES: u32 = 4;
 const EVENTS_MAX: usize = 5;
 /// A hello that is not for the caller is answered in a later turn, if that unit is there at all.
 const HELLO_PERIODS_MAX: Time = 30 * SECOND;
-/// Each station has its own list of who is present. This keeps news of that to a tenth of the air while a division starts.
-const PRESENCE_BYTES_PER_PERIOD: Time = 16;
-const PRESENCE_REST_MAX: Time = 15 * SECOND;
+/// Each station has its own list of who is present. This keeps news of that to a few hundredths of the air.
+const PRESENCE_BYTES_PER_PERIOD: Time = 6;
+const PRESENCE_REST_MAX: Time = 18 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Takes {
@@ -110,7 +110,10 @@ impl Framing<'_> {
         let must_go = self.letter_at(id) < self.now
             && ((owes_key && session.awaited() == 0)
                 || (!is_calling && (self.is_probe_due(id, false) || session.ack_due().is_some())));
-        let has_readings = self.has_fresh(id, Class::Readings) || self.has_fresh(id, Class::Backfill);
+        // Readings go down only after a detour or a lost disk. Such a letter would also take what a broadcast is about to.
+        let has_readings = (self.has_fresh(id, Class::Readings)
+            || (self.has_fresh(id, Class::Backfill) && self.letter_at(id) < self.now))
+            && !(is_calling && Class::ALL.into_iter().any(|class| exchange.outbox.has_waiting(class)));
         let takes_all = has_readings || !(is_calling || self.is_held_in_reserve(sending.net, id)) || role.is_upstream;
         if session.awaited() >= AWAITED_MAX {
             return false;
@@ -220,9 +223,11 @@ impl Framing<'_> {
         let ask = if is_routine { ask.min(Ask::Later) } else { ask };
         let has_backfill = token.iter().any(|sent| matches!(sent, Sent::Backfill(..)));
         sending.routine_bytes += if is_routine && !has_backfill { payload.len() } else { 0 };
+        // Little else can happen in a new session until its adverts have crossed.
+        let is_opening = !self.peers[&id].is_attached() && token.contains(&Sent::Key(Class::Roster, Key::Advert));
         let key_room = if owes_key { room.saturating_sub(payload.len()) } else { 0 };
         let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
-        let is_doubled = is_calling && bytes.len() <= DOUBLED_BYTES_MAX;
+        let is_doubled = is_calling && (is_opening || bytes.len() <= DOUBLED_BYTES_MAX);
         sending.told_twice.extend((is_doubled || copies.is_some()).then_some(id));
         sending.grant.load.add(Letter { to: Some(id), bytes }, copies.unwrap_or(1 + usize::from(is_doubled)));
         if is_whole || !payload.is_empty() {

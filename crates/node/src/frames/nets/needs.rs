@@ -22,7 +22,10 @@ impl Exchange {
     fn targets_of(&self, replica: &Replica, entry: &Entry) -> IdSet {
         let target = entry.header.target;
         let all = if replica.tree().is_unit(target) { replica.members_of_targets(entry) } else { IdSet::of(target.0) };
-        all.intersection(self.interest.members())
+        // A child that has yet to choose its standby has told it nothing of its side.
+        let is_untold = self.interest.members().is_empty();
+        let of_tops = self.interest.tops().iter().filter(|_| is_untold).map(|&top| replica.members(top));
+        all.intersection(&IdSet::union(of_tops.chain([self.interest.members().clone()])))
     }
 
     /// The last that has yet to go and that someone is waiting for.

@@ -12,7 +12,7 @@ use crate::peer::{Class, Key};
 /// How long what is urgent may have a station's turns to itself.
 const URGENT_ALONE_FOR: Time = 5 * SECOND;
 /// About what a letter adds to its items, and what a hello, a card in a run and a short event take.
-const LETTER_BYTES: usize = 18;
+const LETTER_BYTES: usize = 20;
 const HELLO_BYTES: usize = 170;
 const CARD_BYTES: usize = 16;
 const EVENT_BYTES: usize = 50;
