@@ -34,6 +34,13 @@ fn an_order_crosses_both_nets_and_nothing_goes_by_the_links_that_they_replace() 
     }
     assert!(report.air_bytes_per_s[&Tier::Strike].up > 0.0 && report.air_bytes_per_s[&Tier::Division].sent.is_none());
     assert_eq!(Vec::from_iter(report.nets.keys().copied()), [Tier::Strike, Tier::Crew]);
+    assert!(report.nets.values().all(|net| net.collided < net.busy && net.busy < 1.0), "{report}");
+}
+
+#[test]
+fn hidden_stations_that_all_knock_at_once_are_reported_to_collide() {
+    let everyone = "{ at_s = 5, every_s = 9, times = 10, do = 'burst', nodes = 'd1', over_s = 0 }";
+    let report = play("hidden = 1", &[everyone]);
     assert!(
         report.nets.values().all(|net| 0.0 < net.collided && net.collided < net.busy && net.busy < 1.0),
         "{report}"

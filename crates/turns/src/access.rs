@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use self::caller::REST;
 use self::station::BLIND_KNOCK_PERIOD;
 use crate::burst::Burst;
-use crate::floor::{Floor, caller_name};
+use crate::floor::{Floor, caller_name, skips};
 use crate::frame::{Frame, Letter};
 use crate::load::Load;
 use crate::parts::Parts;
@@ -249,6 +249,11 @@ impl Access {
         self.roll.add(station);
     }
 
+    /// Now and then gives a turn to a station that should be here, though it has not been heard.
+    pub fn seek(&mut self, station: NodeId) {
+        self.roll.seek(station);
+    }
+
     /// For each letter that a station must acknowledge. It is given turns until it is heard.
     pub fn expect(&mut self, station: NodeId, reply: Reply) {
         self.roll.expect(station, reply);
@@ -259,8 +264,9 @@ impl Access {
         self.roll.watch(now, station, until);
     }
 
-    pub fn is_watched(&self, now: Time, station: NodeId) -> bool {
-        self.roll.is_watched(now, station)
+    /// Whether a station is in a roll call, and has said little in it.
+    pub fn has_only_receipts(&self, now: Time, station: NodeId) -> bool {
+        self.roll.has_only_receipts(now, station)
     }
 
     /// Whether any station is being given those.
@@ -334,8 +340,9 @@ impl Access {
         (self.heard_at, self.unheard_turns) = (now, 0);
         if let Some(call) = &frame.call {
             self.floor.hear_call(now, caller_name(&frame), call.next, self.name(), self.random.random());
-            // A standby that does not know that its head is there leaves it no pause, so the head takes its last door.
-            if is_ours && self.role == Role::Head && call.next.is_none() {
+            // A caller that does not know of this head leaves it no pause, so the head takes its last door. Several may want to.
+            let is_passed_over = skips(caller_name(&frame), call.next, self.name());
+            if self.role == Role::Head && is_passed_over && (is_ours || self.random.random_ratio(1, 2)) {
                 self.floor.take_at(until - self.timing.door() - 2 * self.timing.delay);
             }
             // Whoever has cut in, the rest of the last round is void.

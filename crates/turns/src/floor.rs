@@ -22,6 +22,11 @@ pub(crate) fn caller_name(frame: &Frame) -> NodeId {
     NodeId(frame.net.0 << 1 | u32::from(frame.role == Role::Standby))
 }
 
+/// Whether a caller that names this one as next leaves `me` out.
+pub(crate) fn skips(from: NodeId, next: Option<NodeId>, me: NodeId) -> bool {
+    next.is_none_or(|next| me.0.wrapping_sub(from.0) < next.0.wrapping_sub(from.0))
+}
+
 pub(crate) struct Floor {
     timing: Timing,
     /// The other callers, and when each was last heard to call.

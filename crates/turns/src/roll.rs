@@ -61,6 +61,8 @@ struct Station {
     wish: Size,
     need: Need,
     is_lost: bool,
+    /// Whether its last frame held little more than a receipt.
+    was_brief: bool,
     /// The answer that it owes, and until when receipts are likely to follow.
     owes: Option<Reply>,
     watched_until: Time,
@@ -125,12 +127,20 @@ impl Roll {
                 wish: Size::FRAME,
                 need: Need::None,
                 is_lost: false,
+                was_brief: true,
                 owes: None,
                 served_at: LONG_AGO,
                 size: Size::FRAME,
                 watched_until: LONG_AGO,
                 turn_at: None,
             });
+        }
+    }
+
+    pub fn seek(&mut self, id: NodeId) {
+        if self.misses(id).is_none() {
+            self.add(id);
+            self.stations.entry(id).and_modify(|station| station.misses = ABSENT_AFTER_MISSES);
         }
     }
 
@@ -158,6 +168,7 @@ impl Roll {
             station.served_at = if station.size >= station.wish.min(Size::FRAME) { now } else { station.served_at };
         }
         (station.wish, station.need, station.is_lost) = (frame.wish, frame.need, frame.is_lost);
+        station.was_brief = length <= RECEIPT_BYTES + 2;
         let error = station
             .turn_at
             .take_if(|at| *at <= now)
@@ -177,8 +188,8 @@ impl Roll {
         self.stations.entry(id).and_modify(|station| station.watched_until = until);
     }
 
-    pub fn is_watched(&self, now: Time, id: NodeId) -> bool {
-        self.stations.get(&id).is_some_and(|station| station.is_answering(now))
+    pub fn has_only_receipts(&self, now: Time, id: NodeId) -> bool {
+        self.stations.get(&id).is_some_and(|station| station.is_answering(now) && station.was_brief)
     }
 
     pub fn has_answered(&self, id: NodeId) -> bool {
@@ -267,9 +278,9 @@ impl Roll {
         let turn = |(&id, station): (&NodeId, &Station)| {
             let (waited, modest) = (now - station.served_at, station.wish.min(Size::FRAME));
             let (rank, size) = match () {
-                () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((2, shortest))?,
+                () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((1, shortest))?,
                 () if station.is_answering(now)
-                    && station.need < Need::Urgent
+                    && station.need < Need::Soon
                     && (waited < 2 * routine || station.heard_at == LONG_AGO)
                     && is_brevity_worth_it =>
                 {
@@ -288,8 +299,8 @@ impl Roll {
             };
             // One that may have gone is given less and less.
             let size = match station.misses {
-                0..2 => size,
-                2..5 => size.min(Size::FRAME),
+                0..3 => size,
+                3..5 => size.min(Size::FRAME),
                 _ => size.min(for_receipts),
             };
             // One that has lost a turn keeps its place for another try.
@@ -301,7 +312,13 @@ impl Roll {
         let mut due: Vec<_> = self.stations.iter().filter(may_speak).filter_map(turn).collect();
         due.sort_unstable();
         let backlogs = due.iter().filter(|(.., size)| *size > Size::FRAME).count();
-        let (mut left, longest) = (timing.scaled(TURNS_FOR), Size(Size::MAX.0 + 1 - backlogs.clamp(1, 3) as u8));
+        let (mut left, longest) = (
+            timing.scaled(TURNS_FOR),
+            Size(
+                Size::MAX.0 + 1
+                    - backlogs.clamp(1, if 2 * (timing.key_up + gap) > timing.turn(Size::FRAME) { 2 } else { 3 }) as u8,
+            ),
+        );
         let fit = |(.., id, size): (u8, Time, NodeId, Size)| {
             let size = (left > 0).then_some(size.min(longest))?;
             left -= timing.turn(size) + gap;

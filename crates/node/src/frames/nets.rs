@@ -23,6 +23,8 @@ use crate::peer::{Class, Key, Net, Peer, share_net};
 const LOST_AFTER: Time = 8 * SECOND;
 /// A head that is back has the net to itself for this long, and two periods more, to win back the children that hear it.
 const RETURNING_FOR: Time = 8 * SECOND;
+/// How often a head looks for children that have dropped out of its rounds.
+const SEEKING_PERIOD: Time = 2 * SECOND;
 /// A standby spends no more of its turns on a child that has not answered for this long.
 const GONE_AFTER: Time = 15 * SECOND;
 
@@ -117,6 +119,10 @@ impl Framing<'_> {
             let has_order = |id: NodeId| self.peers[&id].exchange.as_ref()?.pressing_order(self.replica, self.now);
             net.access
                 .set_order_in_reserve(self.now, self.peers_on(net, None).into_iter().any(|id| has_order(id).is_some()));
+        }
+        if net.role == Role::Head && self.now >= net.seeks_at {
+            net.seeks_at = self.now + SEEKING_PERIOD;
+            net.children(self.replica).for_each(|child| net.access.seek(child));
         }
         let stood_in = std::mem::replace(&mut net.stands_in, net.access.stands_in(self.now));
         if net.stands_in && !stood_in {

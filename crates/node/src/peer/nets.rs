@@ -27,6 +27,8 @@ pub struct Net {
     pub haste: Time,
     /// When a broadcast may next take summaries.
     pub news_at: Time,
+    /// When a head next looks for children that have dropped out.
+    pub seeks_at: Time,
     /// Whether this standby has begun to call its head's children.
     pub stands_in: bool,
 }
@@ -47,15 +49,21 @@ impl Net {
             is_lean: false,
             haste: 0,
             news_at: LONG_AGO,
+            seeks_at: LONG_AGO,
             stands_in: false,
         }
     }
 
-    /// So that they need not all knock.
-    pub fn invite_children(&mut self, replica: &Replica) {
+    /// Those that belong on the net.
+    pub fn children<'a>(&self, replica: &'a Replica) -> impl Iterator<Item = NodeId> + use<'a> {
         let (tree, head) = (replica.tree(), self.access.net());
         let children = if tree.is_crew(head) { replica.members(head) } else { tree.child_set(head) };
-        children.iter().map(NodeId).filter(|&child| !tree.is_hosted(child)).for_each(|child| self.access.invite(child));
+        Vec::from_iter(children.iter()).into_iter().map(NodeId).filter(|&child| !tree.is_hosted(child))
+    }
+
+    /// So that they need not all knock.
+    pub fn invite_children(&mut self, replica: &Replica) {
+        self.children(replica).for_each(|child| self.access.invite(child));
     }
 
     pub fn answer(&mut self, to: NodeId, bytes: Vec<u8>) {

@@ -20,7 +20,7 @@ use super::letters::AWAITED_MAX;
 use crate::frames::Framing;
 use crate::frames::compose::evacuating_issuers;
 use crate::frames::turn::{Carries, Turn};
-use crate::peer::{Class, Key, Outbox};
+use crate::peer::{Class, Key, Outbox, Part};
 
 /// The share of stations that may miss a fresh order's broadcast. Any other may be missed by so many stations, on average.
 const RISK_OF_ORDER: f64 = 0.004;
@@ -29,6 +29,8 @@ const MISSES: f64 = 0.35;
 const BULK_CARDS_MIN: usize = 30;
 /// More than one broadcast takes.
 const KEYS_MAX: usize = 320;
+/// More than most gaps take.
+const GAP_BYTES: usize = 60;
 const MAYDAYS_MAX: usize = 12;
 /// No station has a turn during a broadcast, so its payload is about this long at most.
 const PAYLOAD_FOR: Time = 1_500 * MILLISECOND;
@@ -71,6 +73,14 @@ fn is_shareable(key: Key) -> bool {
 /// Whether it can wait a little on its way down, for more to go with it.
 pub(super) fn is_news(key: Key) -> bool {
     matches!(key, Key::Summary(_) | Key::MaydayFix(_) | Key::Card(_))
+}
+
+/// Whether the second is shorter after the first.
+fn shortens(first: Key, second: Key) -> bool {
+    match (first, second) {
+        (Key::Command(one, Part::Body), Key::Command(other, Part::Body)) => one.stream == other.stream,
+        _ => is_card(&first) && is_card(&second),
+    }
 }
 
 fn is_card(key: &Key) -> bool {
@@ -161,7 +171,7 @@ impl Framing<'_> {
             Key::Command(id, _) if evacuating.contains(&id.issuer()) => (*class, false, *key, Reverse(0), Vec::new()),
             _ => (*class, true, *key, Reverse(0), Vec::new()),
         });
-        let runs = all.chunk_by(|one, other| is_card(&one.1) && is_card(&other.1) && one.2 == other.2);
+        let runs = all.chunk_by(|one, other| (one.0, &one.2) == (other.0, &other.2) && shortens(one.1, other.1));
         runs.map(|run| Run { audience: run[0].2.clone(), keys: run.iter().map(|it| (it.0, it.1)).collect() }).collect()
     }
 
@@ -184,6 +194,7 @@ impl Framing<'_> {
         if scope == Scope::Records && runs.iter().all(|run| can_wait(run) && !run.audience.iter().any(is_awaited)) {
             return;
         }
+        let has_orders = runs.first().is_some_and(|run| run.keys[0].0 == Class::Orders);
         let Some((payload, frames)) = self.compose_runs(sending, &listeners, runs, scope).finish() else { return };
         for (id, _, token) in &frames {
             let reply = self.reply_to(*id, token, true);
@@ -193,8 +204,9 @@ impl Framing<'_> {
         let stations = frames.len() as f64;
         let letter = Letter { to: None, bytes: self.endpoint.seal_broadcast(self.now, &payload, frames) };
         let Sending { net, grant, .. } = sending;
-        // Each miss of a long one costs many letters.
-        let risk = MISSES.min(1.0 / grant.load.frames_for(&letter) as f64) / stations;
+        // Each miss of a long one costs many letters, and that of an order holds up the next.
+        let risk =
+            MISSES.min(1.0 / grant.load.frames_for(&letter) as f64) / stations / if has_orders { 3.0 } else { 1.0 };
         let before = grant.load.air_bytes();
         grant.load.add_surely(letter, net.access.loss(), if scope == Scope::FreshOrder { RISK_OF_ORDER } else { risk });
         let took = net.access.air_time(grant.load.air_bytes() - before);
@@ -212,7 +224,7 @@ impl Framing<'_> {
         // A flood of orders or maydays leaves some for the roster.
         let kept = if runs.iter().any(|run| run.keys[0].0 >= Class::Roster) { room / 5 } else { 0 };
         let (mut bulletin, mut full) = (Bulletin::default(), None);
-        for Run { audience, keys } in runs {
+        for Run { audience, mut keys } in runs {
             let (class, first) = keys[0];
             let taken = bulletin.bytes() + 2 * Bulletin::heading_bytes_max(listeners.len());
             let left = room.saturating_sub(taken + if class < Class::Roster && taken > kept { kept } else { 0 });
@@ -221,6 +233,15 @@ impl Framing<'_> {
             if full == Some(class) || lengths().any(|bytes| bytes > left) {
                 full = Some(class);
                 continue;
+            }
+            if !is_card(&first) {
+                // Every station's frame must end with the same record, whatever gap goes with the first.
+                let mut sum = GAP_BYTES;
+                let mut fits = |&&(_, key): &&(Class, Key)| {
+                    sum += self.item_bytes(audience[0], key);
+                    sum <= left
+                };
+                keys.truncate(keys.iter().take_while(&mut fits).count().max(1));
             }
             let compose = |&id: &NodeId| {
                 let carries = Carries::Keys(keys.clone());

@@ -33,6 +33,10 @@ fn to_bytes(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("numbers and bytes serialise")
 }
 
+fn alike_for<'a>(one: impl Iterator<Item = &'a u8>, other: impl Iterator<Item = &'a u8>) -> usize {
+    one.zip(other).take_while(|(one, other)| one == other).count()
+}
+
 impl Bulletin {
     /// The most that a section for some of so many stations adds to its bytes.
     pub fn heading_bytes_max(stations: usize) -> usize {
@@ -45,7 +49,7 @@ impl Bulletin {
         heading(&self.marked) + self.sections.iter().map(|it| heading(&it.to) + it.bytes.len()).sum::<usize>()
     }
 
-    /// Adds to each of these stations' frames. What they begin with alike is said once, and so are the rests that are alike.
+    /// Adds to each of these stations' frames. What they all begin and end with is said once, and so are the middles that are alike.
     pub fn add(&mut self, additions: Vec<(NodeId, Filled)>) {
         let (mark, mut payloads) = (to_bytes(&Item::HeldBack), Vec::new());
         for (id, Filled { mut payload, ask, token }) in additions {
@@ -59,12 +63,17 @@ impl Bulletin {
             payloads.push((id, payload));
         }
         let Some((_, first)) = payloads.first() else { return };
-        let alike_for = |(_, other): &(NodeId, Vec<u8>)| first.iter().zip(other).take_while(|(a, b)| a == b).count();
-        let common = payloads.iter().map(alike_for).min().unwrap_or(0);
-        let mut rests = BTreeMap::<&[u8], IdSet>::new();
-        payloads.iter().for_each(|(id, payload)| _ = rests.entry(&payload[common..]).or_default().insert(id.0));
-        let all = (&first[..common], payloads.iter().map(|(id, _)| id.0).collect());
-        for (bytes, to) in [all].into_iter().chain(rests).filter(|(bytes, _)| !bytes.is_empty()) {
+        let start = payloads.iter().map(|(_, other)| alike_for(first.iter(), other.iter())).min().unwrap_or(0);
+        let end_of =
+            |(_, other): &(NodeId, Vec<u8>)| alike_for(first[start..].iter().rev(), other[start..].iter().rev());
+        let end = payloads.iter().map(end_of).min().unwrap_or(0);
+        let mut middles = BTreeMap::<&[u8], IdSet>::new();
+        for (id, payload) in &payloads {
+            middles.entry(&payload[start..payload.len() - end]).or_default().insert(id.0);
+        }
+        let for_all = |bytes| [(bytes, payloads.iter().map(|(id, _)| id.0).collect())];
+        let sections = for_all(&first[..start]).into_iter().chain(middles).chain(for_all(&first[first.len() - end..]));
+        for (bytes, to) in sections.filter(|(bytes, _)| !bytes.is_empty()) {
             match self.sections.last_mut().filter(|last| last.to == to) {
                 Some(last) => last.bytes.extend(bytes),
                 None => self.sections.push(Section { to, bytes: bytes.to_vec() }),

@@ -8,6 +8,7 @@ use super::Sending;
 use super::broadcasts::Scope;
 use super::letters::Takes;
 use crate::frames::Framing;
+use crate::frames::compose::evacuating_issuers;
 use crate::peer::Class;
 
 /// The copies of a fresh order that is for one station, in its first burst and in later ones.
@@ -20,6 +21,7 @@ const ROLL_CALL_MIN: Time = 4 * SECOND;
 const HASTE_MAX: Time = 2_500 * MILLISECOND;
 /// The frames for letters, beside a broadcast.
 const LETTER_FRAMES: usize = 6;
+const BACKLOG_FRAMES: usize = 3;
 /// News of who is present rides on acknowledgments until they take this much of the air.
 const ACKNOWLEDGMENTS_BYTES: usize = 500;
 
@@ -32,6 +34,8 @@ impl Framing<'_> {
             is_fresh = self.note_fresh_orders(sending);
             if self.is_in_haste(sending, is_fresh) || is_fresh {
                 self.add_orders(sending, is_fresh);
+            } else if sending.grant.is_tight && self.owes_evacuation(&sending.peers) {
+                self.add_broadcast(sending, Scope::Orders);
             }
             if !(is_fresh && sending.net.is_lean) {
                 self.add_handshakes(sending);
@@ -44,6 +48,9 @@ impl Framing<'_> {
                 sending.grant.load.make_room(if is_tight { 1 } else { LETTER_FRAMES });
                 let peers = sending.peers.clone();
                 while peers.iter().filter(|&&id| self.add_due_letter(sending, id)).count() > 0 {}
+            }
+            if !is_fresh && (sending.net.is_lean || sending.grant.is_tight) {
+                self.add_backlogs_of_orders(sending);
             }
         }
         if let Some(called) = sending.net.access.plan(self.now, &mut sending.grant).filter(|_| !is_fresh) {
@@ -109,6 +116,24 @@ impl Framing<'_> {
         }
     }
 
+    fn owes_evacuation(&self, stations: &[NodeId]) -> bool {
+        let mut all = stations.iter().filter_map(|id| self.peers[id].exchange.as_ref());
+        all.any(|exchange| !evacuating_issuers(self.replica, &exchange.outbox).is_empty())
+    }
+
+    /// An evacuation is of no use to a station until it has that issuer's earlier orders.
+    fn add_backlogs_of_orders(&mut self, sending: &mut Sending) {
+        sending.grant.load.make_room(BACKLOG_FRAMES);
+        let listeners = self.listeners(sending);
+        for id in sending.peers.clone() {
+            let is_its_own = |framing: &Self, sending: &Sending| {
+                let next = framing.peers[&id].exchange.as_ref().and_then(|it| it.outbox.waiting(Class::Orders).next());
+                next.is_some_and(|key| !framing.audience(sending, &listeners, Class::Orders, key).contains(&id))
+            };
+            while is_its_own(self, sending) && self.owes_evacuation(&[id]) && self.add_due_letter(sending, id) {}
+        }
+    }
+
     /// Each station that is called gets one, as it is about to give up what it has sent. Others do if they asked for haste.
     fn add_acknowledgments(&mut self, sending: &mut Sending, called: &[NodeId]) {
         let before = sending.grant.load.air_bytes();
@@ -118,7 +143,7 @@ impl Framing<'_> {
             };
             let is_due = match called.contains(&id) {
                 // It then says all its receipts again, which costs less.
-                true if sending.net.is_lean && sending.net.access.is_watched(self.now, id) => false,
+                true if sending.net.is_lean && sending.net.access.has_only_receipts(self.now, id) => false,
                 true => session.ack_due().is_some() || !(sending.net.is_lean || session.is_all_confirmed()),
                 false => !sending.net.is_lean && session.ack_due().is_some_and(|due| due < session.heard_at() + SECOND),
             };

@@ -34,6 +34,8 @@ pub(super) enum Takes {
     Nothing,
     Presence,
     Urgent,
+    /// The roster class, with its cards first.
+    Roster,
     /// All but what a broadcast will take, or a spare link would only carry as a second copy.
     Own,
     All,
@@ -184,6 +186,11 @@ impl Framing<'_> {
             let carries = match takes {
                 Takes::Nothing | Takes::Presence => Carries::Nothing,
                 Takes::Urgent => Carries::Urgent,
+                Takes::Roster => {
+                    let mut keys = Vec::from_iter(exchange.outbox.waiting(Class::Roster).take(KEYS_MAX));
+                    keys.sort_by_key(|key| !matches!(key, Key::Advert | Key::Clearing(_) | Key::Card(_)));
+                    Carries::Keys(keys.into_iter().map(|key| (Class::Roster, key)).collect())
+                }
                 Takes::Own => {
                     let lead = exchange.scheduler.shares.choose_lead(|class| own.iter().any(|&(of, _)| of == class));
                     own.sort_by_key(|&(class, key)| (key != Key::Advert, Some(class) != lead));

@@ -41,6 +41,10 @@ impl Framing<'_> {
             sending.net.bulk_at = self.now;
         }
         self.add_handshakes(sending);
+        // Until a move is known above, orders and roll calls have the device in its old crew. So no flood may hold it up.
+        if is_to_caller && is_urgent && is_whole {
+            self.add_letter(sending, caller, Takes::Roster, false);
+        }
         // What is for the other unit is rare, and the caller's could fill every turn.
         let is_starved =
             |id: &&NodeId| **id != caller && self.now - self.letter_at(**id) > 2 * sending.net.access.period();
