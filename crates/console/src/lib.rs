@@ -35,6 +35,7 @@ const FILES: &[(&str, &str)] = files![
     "main.js",
     "maydays.js",
     "news.js",
+    "record.js",
     "sign-in.js",
     "storage.js",
     "taps.js",

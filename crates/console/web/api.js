@@ -45,7 +45,7 @@ async function send(path, request, headers = {}) {
   const authorization = `Bearer ${inBrowser.recall(TOKEN)}`;
   const signal = AbortSignal.timeout(PATIENCE_MS);
   // Relative to the page, which a proxy may serve under any path.
-  const response = await fetch(`.${path}`, { ...request, signal, headers: { ...headers, authorization } });
+  const response = await fetch(`.${path}`, { signal, ...request, headers: { ...headers, authorization } });
   if (response.ok) return response;
   const { error } = await response.json();
   throw error.code === "outcome_unknown" ? new Error(error.message) : new Refusal(error);
@@ -79,6 +79,14 @@ export async function getImage(path, query) {
  * @param {object} order
  */
 export const preview = (order) => call("/v1/commands/preview", { method: "POST", body: JSON.stringify(order) });
+
+/**
+ * It may take any time.
+ * @param {string} path
+ * @param {Record<string, string>} query
+ */
+export const getLongFile = async (path, query) =>
+  (await send(`${path}?${new URLSearchParams(query)}`, { priority: "low", signal: null })).blob();
 
 /**
  * Sets a value, which is safe to do twice.

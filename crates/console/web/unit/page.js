@@ -5,6 +5,7 @@ import { dialog } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtsOf } from "../doubt.js";
 import { Feed } from "../feed.js";
+import { recordButton, recordDialog } from "../record.js";
 import { askToSignOut } from "../sign-in.js";
 import { count, heard, label, lastSeen, reading, tier, whom } from "../words.js";
 import { evacuationsFromAbove } from "./above.js";
@@ -63,6 +64,7 @@ export function unitPage(contact) {
         ),
       ),
       dialog(),
+      recordDialog(),
     ];
   };
 }
@@ -134,6 +136,7 @@ function deviceCard(desk) {
         "footer",
         {},
         button("small", "Send an order…", () => compose(desk, device.name, "notice")),
+        recordButton(desk.contact.status, device.name, { device: device.name }),
         button("small", "Close", () => desk.highlight(undefined)),
       ),
     );

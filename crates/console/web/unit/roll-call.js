@@ -4,6 +4,7 @@ import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote, isWhole } from "../doubt.js";
+import { recordButton } from "../record.js";
 import { ago, count, number, reasonForClearing } from "../words.js";
 import { MOVES_NO_ONE_BACK } from "./compose.js";
 import { People } from "./people.js";
@@ -116,7 +117,13 @@ export function rollCall(desk, picture) {
     h(
       "div.roll-call",
       { key: "call" },
-      h("nav", {}, back, mayCancel && button("small", "Cancel order…", () => askToCancel(call, text, tally?.clears))),
+      h(
+        "nav",
+        {},
+        back,
+        recordButton(desk.contact.status, "this order", { id: call.id }),
+        mayCancel && button("small", "Cancel order…", () => askToCancel(call, text, tally?.clears)),
+      ),
       h("h2", {}, title(call)),
       text && h("p.words", { key: "words", tabindex: 0 }, quoted(text)),
       h("p.note", {}, "From ", quoted(call.issuer), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
