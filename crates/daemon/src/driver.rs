@@ -3,6 +3,7 @@
 mod hosting;
 mod modems;
 mod radio;
+mod room;
 mod socket;
 mod switch;
 
@@ -19,6 +20,7 @@ use echelon_store::StoreError;
 pub use hosting::Hosting;
 pub use modems::{ModemAddress, ModemAddresses, Modems};
 pub use radio::{Radio, is_not_up};
+pub use room::Room;
 pub use switch::Switch;
 use switch::To;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -46,6 +48,7 @@ pub struct Driver {
     messages: UnboundedReceiver<Message>,
     timer: Timer,
     monitor: Monitor,
+    pub room: Room,
     mismatches: MismatchLog,
     waiting: HashMap<RequestId, Responder>,
     unsent: u64,
@@ -74,6 +77,7 @@ impl Driver {
             messages,
             timer: Timer::new()?,
             monitor: Monitor::new(now()),
+            room: Room::default(),
             mismatches: MismatchLog::default(),
             waiting: HashMap::new(),
             unsent: 0,
@@ -92,6 +96,7 @@ impl Driver {
         let mut _first_reader;
         let mut buffer = vec![0; usize::from(u16::MAX)];
         loop {
+            self.room.look_if_due(now());
             if self.monitor.wants_status(now()) {
                 node.handle_request(now(), MONITORS_REQUEST, Request::Status);
             }
@@ -210,6 +215,7 @@ impl Driver {
                 Output::Reply(id, mut reply) => {
                     if let Ok(Reply::Status(status)) = &mut reply {
                         self.modems.describe(status);
+                        status.doubts.extend(self.room.doubt());
                         status.counters.extend(
                             self.counters()
                                 .into_iter()

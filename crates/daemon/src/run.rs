@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::boot::Boot;
-use crate::driver::{Driver, Hosting, ModemAddress, Modems, Radio, Switch, is_not_up};
+use crate::driver::{Driver, Hosting, ModemAddress, Modems, Radio, Room, Switch, is_not_up};
 use crate::folder::{AddressBook, Bound, FolderError, NodeFolder};
 use crate::handle::Handle;
 use crate::http;
@@ -115,6 +115,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     let switch = Switch::new(boot.credentials.node, radio);
     let mut driver =
         Driver::new(switch, modems, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
+    driver.room = Room::on(folder.data());
     driver.hosting = (tier < Tier::Crew).then(|| Hosting::new(boot.clone(), handle.clone()));
     if let Some(address) = awaited {
         tokio::spawn(serve_once_up(address, handle.clone(), token.clone(), tier, map.clone()));
