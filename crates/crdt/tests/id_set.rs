@@ -19,7 +19,9 @@ fn run() -> impl Strategy<Value = Range<u32>> {
 }
 
 fn set() -> impl Strategy<Value = (IdSet, Model)> {
-    vec(run(), 0..8).prop_map(|runs| (runs.iter().cloned().collect(), runs.into_iter().flatten().collect()))
+    let many_runs = vec((0..300u32, 1..5u32).prop_map(|(start, length)| start..start + length), 20..60);
+    prop_oneof![3 => vec(run(), 0..8), 1 => many_runs]
+        .prop_map(|runs| (runs.iter().cloned().collect(), runs.into_iter().flatten().collect()))
 }
 
 /// Equal sets must have equal runs, or their digests would differ.

@@ -57,6 +57,9 @@ impl FromIterator<u32> for IdSet {
     }
 }
 
+/// Up to this many runs are put in or taken out one by one, each of which moves all that follow. More take one pass.
+const FEW_RUNS: usize = 16;
+
 fn single(id: u32) -> Range<u32> {
     id..id.saturating_add(1)
 }
@@ -143,7 +146,20 @@ impl IdSet {
 
     /// Returns whether any member is new.
     pub fn insert_all(&mut self, other: &Self) -> bool {
-        other.runs().fold(false, |grew, run| self.insert_run(run) | grew)
+        if other.0.len().min(self.0.len()) <= FEW_RUNS {
+            return other.runs().fold(false, |grew, run| self.insert_run(run) | grew);
+        }
+        let first = self.0.partition_point(|&(_, end)| end < other.0[0].0);
+        let ours = Self(self.0.drain(first..).collect());
+        let mut theirs = other.runs().peekable();
+        for run in ours.runs() {
+            while let Some(earlier) = theirs.next_if(|next| next.start < run.start) {
+                self.insert_run(earlier);
+            }
+            self.insert_run(run);
+        }
+        theirs.for_each(|run| _ = self.insert_run(run));
+        self.0[first..] != ours.0[..]
     }
 
     pub fn remove(&mut self, id: u32) {
@@ -161,9 +177,12 @@ impl IdSet {
     }
 
     pub fn minus(&self, other: &Self) -> Self {
-        let mut rest = self.clone();
-        for run in self.runs().flat_map(|run| other.runs_meeting(run)) {
-            rest.remove_run(run);
+        let mut rest = Self::default();
+        for mut run in self.runs() {
+            for met in other.runs_meeting(run.clone()) {
+                rest.insert_run(std::mem::replace(&mut run.start, met.end)..met.start);
+            }
+            rest.insert_run(run);
         }
         rest
     }

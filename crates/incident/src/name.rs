@@ -24,12 +24,18 @@ pub fn fold(text: &str) -> String {
 /// is then found by its own letters, in either case, and a third spelling finds neither.
 pub fn matching<T>(wanted: &str, candidates: impl IntoIterator<Item = (T, impl AsRef<str>)>) -> Vec<T> {
     let (folded, mut spelling) = (fold(wanted), lower(wanted));
-    let alike = candidates.into_iter().filter(|(_, name)| fold(name.as_ref()) == folded);
+    // Folding is slow, and a season has a quarter of a million names. Most are in ASCII, and differ in their last letters.
+    let may_match = |name: &str| !name.is_ascii() || last_letters(name).eq(last_letters(&folded));
+    let alike = candidates.into_iter().filter(|(_, name)| may_match(name.as_ref()) && fold(name.as_ref()) == folded);
     let alike: Vec<_> = alike.map(|(candidate, name)| (candidate, lower(name.as_ref()))).collect();
     if let Some((_, only)) = alike.first().filter(|(_, first)| alike.iter().all(|(_, other)| other == first)) {
         spelling.clone_from(only);
     }
     alike.into_iter().filter(|(_, name)| *name == spelling).map(|(candidate, _)| candidate).collect()
+}
+
+fn last_letters(text: &str) -> impl Iterator<Item = u8> {
+    text.bytes().rev().filter(u8::is_ascii_alphanumeric).map(|letter| letter.to_ascii_lowercase())
 }
 
 /// A name letter for letter, in small letters. No incident has two names for which this is equal.
