@@ -57,3 +57,20 @@ fn an_incident_keeps_its_data_and_runs_in_one_place_at_a_time() {
     node.until("it listens", |_| home.folder("ic").bound().is_some());
     assert_eq!(home.json("orders --stale")["commands"][0]["id"], id);
 }
+
+#[test]
+fn the_record_is_a_sheet_in_which_no_text_is_a_formula_or_else_exact_json_lines() {
+    let home = Incident::empty();
+    let _up = up(&home, "--shape 1x1x1x1 --no-traffic");
+    let text = "=HYPERLINK(\"x\"),\nCañón";
+    assert!(home.command("order evacuate ic --wait").arg(text).output().unwrap().status.success());
+    let sheet = home.ok("record --device d1-s1-c1-u1");
+    assert!(sheet.starts_with("\u{feff}time,what,id,device,text,"), "{sheet}");
+    assert!(sheet.contains(",d1-s1-c1-u1,\"'=HYPERLINK(\"\"x\"\"),\nCañón\",,ic,evacuate,,,s"), "{sheet}");
+
+    let lines = home.ok("record --node d1-s1-c1-u1 --json --from 2025-01-01");
+    let shown: serde_json::Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
+    assert_eq!([&shown["what"], &shown["text"]], ["shown", text]);
+    home.refused("record --node d1-s1", "keeps no record");
+    home.refused("record --from yesterday", "no time");
+}

@@ -7,6 +7,7 @@ pub mod faults;
 pub mod inbox;
 pub mod maydays;
 pub mod pictures;
+pub mod record;
 pub mod shown;
 mod stays;
 mod thefts;
@@ -92,6 +93,7 @@ pub struct Facts {
     pub commands: commands::Commands,
     pub maydays: maydays::Maydays,
     pub pictures: pictures::Pictures,
+    pub records: record::Records,
     /// These three are by node.
     pub inboxes: Vec<inbox::Inbox>,
     pub moves: Vec<Vec<Write<NodeId>>>,
@@ -125,6 +127,7 @@ impl Facts {
             commands: commands::Commands::default(),
             maydays: maydays::Maydays::default(),
             pictures: pictures::Pictures::default(),
+            records: record::Records::default(),
             inboxes: vec![inbox::Inbox::default(); nodes],
             moves: vec![Vec::new(); nodes],
             capabilities: vec![Vec::new(); nodes],
@@ -161,7 +164,10 @@ impl Facts {
             Entry::Read { node, sent_us, request, outcome: Outcome::Reply(reply) } => {
                 self.take_reply(self.read(node, *sent_us)?, request, reply, findings)?;
             }
-            Entry::Read { .. } | Entry::Clock { .. } => {}
+            Entry::Read { .. } => {}
+            Entry::Clock { node: name, offset_s } => {
+                self.records.clocks.entry(node(name)?).or_default().push((at, *offset_s))
+            }
             Entry::RollCall(change) => {
                 self.commands.roll_call(&self.setup, self.read(&change.node, change.sent_us)?, change, findings);
             }
@@ -249,6 +255,7 @@ impl Facts {
                 self.maydays.list(setup, &self.events, (read, unit), list, findings);
             }
             (Request::Units, Reply::Units(list)) => self.units.note(setup, read, list, findings),
+            (Request::Record(query), Reply::Record(page)) => self.records.page(setup, read, query, page)?,
             (Request::Revisions(_), _) => {}
             _ => return Err(HistoryError(format!("the reply of {} is not one to {request:?}", setup.shown(read)))),
         }

@@ -12,6 +12,7 @@ mod names;
 mod positions;
 mod presence;
 mod readiness;
+mod record;
 mod rejoin;
 mod roll_call;
 mod roster;
@@ -73,6 +74,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     tree::judge(truth, findings);
     units::judge(truth, findings);
     thefts::judge(truth, findings);
+    record::judge(truth.facts, findings);
 
     critical::judge(truth, findings, report);
     telemetry::judge(truth, findings, report);

@@ -9,10 +9,10 @@ mod index;
 mod noting;
 mod search;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use echelon_crdt::{IdSet, Incarnation, MILLISECOND, Time};
+use echelon_crdt::{CommandId, IdSet, Incarnation, MILLISECOND, Time};
 use echelon_incident::Tier;
 use echelon_incident::layout::layouts;
 pub use facts::{Fact, GapCause, Noted, Subject, WallMs};
@@ -97,6 +97,8 @@ pub struct Recorder {
     drafted: Range<u64>,
     /// Those of the batch that has just been saved, which the writes are about to note again.
     echoes: Vec<Noted>,
+    /// For each order, those whom this start has given a line with its words.
+    targeted: BTreeMap<CommandId, IdSet>,
     in_contact: IdSet,
     /// The time of the last entry that the disk had at the start.
     resumed_from: WallMs,
@@ -126,6 +128,7 @@ impl Recorder {
             out: None,
             drafted: 0..0,
             echoes: Vec::new(),
+            targeted: BTreeMap::new(),
             in_contact: IdSet::default(),
             resumed_from: WallMs::MIN,
             is_disk_known_old: false,
@@ -172,7 +175,8 @@ impl Recorder {
     pub fn note(&mut self, now: Time, fact: Fact, nodes: &IdSet) {
         let is_echo = |echo: &Noted| echo.fact == fact && echo.nodes.meets(nodes);
         if let Some(place) = self.echoes.iter().position(is_echo) {
-            return drop(self.echoes.swap_remove(place));
+            let rest = nodes.minus(&self.echoes.swap_remove(place).nodes);
+            return self.note(now, fact, &rest);
         }
         if nodes.is_empty() && !fact.is_caveat() {
             return;

@@ -83,7 +83,7 @@ fn what(fact: &Fact, is_of_unit: bool) -> Recorded {
         Fact::Receipt(_, Receipts::APPLIED) => Recorded::Received,
         Fact::Receipt(_, Receipts::ENDED) => Recorded::CancellationReceived,
         Fact::Receipt(_, Receipts::OVERRULED) => Recorded::Overruled,
-        Fact::Receipt(_, Receipts::LATE) => Recorded::NotTargeted,
+        Fact::Receipt(_, Receipts::LATE | Receipts::OUTSIDE) => Recorded::NotTargeted,
         Fact::Receipt(..) => Recorded::ShownUnsaved,
         Fact::Answer { is_unable: true, .. } => Recorded::Unable,
         Fact::Answer { .. } => Recorded::Accepted,

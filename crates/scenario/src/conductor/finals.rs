@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use echelon_api::{Command, CommandsQuery, CursorQuery, EventsQuery, Reply, Request, RollCallQuery, UnitQuery};
+use echelon_api::{
+    Command, CommandsQuery, CursorQuery, EventsQuery, RecordQuery, Reply, Request, RollCallQuery, UnitQuery,
+};
 use echelon_checker::may_be_cut_short;
 use echelon_incident::{NodeId, Tier};
 
@@ -15,6 +17,8 @@ const PATIENCE: Micros = 120 * SECOND;
 const SHARE_NODES_AT_ONCE: u32 = 2;
 /// Of all the lists of units together. In a larger incident, only a share of the nodes give theirs.
 const UNIT_ROWS_MAX: u64 = 5_000_000;
+/// In a larger incident a unit's record has millions of lines, so only those of its first strike team are read.
+const WHOLE_RECORDS_NODES_MAX: u32 = 1_000;
 
 #[derive(Default)]
 pub(super) struct Finals {
@@ -88,10 +92,15 @@ impl Conductor {
         if changes_tree && (tree.is_post(node) || u64::from(node.0).is_multiple_of(stride)) {
             reads.push_back(Request::Units);
         }
+        let record = (tree.is_device(node) || tree.tier(node) <= Tier::Division).then(|| {
+            let is_long = tree.is_unit(node) && tree.node_count() > WHOLE_RECORDS_NODES_MAX;
+            let teams = if is_long { tree.below(tree.scope(node), Tier::Strike) } else { Vec::new() };
+            Request::Record(RecordQuery { unit: teams.first().map(|&team| self.name(team)), ..RecordQuery::default() })
+        });
         // While `ic` lives, the deputy is owed no telemetry, and only some critical events.
         if Some(node) == tree.deputy() {
             reads.retain(|read| !matches!(read, Request::Positions(_) | Request::Summary(_)));
-            return reads.into_iter().chain(issued.into_iter().map(roll_call)).collect();
+            return reads.into_iter().chain(issued.into_iter().map(roll_call)).chain(record).collect();
         }
         let above = tree.lineage(self.whereabouts().unit(node)).skip(1);
         let below = tree.children(node).into_iter().filter(|&child| tree.is_unit(child));
@@ -103,6 +112,7 @@ impl Conductor {
         }
         reads.extend(issued.into_iter().map(roll_call));
         reads.push_back(Request::Events(EventsQuery::default()));
+        reads.extend(record);
         reads
     }
 
@@ -128,6 +138,11 @@ impl Conductor {
                 if may_be_cut_short(page) && query.after.as_ref() != Some(&page.next) =>
             {
                 vec![Request::Inbox(CursorQuery { after: Some(page.next.clone()), wait: None })]
+            }
+            (Request::Record(query), Outcome::Reply(Reply::Record(page)))
+                if page.next.is_some() && page.next != query.after =>
+            {
+                vec![Request::Record(RecordQuery { after: page.next.clone(), ..query.clone() })]
             }
             (_, Outcome::Reply(Reply::Commands(list))) => {
                 let others = list.commands.iter().filter(|command| self.has_second_opinion(node, command));

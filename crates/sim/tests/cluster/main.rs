@@ -57,6 +57,7 @@ mod presence;
 mod presence_outages;
 mod readings;
 mod reassignments;
+mod record;
 mod regressions;
 mod repeats;
 mod revoke;

@@ -39,7 +39,7 @@ pub struct Wording {
 pub enum Fact {
     /// About its target.
     Order(Arc<Wording>),
-    /// They are on this one of the issuer's lists.
+    /// They are its targets, or with [`Receipts::MAYBE`] may be.
     Listed(Arc<Wording>, u8),
     /// They stand on this rung of its receipts.
     Receipt(CommandId, u8),
@@ -145,7 +145,7 @@ layouts! { Stored:
 
 impl Wording {
     pub fn new(id: CommandId, action: &Action, text: &str, expires_s: Option<u32>) -> Arc<Self> {
-        let (is_evacuation, to) = (*action == Action::Evacuate, action.destination());
+        let (is_evacuation, to) = (action.is_evacuation(), action.destination());
         Arc::new(Self { id, is_evacuation, to, expires_s, text: text.to_owned() })
     }
 
@@ -183,10 +183,13 @@ impl Fact {
     /// `None` for a rung that only the protocol cares about, and for a list whose order has yet to come.
     pub fn of_rung(id: CommandId, rung: u8, entry: Option<&Entry>) -> Option<Self> {
         match rung {
-            Receipts::LISTED | Receipts::MAYBE => Some(Self::Listed(Wording::of(id, entry?)?, rung)),
-            Receipts::APPLIED | Receipts::ENDED | Receipts::OVERRULED | Receipts::LATE | Receipts::SHOWN => {
-                Some(Self::Receipt(id, rung))
-            }
+            Receipts::MAYBE => Some(Self::Listed(Wording::of(id, entry?)?, rung)),
+            Receipts::APPLIED
+            | Receipts::ENDED
+            | Receipts::OVERRULED
+            | Receipts::LATE
+            | Receipts::OUTSIDE
+            | Receipts::SHOWN => Some(Self::Receipt(id, rung)),
             _ => Some(Self::Answer { id, is_unable: Receipts::answer_on(rung)?, text: String::new() }),
         }
     }

@@ -12,43 +12,68 @@ use crate::{DiskError, Write};
 
 type Facts = Vec<(Fact, IdSet)>;
 
-/// What `after` has that `before` lacked.
-fn news_of_command(replica: &Replica, id: CommandId, before: Option<&Entry>, after: &Entry) -> Facts {
-    let (target, mut facts) = (after.header.target, Facts::new());
-    let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
-    if before.is_none_or(|before| before.body.is_none())
-        && let Some(order) = Wording::of(id, after)
-    {
-        facts.push((Fact::Order(order.clone()), IdSet::of(target.0)));
-        facts.extend(Receipts::LISTS.map(|list| (Fact::Listed(order.clone(), list), rung(list))));
-    }
-    if let Some(cancel) = after.cancel.as_ref().filter(|_| before.is_none_or(|before| before.cancel.is_none())) {
-        let concerned = IdSet::union(Receipts::MAY_HAVE.map(rung).into_iter().chain([IdSet::of(target.0)]));
-        facts.push((Fact::Cancelled { id, target, by: cancel.by }, concerned));
-    }
-    facts
+/// Those that an order is for by this node's roster. No list names them all: `ic` keeps none for an order to everyone, and a
+/// division gets only part of another's.
+fn bound_here(replica: &Replica, id: CommandId, entry: &Entry) -> IdSet {
+    let leaving = (!replica.tree().leaving().is_empty()).then(|| replica.leaving_under(id, entry));
+    let (all, me) =
+        (IdSet::union(leaving.into_iter().chain([replica.bound_by(id, entry)])), replica.own_interest().tops()[0]);
+    if replica.tree().is_post(me) { all } else { all.intersection(&replica.placed_in(me)) }
 }
 
-/// What a unit's own writes will be noted as, once they take effect.
-fn news_of_writes(replica: &Replica, effects: &[Effect]) -> Facts {
-    let (mut facts, mut last_entry) = (Facts::new(), None);
-    for effect in effects {
-        match effect {
-            Effect::Command(id, entry) => {
-                facts.append(&mut news_of_command(replica, *id, replica.commands().get(id), entry));
-                last_entry = Some((id, entry));
-            }
-            Effect::Listed(id, devices) => {
-                let entry = last_entry.filter(|&(last, _)| last == id).map(|(_, entry)| entry);
-                facts.extend(Fact::of_rung(*id, Receipts::LISTED, entry).map(|fact| (fact, devices.clone())));
-            }
-            Effect::Clearing(id, clearing) => facts.push((Fact::of_clearing(*id, clearing), IdSet::of(id.device().0))),
-            Effect::Amendment(amendment) => facts.extend(Fact::of_amendment(amendment)),
-            Effect::TreeChange(change) => facts.extend(Fact::of_tree_change(change)),
-            _ => {}
-        }
+impl Recorder {
+    /// For those of these devices that have no such line yet.
+    fn target(&mut self, id: CommandId, entry: Option<&Entry>, devices: &IdSet) -> Option<(Fact, IdSet)> {
+        let new = self.targeted.get(&id).map_or_else(|| devices.clone(), |known| devices.minus(known));
+        let order = Wording::of(id, entry.filter(|_| !new.is_empty())?)?;
+        self.targeted.entry(id).or_default().insert_all(&new);
+        Some((Fact::Listed(order, Receipts::LISTED), new))
     }
-    facts
+
+    /// What `after` has that `before` lacked.
+    fn news_of_command(&mut self, replica: &Replica, id: CommandId, before: Option<&Entry>, after: &Entry) -> Facts {
+        let (named, mut facts) = (|| after.targets().map(|target| target.0).collect(), Facts::new());
+        let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
+        // One that comes after its end was not for today's members.
+        let bound = || if after.expired { IdSet::default() } else { bound_here(replica, id, after) };
+        if before.is_none_or(|before| before.body.is_none())
+            && let Some(order) = Wording::of(id, after)
+        {
+            let (mut sure, mut unsure) = (rung(Receipts::APPLIED), rung(Receipts::MAYBE));
+            let list = if after.area().is_some() { &mut unsure } else { &mut sure };
+            list.insert_all(&IdSet::union([bound(), rung(Receipts::LISTED)]));
+            facts.push((Fact::Order(order.clone()), named()));
+            facts.extend(self.target(id, Some(after), &sure));
+            facts.push((Fact::Listed(order, Receipts::MAYBE), unsure));
+        }
+        if let Some(cancel) = after.cancel.as_ref().filter(|_| before.is_none_or(|before| before.cancel.is_none())) {
+            let targeted = self.targeted.get(&id).cloned().unwrap_or_else(bound);
+            let concerned = IdSet::union(Receipts::MAY_HAVE.map(rung).into_iter().chain([named(), targeted]));
+            facts.push((Fact::Cancelled { id, target: after.header.target, by: cancel.by }, concerned));
+        }
+        facts
+    }
+
+    /// What a unit's own writes will be noted as, once they take effect.
+    fn news_of_writes(&mut self, replica: &Replica, effects: &[Effect]) -> Facts {
+        let mut facts = Facts::new();
+        for effect in effects {
+            match effect {
+                Effect::Command(id, entry) => {
+                    facts.append(&mut self.news_of_command(replica, *id, replica.commands().get(id), entry))
+                }
+                Effect::Clearing(id, clearing) => {
+                    facts.push((Fact::of_clearing(*id, clearing), IdSet::of(id.device().0)))
+                }
+                Effect::Amendment(amendment) => facts.extend(Fact::of_amendment(amendment)),
+                Effect::TreeChange(change) => facts.extend(Fact::of_tree_change(change)),
+                _ => {}
+            }
+        }
+        // A refused order's id is given out again, and a saved one's targets are noted again.
+        facts.iter().filter_map(|(fact, _)| fact.wording()).for_each(|order| _ = self.targeted.remove(&order.id));
+        facts
+    }
 }
 
 impl Saver {
@@ -85,7 +110,7 @@ impl Saver {
     /// The replica has just joined a part of the command.
     pub fn note_command(&mut self, now: Time, replica: &Replica, id: CommandId, before: Option<&Entry>) {
         let Some(recorder) = self.units_recorder() else { return };
-        for (fact, nodes) in news_of_command(replica, id, before, &replica.commands()[&id]) {
+        for (fact, nodes) in recorder.news_of_command(replica, id, before, &replica.commands()[&id]) {
             recorder.note(now, fact, &nodes);
         }
     }
@@ -93,7 +118,12 @@ impl Saver {
     /// These are new on the rung.
     pub fn note_receipts(&mut self, now: Time, replica: &Replica, id: CommandId, rung: u8, new: &IdSet) {
         let Some(recorder) = self.units_recorder() else { return };
-        match Fact::of_rung(id, rung, replica.commands().get(&id)) {
+        let entry = replica.commands().get(&id);
+        if rung == Receipts::APPLIED || (rung == Receipts::LISTED && entry.is_some_and(|entry| entry.area().is_none()))
+        {
+            recorder.target(id, entry, new).into_iter().for_each(|(fact, devices)| recorder.note(now, fact, &devices));
+        }
+        match Fact::of_rung(id, rung, entry) {
             // A first answer that comes behind a later one is no news.
             Some(answer @ Fact::Answer { .. }) => {
                 let overtaken = replica.receipts[&id].later_answers().map(|(device, _)| device.0).collect();
@@ -138,6 +168,9 @@ impl Saving<'_> {
     /// At every tick.
     pub fn note_contacts(&mut self) {
         let Some(recorder) = self.saver.units_recorder() else { return };
+        if recorder.targeted.len() > self.replica.commands().len() {
+            recorder.targeted.retain(|id, _| self.replica.commands().contains_key(id));
+        }
         let now_in_contact = self.replica.in_contact();
         if now_in_contact != recorder.in_contact {
             let before = std::mem::take(&mut recorder.in_contact);
@@ -158,7 +191,11 @@ impl Saving<'_> {
         if *has_held_back {
             recorder.hold_back();
         } else {
-            let own = if recorder.is_of_device { Facts::new() } else { news_of_writes(self.replica, &draft.effects) };
+            let own = if recorder.is_of_device {
+                Facts::new()
+            } else {
+                recorder.news_of_writes(self.replica, &draft.effects)
+            };
             writes = recorder.write(self.now, own, inbox);
         }
         if !(is_awaited || *has_held_back || *is_failing) {
