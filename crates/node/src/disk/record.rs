@@ -211,7 +211,7 @@ impl Recorder {
         self.unsaved.iter().filter(|entry| !self.drafted.contains(&entry.number))
     }
 
-    /// The rows for a batch that has the rest of the replica, and the writes that `own` tells of.
+    /// The rows for a batch that has the writes that `own` tells of.
     fn write(&mut self, now: Time, own: Vec<(Fact, IdSet)>, inbox: u64) -> Vec<Write> {
         let first = self.next;
         self.out = Some(Head { next: first, ..self.head });

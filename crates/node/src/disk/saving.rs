@@ -96,7 +96,9 @@ impl Saving<'_> {
         let mut batch = Batch { criticals, ..Batch::default() };
         let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap) } else { Vec::new() };
         writes.append(&mut self.write_lines(&mut batch));
-        let mut record = if is_full { self.write_record(&draft) } else { Vec::new() };
+        if is_full || !self.replica.is_of_device() {
+            writes.append(&mut self.write_record(&draft));
+        }
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
@@ -105,7 +107,6 @@ impl Saving<'_> {
             ledger.incarnation = self.incarnation;
         }
         if is_full {
-            writes.append(&mut record);
             let mut meta = self.saver.meta.clone();
             (meta.clock, meta.ledger) = (self.now, *ledger);
             meta.unsettled = *unsettled;

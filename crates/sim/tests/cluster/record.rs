@@ -128,6 +128,10 @@ fn an_order_is_on_record_though_its_issuer_or_its_target_stops_at_once() {
     assert_eq!(whats(&read(&mut cluster, "ic", json!({"id": id}))), [Order, Targeted, Gap, Targeted, Received]);
     assert_eq!(whats(&read(&mut cluster, DEVICE, json!({}))), [Gap, Gap, Gap, Shown]);
     assert_eq!(gaps(&mut cluster, DEVICE), ["empty_disk", "restart", "undated"]);
+
+    cluster.call("ic", retirement(CREW, true)).unwrap();
+    cluster.restart("ic", StartDisk::Kept);
+    assert!(whats(&read(&mut cluster, "ic", json!({}))).ends_with(&[UnitRetired, Released, Gap]));
 }
 
 #[test]

@@ -180,7 +180,7 @@ impl Saving<'_> {
         }
     }
 
-    /// The record's part of a batch that has the rest of the replica. The index waits for one that no client waits for.
+    /// The record's part of a batch. The index waits for one that no client waits for.
     pub(in crate::disk) fn write_record(&mut self, draft: &OwnWrites) -> Vec<Write> {
         let inbox = self.saver.lines_shown();
         let is_awaited = !draft.acknowledgments.is_empty();
