@@ -40,6 +40,7 @@
 //! | after `Check` | the deputy | status, roster, commands and maydays; roll calls as on any unit |
 //! | after `Check` | every other node | status; roster, positions, commands and maydays of the default unit; the summary of that unit and of each above it; all events, from no cursor until `more` is false; on a device, the whole inbox |
 //! | after `Check` | every unit | the summary of each child unit; the roster of its division; the roll call, with `names`, of each command that it issued, and of each standing one whose reach lies within it; on a crew, its strike team's maydays |
+//! | last of all | each post, division and device | the record, from no cursor until `next` is null. It may be filtered by a unit |
 //!
 //! After a node starts again, its polls of the inbox and events begin again with no cursor, which shows what
 //! survived. Record nothing from a standing poll after `Check`. A poll may rest between replies, at the cost of that
@@ -137,7 +138,7 @@ pub enum Entry {
         node: String,
         failing: bool,
     },
-    /// The node's wall clock is off by this much from now on. No promise depends on it.
+    /// The node's wall clock is off by this much from now on. Only the times in its record depend on it.
     Clock {
         node: String,
         offset_s: i64,
