@@ -235,7 +235,12 @@ impl Turn {
         let is_bulk = fresh[Class::Roster as usize] == Some(now) || exchange.scheduler.repeat_at.is_some();
         if is_bulk {
             let trip = session.estimate().round_trip().unwrap_or(2 * REPEAT_PERIOD);
-            exchange.scheduler.repeat_at = Some(now + REPEAT_PERIOD.max(trip / 3));
+            // On a long link, a summary each second would put off the copies for good.
+            let has_copies = lead == Some(Class::Roster) && fresh[Class::Roster as usize].is_none();
+            let is_awaited = |key| matches!(key, Key::Advert | Key::Message(_));
+            let stands = trip >= LONG_TRIP && !has_copies && exchange.outbox.has_any(Class::Roster, is_awaited);
+            let repeat_at = &mut exchange.scheduler.repeat_at;
+            *repeat_at = repeat_at.filter(|_| stands).or(Some(now + REPEAT_PERIOD.max(trip / 3)));
         }
         let is_lean = lead == Some(Class::Orders) && exchange.presence.due_at + 2 * SECOND > now;
         // The shorter its probes, the sooner the peer learns that an outage is over, and sends its orders.
@@ -342,7 +347,9 @@ impl Exchange {
         Class::ALL.map(|class| {
             let awaited = self.outbox.queued(class).filter(|key| !key.is_periodic());
             let frames = awaited.take(2 * HURRIED_FRAMES_MAX).count().div_ceil(2) as Time;
-            let sooner = (frames > 1).then(|| self.scheduler.sent_at[class as usize] + spacing / frames);
+            let is_unhurried = class == Class::Orders && self.scheduler.orders_since.is_none();
+            let sooner =
+                (frames > 1 && !is_unhurried).then(|| self.scheduler.sent_at[class as usize] + spacing / frames);
             repeats[class as usize].map(|at| sooner.map_or(at, |sooner| at.min(sooner)))
         })
     }

@@ -17,6 +17,8 @@ const PERIOD_TO_DEVICE: Timer = Timer::new(12 * SECOND, 8);
 const PERIOD_ONCE_SETTLED: Timer = Timer::new(2 * SECOND, 3);
 /// On a poor link they would take all the air, so each period is this much longer.
 const POOR_LINK_EXTRA: Time = 20 * SECOND;
+/// On a slow link, summaries would take a quarter of the air from a comparison.
+const CATCHING_UP_EXTRA: Time = 3 * SECOND;
 
 impl Replicating<'_> {
     /// Tells the upstream, or the deputy, how far its rows of the units on our side are whole.
@@ -95,7 +97,15 @@ impl Replicating<'_> {
         let is_poor = |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.estimate().is_poor());
         let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_poor).collect();
         self.each_onward(None, |replica, peer, way, exchange| {
-            let extra = if poor.contains(&peer) { POOR_LINK_EXTRA } else { 0 };
+            let is_catching_up = match way {
+                Way::Up => !exchange.resync.is_current() && !exchange.telemetry.is_crowded(),
+                _ => exchange.resync.is_answering(),
+            };
+            let extra = match () {
+                () if poor.contains(&peer) => POOR_LINK_EXTRA,
+                () if is_catching_up => CATCHING_UP_EXTRA,
+                () => 0,
+            };
             if way == Way::Spare {
                 return false;
             }
