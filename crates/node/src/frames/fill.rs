@@ -23,6 +23,26 @@ const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
 const NOTICE_AWAITED_FOR: Time = 10 * SECOND;
 
 impl Exchange {
+    /// A verdict vouches for its records, so it waits for their acknowledgment. On a frame that has all the rest of them, it need not.
+    fn add_riding_verdicts(&self, sent: &[Sent], payload: &mut Vec<u8>, room_bytes: usize) {
+        let carries = |key: Key, sent: &Sent| match *sent {
+            Sent::Key(_, carried) => carried == key,
+            Sent::Receipts(_, id, rung, ref devices) if key == Key::Receipts(id, rung) => {
+                self.outbox.owed_receipts(id, rung).is_some_and(|owed| owed.minus(devices).is_empty())
+            }
+            _ => false,
+        };
+        let will_have = |key| {
+            !self.is_pending(key) || (!self.outbox.is_in_pieces(key) && sent.iter().any(|sent| carries(key, sent)))
+        };
+        for verdict in self.resync.verdicts_if(will_have) {
+            let bytes = postcard::to_stdvec(&Item::Verdict(verdict)).expect("an item serialises");
+            if payload.len() + bytes.len() <= room_bytes {
+                payload.extend(bytes);
+            }
+        }
+    }
+
     /// No one waits for a header until an order follows it, nor for a unit's copy of an old order, unless it is
     /// more than a notice and someone on its side lacks it.
     fn is_order_awaited(&self, replica: &Replica, now: Time) -> bool {
@@ -127,6 +147,9 @@ impl<'a> Framing<'a> {
         let mut composer = Composer::new(records, exchange, number, turn.may_repeat);
         turn.fill_bytes.into_iter().for_each(|bytes| composer.fix_capacity(bytes - mark.len()));
         report.flatten().into_iter().for_each(|report| composer.add_presence(report));
+        // Frames of given keys may be for a broadcast.
+        let verdict_room =
+            if matches!(turn.carries, Carries::Keys(_)) { 0 } else { turn.fill_bytes.unwrap_or(room_bytes) };
         match turn.carries {
             Carries::Nothing => {}
             Carries::Keys(keys) => _ = composer.add_until_cut(keys),
@@ -142,6 +165,7 @@ impl<'a> Framing<'a> {
             return None;
         }
         payload.splice(..0, mark);
+        exchange.add_riding_verdicts(&token, &mut payload, verdict_room);
         let ask = if turn.is_probe { Ask::Now } else { ask };
         let carried = |class: Class| token.iter().any(|sent| sent.class() == Some(class));
         exchange.scheduler.sent(now, ask, Class::ALL.map(carried));

@@ -20,7 +20,7 @@ use crate::peer::{Cue, Outbox};
 use crate::peer::{DEAD_AFTER, Peer, WATCHED_FOR};
 use crate::period::Timer;
 use crate::replica::{Guests, Interest};
-use crate::wire::{Advert, Section};
+use crate::wire::Advert;
 use echelon_incident::Rank;
 
 /// How long another way must look better before it is taken. When a unit dies, its other children notice at about
@@ -33,6 +33,9 @@ const DETOUR_AFTER_ARRIVAL: Timer = Timer::new(2 * SECOND, 3);
 
 /// A new upstream costs a comparison, so a unit leaves a detour that works only for one that saves more hops than this.
 const HOPS_TO_SAVE: usize = 3;
+
+/// A detour's word follows its own comparison of all that we have brought to its side.
+const TOLD_WITHIN: Timer = Timer::new(30 * SECOND, 8);
 
 /// How long a device's link to its crew may go unconfirmed before any other crew looks better.
 const LOSING_AFTER: Timer = Timer::new(6 * SECOND, 6);
@@ -172,7 +175,6 @@ impl Routing<'_> {
     /// returns to its parent, whose link may keep coming and going, and would then cut every comparison short.
     fn is_first_way(&self, offer: &Offer, direct: Option<&Offer>) -> bool {
         let peer = &self.peers[&offer.via];
-        let can_answer = |advert: &Advert| Section::PICTURE.iter().all(|&section| advert.readiness.can_answer(section));
         !(self.route.first_way_until.is_some_and(|until| self.now >= until)
             || self.is_device
             || offer.is_change
@@ -180,7 +182,7 @@ impl Routing<'_> {
             && offer.is_detour
             && direct.is_some_and(|direct| direct.root == offer.root)
             && peer.is_alive
-            && peer.advert().is_some_and(can_answer)
+            && peer.exchange.as_ref().is_some_and(|with| !with.resync.awaits_mark())
     }
 
     fn review_first_way(&mut self) {
@@ -190,7 +192,7 @@ impl Routing<'_> {
             .filter_map(|(_, peer)| peer.exchange.as_ref().filter(|with| with.resync.is_level()));
         for with in level {
             let is_told = with.advert().is_some_and(|advert| !advert.word.heard.is_empty());
-            let until = if is_told { self.now } else { self.now + DEAD_AFTER.at(with.period) };
+            let until = if is_told { self.now } else { self.now + TOLD_WITHIN.at(with.period) };
             self.route.first_way_until = Some(self.route.first_way_until.map_or(until, |known| known.min(until)));
         }
     }

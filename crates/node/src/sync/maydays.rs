@@ -179,18 +179,22 @@ impl Replicating<'_> {
             self.save_mayday_row(Row::Mayday(id));
         }
         self.changes.push_back(Change::Maydays);
-        // Those below a node that is fetching a flood back mostly have it, and have yet to compare. They lack what was raised
+        // Those below a node that is fetching a flood back mostly have it, unless they are empty too. They lack what was raised
         // since about its start, as they had found no other way by then. A node whose list was full is fetching nothing back:
         // those below have at best the same list, without this one.
         let is_left_to_comparisons = !is_new
             && last_of_full_list.is_none()
             && !self.progress.readiness.can_answer(Section::Roster)
             && self.replica.maydays.is_in_flood(id, self.now);
-        self.spread(
-            source,
-            |replica, side| !is_left_to_comparisons && side.wants_maydays_of(replica, id.device()),
-            |outbox| outbox.owe_mayday(id),
-        );
+        self.each_onward(source, |replica, _, way, to| {
+            let may_have_it = is_left_to_comparisons && to.resync.is_peer_filled() != Some(false);
+            let goes = way == Way::Up
+                || (way == Way::Down && !may_have_it && to.interest.wants_maydays_of(replica, id.device()));
+            if goes {
+                to.outbox.owe_mayday(id);
+            }
+            goes
+        });
         self.compare_with_other_parts(source);
         // Another's is taken into custody only if the sender asks, as one that a comparison finds is seldom urgent.
         if source.is_none() {

@@ -61,11 +61,7 @@ impl Replicating<'_> {
         let left = visits.iter().map(|visit| visit.crew);
         let heir = self.replica.amendments.current_radio(device);
         let about: Vec<NodeId> = left.chain([self.replica.crew_of(device), from, device, heir]).collect();
-        self.spread(
-            source,
-            |replica, side| about.iter().any(|&node| side.wants_roster_of(replica.tree(), node)),
-            |outbox| outbox.mark(Class::Roster, Key::Card(device)),
-        );
+        self.spread_card(device, &about, source);
         if moves {
             self.send_amendments_after(device, from);
             self.send_maydays_after(device, from);

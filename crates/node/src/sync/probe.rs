@@ -16,6 +16,9 @@ pub const ANSWERS_MAX: usize = 32 * PROBES_MAX;
 /// A few times what a probe takes on the air.
 const TRIP_PER_RANGE: Time = 300 * MILLISECOND;
 
+/// The most ranges of a probe that is skipped.
+const SKIPPED_MAX: usize = 4;
+
 /// A long link holds more: one for each time that it takes to send one.
 pub fn probes_max(round_trip: Time) -> usize {
     (PROBES_MAX + (round_trip / (50 * MILLISECOND)) as usize).min(4 * PROBES_MAX)
@@ -71,8 +74,8 @@ impl Probe {
     }
 
     pub fn from_wire(section: Section, leaf: bool, mut start: u64, widths: Vec<(u64, [u8; 4])>) -> Self {
-        let range = |(width, digest)| {
-            let end = start.saturating_add(width);
+        let range = |(width, digest): (u64, _)| {
+            let end = start.saturating_add(width.wrapping_sub(1));
             (std::mem::replace(&mut start, end)..end, digest)
         };
         Self { section, leaf, ranges: widths.into_iter().map(range).collect(), asked_about: Vec::new() }
@@ -83,8 +86,10 @@ impl Probe {
     }
 
     /// Whether asking about each of its few ranges at once would be quicker than waiting for its verdict.
-    pub fn is_worth_skipping(&self, round_trip: Time) -> bool {
-        !self.leaf && (2..=(round_trip / TRIP_PER_RANGE).min(4) as usize).contains(&self.ranges.len())
+    /// `is_dense` is whether most of the ranges around it have differed.
+    pub fn is_worth_skipping(&self, round_trip: Time, is_dense: bool) -> bool {
+        let most = if is_dense { SKIPPED_MAX } else { SKIPPED_MAX.min((round_trip / TRIP_PER_RANGE) as usize) };
+        !self.leaf && (2..=most).contains(&self.ranges.len())
     }
 
     pub fn span(&self) -> Range<u64> {
@@ -92,7 +97,9 @@ impl Probe {
     }
 
     pub fn to_wire(&self, asker: Asker) -> Message {
-        let ranges = self.ranges.iter().map(|(range, digest)| (range.end - range.start, *digest)).collect();
+        // Each width is sent as one more, so that a range which runs to the end takes one byte and not ten.
+        let width = |range: &Range<u64>| if range.end == u64::MAX { 0 } else { range.end - range.start + 1 };
+        let ranges = self.ranges.iter().map(|(range, digest)| (width(range), *digest)).collect();
         Message::Probe { section: self.section, leaf: self.leaf, from: self.span().start, ranges, asker }
     }
 

@@ -100,6 +100,7 @@ impl Replicating<'_> {
                     self.confirm_in_time(id, peer);
                 }
             }
+            Item::Verdict(verdict) => self.receive_verdict(peer, verdict),
             Item::Confirmation(id) => self.receive_confirmation(id),
             Item::Start { id, track, is_unnamed } => {
                 self.saver.note_naming(self.now, id, is_unnamed);

@@ -16,6 +16,7 @@ pub(super) const MANY_STARTS: usize = 16;
 impl Replicating<'_> {
     /// Gives a new upstream every device's newest state, and then the recent events behind it.
     pub(super) fn introduce_to(&mut self, id: NodeId) {
+        self.drop_inherited_roster(id);
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         // A move must not wait for a comparison, or the device would seem to have vanished from its old crew.
         if self.incident.tree.tier(self.me) > Tier::Division {

@@ -10,6 +10,7 @@ mod answering;
 mod early;
 mod gifts;
 mod machine;
+mod refill;
 mod sections;
 mod stall;
 
@@ -107,6 +108,7 @@ impl Replicating<'_> {
     pub fn drive_round(&mut self, id: NodeId) {
         self.ask_again_if_stalled(id);
         let reaches_post = self.is_device && self.all_upstreams_reach_a_post();
+        let is_gathering = self.is_gathering(id);
         let Some(Peer { is_upstream: true, is_alive: true, exchange: Some(exchange), .. }) = self.peers.get_mut(&id)
         else {
             return;
@@ -118,6 +120,7 @@ impl Replicating<'_> {
             round_trip: estimate.and_then(|estimate| estimate.round_trip()).unwrap_or(0),
             is_side_changing: self.route.is_stale,
             is_busy: has_backlog || exchange.is_on_busy_net() || estimate.is_some_and(|estimate| estimate.is_lossy()),
+            is_gathering,
             reaches_post,
         };
         let (side, is_filled) = (&self.route.interest, self.saver.meta.filled);
@@ -127,9 +130,22 @@ impl Replicating<'_> {
         });
         for step in steps {
             match step {
-                Step::Began => self.counters.resync_rounds += 1,
+                Step::Began => {
+                    self.counters.resync_rounds += 1;
+                    self.ask_for_dates_at_once(id);
+                }
                 Step::Informed | Step::Level | Step::Current => self.changes.push_back(Change::Level),
                 Step::Compared(section) => self.changes.push_back(Change::Compared(section, id)),
+            }
+        }
+    }
+
+    /// A start knows no ages, and need not search for that difference.
+    fn ask_for_dates_at_once(&mut self, id: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(id).filter(|_| !self.progress.ready) else { return };
+        for record in shared(self.replica, &self.route.interest, None, Section::Orders, 0..u64::MAX) {
+            if matches!(record.key, Key::Dates(..)) {
+                exchange.outbox.mark(Class::Roster, record.key);
             }
         }
     }
@@ -152,17 +168,17 @@ impl Replicating<'_> {
         }
     }
 
-    fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {
+    pub(super) fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let difference = exchange.with_resync(|resync, exchange| {
             let (side, link) = (&self.route.interest, Some(exchange.carriage()));
             resync.take_verdict(verdict, |section, places| shared(self.replica, side, link, section, places))
         });
         let Some(Difference { section, is_early, mut lacked }) = difference else { return };
-        lacked.retain(|&(key, _)| !is_early || self.goes_up_early(key));
+        lacked.retain(|&(key, _)| !is_early || self.goes_up_early(id, key));
         let (lacked, disowned) = self.sort_lacked(id, lacked);
         let mut lacked: Vec<Key> = lacked.into_iter().flat_map(|key| self.spell_out(id, key)).collect();
-        lacked.retain(|&key| !is_early || self.goes_up_early(key));
+        lacked.retain(|&key| !is_early || self.goes_up_early(id, key));
         lacked.iter().for_each(|&key| self.repair(id, key));
         lacked.retain(|_| rules(section).makes_level);
         self.ask_after_sweeps(id, &lacked);

@@ -420,6 +420,8 @@ pub enum Item {
         id: TreeChangeId,
         nodes: IdSet,
     },
+    /// A copy that rides on the last of the records that it vouches for. It follows as a message too.
+    Verdict(Verdict),
 }
 
 /// On disk and under its signature, a command's text is plain.

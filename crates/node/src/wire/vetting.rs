@@ -85,7 +85,7 @@ impl Item {
             Self::Card { device, card, .. } => {
                 tree.is_device(*device) && card.fits(tree) && card.has_capabilities_within(catalogue.capabilities.len())
             }
-            Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack => true,
+            Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack | Self::Verdict(_) => true,
             Self::Presence(report) => report.sets().all(are_devices),
             Self::Watermark { units, .. } => are_units(units),
             Self::Summary { unit, totals, .. } => {
@@ -113,7 +113,9 @@ impl Item {
                     && (from_unit || *signed != Signed::Nothing)
             }
             _ if from_unit => true,
-            Self::Sweep { .. } | Self::Amendment(_) | Self::TreeChange { .. } | Self::HeldBack => true,
+            Self::Sweep { .. } | Self::Amendment(_) | Self::TreeChange { .. } | Self::HeldBack | Self::Verdict(_) => {
+                true
+            }
             // Of its team-mates' maydays it is believed only in what a unit signed.
             Self::Mayday { .. } | Self::Clearing { .. } => true,
             Self::MaydayAges { first, ages, .. } => ages.is_empty() || first.device() == sender,

@@ -3,7 +3,7 @@
 use crate::criticals::garble;
 use crate::maydays::critical;
 use crate::support::*;
-use echelon_api::NewCommand;
+use echelon_api::{NewCommand, Request};
 use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
 
@@ -155,4 +155,36 @@ fn a_mover_s_card_goes_up_with_its_first_maydays_only() {
         sent.iter().filter(|sent| (sent.from, sent.to) == ends).map(|sent| sent.bytes.len()).sum::<usize>()
     });
     assert!(moved < stayed + 2_000, "{moved} B against {stayed}");
+}
+
+/// No card takes less on the air.
+const CARD_BYTES_MIN: u64 = 9;
+
+/// A division of four teams, whose 320 devices each have a card and are then switched off.
+fn with_long_roster() -> Cluster {
+    let mut cluster = Cluster::ready("1x4x2x40", 1);
+    let name = |index: u32| format!("d1-s{}-c{}-u{}", index / 80 + 1, index / 40 % 2 + 1, index % 40 + 1);
+    for device in (0..320).map(name) {
+        cluster.at(&device).call(Request::SetCapabilities([("medic".to_owned(), 1)].into())).unwrap();
+    }
+    cluster.run_for(10 * SECOND);
+    (0..320).for_each(|index| cluster.kill(&name(index)));
+    ["d1", "d1-s1"].into_iter().for_each(|unit| lossless(&mut cluster, unit, 20.0));
+    cluster.run_for(20 * SECOND);
+    cluster
+}
+
+#[test]
+fn an_emptied_unit_takes_the_roster_from_its_children_and_sends_it_to_no_one_who_has_it() {
+    let mut cluster = with_long_roster();
+    let [kept, emptied] = [StartDisk::Kept, StartDisk::Empty].map(|disk| {
+        let air = |cluster: &Cluster| ["d1", "d1-s1"].map(|unit| cluster.air_bytes(unit)[DOWN]);
+        let before = air(&cluster);
+        cluster.restart("d1", disk);
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.at("d1").member("d1-s4-c2-u40").capabilities["medic"], 1);
+        [0, 1].map(|link| air(&cluster)[link] - before[link])
+    });
+    let has_crossed = |link: usize| emptied[link] > kept[link] + 320 * CARD_BYTES_MIN * 3 / 4;
+    assert_eq!([0, 1].map(has_crossed), [false; 2], "{emptied:?} B came down, and {kept:?} to a disk that was kept");
 }

@@ -3,6 +3,7 @@
 use echelon_incident::NodeId;
 
 use super::early::may_have_ended;
+use super::refill::MANY_CARDS;
 use crate::peer::{Class, Key, Part};
 use crate::sync::Replicating;
 use crate::sync::probe::{ANSWERS_MAX, Probe, mark_of};
@@ -35,6 +36,7 @@ impl Replicating<'_> {
     }
 
     fn answer_probe(&mut self, id: NodeId, serial: u32, probe: &Probe) {
+        let is_refilling = self.is_refilling();
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let records = shared(self.replica, &exchange.interest, Some(exchange.carriage()), probe.section, probe.span());
         let (mut verdict, mut owed) = probe.answer(serial, &records);
@@ -43,9 +45,16 @@ impl Replicating<'_> {
             let withheld = owed.extract_if(.., |record| may_have_ended(record.key));
             exchange.resync.marks.owe(probe.section, withheld.map(|record| record.key));
         }
+        let is_of_many_cards = probe.section == Section::Roster && !probe.leaf;
+        if is_of_many_cards && is_refilling && exchange.resync.is_peer_filled() == Some(true) {
+            // It is to send its slice, and not to search for what the others have brought so far.
+            verdict.empty = verdict.differs;
+        }
         let mut awaited = Vec::new();
-        if probe.span().is_empty() {
-            awaited.extend(exchange.outbox.owed(Class::Roster).filter(|key| matches!(key, Key::Card(_))));
+        let cards = || exchange.outbox.owed(Class::Roster).filter(|key| matches!(key, Key::Card(_)));
+        // Further probes would find little but the cards that are on their way.
+        if probe.span().is_empty() || (is_of_many_cards && cards().nth(MANY_CARDS).is_some()) {
+            awaited.extend(cards());
         }
         for record in owed {
             let keys = self.spell_out(id, record.key);

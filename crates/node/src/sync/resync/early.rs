@@ -1,5 +1,7 @@
 //! What crosses a link while its upper node is still catching up.
 
+use echelon_incident::NodeId;
+
 use crate::peer::{Key, Part};
 use crate::sync::Replicating;
 
@@ -10,12 +12,13 @@ pub(super) fn may_have_ended(key: Key) -> bool {
 
 impl Replicating<'_> {
     /// The upstream is about to get the rest from above, where its ends are known too.
-    pub(super) fn goes_up_early(&self, key: Key) -> bool {
+    pub(super) fn goes_up_early(&self, upstream: NodeId, key: Key) -> bool {
         let side = &self.route.interest;
         match key {
             Key::Command(id, Part::Body) => side.has_over(self.replica.tree(), id.issuer()),
             Key::Mayday(id) => side.serves(id.device()),
-            Key::Card(device) | Key::Cleared(device, _) => side.serves(device),
+            Key::Card(device) => side.serves(device) || self.is_in_our_slice(upstream, device),
+            Key::Cleared(device, _) => side.serves(device),
             _ => true,
         }
     }

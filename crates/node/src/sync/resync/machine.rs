@@ -45,6 +45,8 @@ pub struct Conditions {
     pub is_side_changing: bool,
     /// A routine round would find little but a backlog that is already on its way, or the link has no air for one.
     pub is_busy: bool,
+    /// Those below are bringing the roster faster than the upstream could.
+    pub is_gathering: bool,
     /// Whether this is a device whose upstreams all lead to a command post.
     pub reaches_post: bool,
 }
@@ -112,13 +114,15 @@ pub struct Resync {
     /// Whether our side has grown since this round began to compare commands and roster.
     is_wider: bool,
     stall: Stall,
+    /// On an empty disk, until when more of the roster is expected from below.
+    pub gather_until: Option<Time>,
     /// The link's.
     pub period: Period,
 
     // On the upper node.
     /// The probes that have overtaken the advert by which they are to be answered, each with its serial.
     unanswered: Vec<(u32, Asker, Probe)>,
-    is_peer_filled: bool,
+    is_peer_filled: Option<bool>,
     pub marks: OwedMarks,
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
     answers: Vec<(Section, Message, Vec<Key>)>,
@@ -149,6 +153,11 @@ impl Resync {
     /// Whether that was since our side last grew.
     pub fn is_current(&self) -> bool {
         self.is_current
+    }
+
+    /// Whether the upstream has said that it is still catching up itself.
+    pub fn awaits_mark(&self) -> bool {
+        self.round.as_ref().is_some_and(Round::awaits_mark)
     }
 
     /// Whether we have the upstream's commands and roster, though it may not yet have ours.
@@ -236,6 +245,12 @@ impl Resync {
         (self.due, self.is_wider, self.owes_tracks) = (None, false, upstream.is_being_introduced());
         let sections = sections_where(|rules| !(self.owes_tracks && rules.waits_for_introductions));
         self.round = Some(Round::new(now, sections, split));
+    }
+
+    /// While the link is not current: a record has not been pushed, so the roster must be compared after this moment.
+    pub fn compare_roster_again(&mut self) {
+        let round = self.round.as_mut().filter(|round| round.has_begun(Section::Roster));
+        round.into_iter().for_each(|round| round.outdate(&[Section::Roster]));
     }
 
     fn start_by(&mut self, at: Time) {
@@ -335,8 +350,13 @@ impl Resync {
 // On the upper node.
 impl Resync {
     pub fn take_probe(&mut self, serial: u32, asker: Asker, probe: Probe) {
-        self.is_peer_filled |= asker.is_filled;
+        self.is_peer_filled = self.is_peer_filled.max(Some(asker.is_filled));
         self.unanswered.push((serial, asker, probe));
+    }
+
+    /// Whether the peer's disk has ever caught up. `None` until its first probe.
+    pub fn is_peer_filled(&self) -> Option<bool> {
+        self.is_peer_filled
     }
 
     /// A probe that can be answered by this version of the peer's advert, with its serial.
@@ -359,6 +379,16 @@ impl Resync {
             owed.is_empty() && (self.unlisted.is_empty() || !rules(*section).has_clearings)
         };
         self.answers.extract_if(.., is_ready).map(|(_, answer, _)| answer).collect()
+    }
+
+    /// The verdicts that would need wait no longer, if the peer had these records.
+    pub fn verdicts_if(&self, has: impl Fn(Key) -> bool) -> impl Iterator<Item = Verdict> {
+        self.answers.iter().filter_map(move |(_, answer, owed)| match *answer {
+            Message::Verdict(verdict) if self.unlisted.is_empty() && owed.iter().rev().all(|&key| has(key)) => {
+                Some(verdict)
+            }
+            _ => None,
+        })
     }
 
     pub fn answers_waiting(&self) -> usize {

@@ -23,11 +23,13 @@ struct Unasked {
     end: u64,
     /// Whether to split it at once, because it is known or likely to differ.
     split: bool,
+    /// Whether nearly all the ranges beside it differ too.
+    is_dense: bool,
 }
 
 impl Unasked {
     fn new(section: Section, &Range { start, end }: &Range<u64>, split: bool) -> Self {
-        Self { section, start, end, split }
+        Self { section, start, end, split, is_dense: false }
     }
 }
 
@@ -84,6 +86,14 @@ impl Round {
         !self.asked.is_empty() || !self.undated.is_empty() || self.is_mark_due
     }
 
+    pub fn awaits_mark(&self) -> bool {
+        self.proofs.iter().any(Proof::awaits_mark)
+    }
+
+    pub fn has_begun(&self, section: Section) -> bool {
+        !self.unasked.iter().any(|range| range.section == section && (range.start..range.end) == EVERYTHING)
+    }
+
     pub fn compare_picture_again(&mut self) {
         self.finished.retain(|&section| !rules(section).makes_level);
         let again = sections_where(|rules| rules.makes_level).map(|section| Unasked::new(section, &EVERYTHING, false));
@@ -129,7 +139,7 @@ impl Round {
         self.unvouched.retain(|&stream| upstream.owes_stock(stream));
         self.ask_again_if_outdated();
         self.check_marks(conditions, upstream);
-        self.send_probes(conditions.round_trip, upstream);
+        self.send_probes(conditions, upstream);
         let has_ended = |section: &Section| !self.is_open(*section) && !self.finished.contains(section);
         let ended: Vec<Section> = Section::ALL.into_iter().filter(has_ended).collect();
         self.finished.extend(&ended);
@@ -169,17 +179,21 @@ impl Round {
         }
     }
 
-    fn send_probes(&mut self, trip: Time, upstream: &mut impl Upstream) {
+    fn send_probes(&mut self, conditions: &Conditions, upstream: &mut impl Upstream) {
+        let trip = conditions.round_trip;
         loop {
             // The roster has a window of its own, so that it never waits for a backlog of commands.
             let of_roster = self.asked.values().filter(|probe| probe.section == Section::Roster).count();
             let out = |section| if section == Section::Roster { of_roster } else { self.asked.len() };
-            let has_room = |range: &Unasked| out(range.section) < probes_max(trip);
-            let Some(Unasked { section, start, end, split }) = self.unasked.extract_if(.., has_room).next() else {
+            let has_room = |&Unasked { section, .. }: &Unasked| {
+                out(section) < probes_max(trip) && !(conditions.is_gathering && section == Section::Roster)
+            };
+            let Some(Unasked { section, start, end, split, is_dense }) = self.unasked.extract_if(.., has_room).next()
+            else {
                 return;
             };
             let probe = Probe::new(section, start..end, &upstream.shared(section, start..end), split);
-            if split && probe.is_worth_skipping(trip) {
+            if split && probe.is_worth_skipping(trip, is_dense) {
                 self.unasked.extend(probe.ranges().map(|range| Unasked::new(section, range, true)));
             } else {
                 self.asked.insert(upstream.ask(&probe), Box::new(probe));
@@ -209,10 +223,12 @@ impl Round {
         let proof = self.proofs.get_mut(probe.section as usize).filter(|_| verdict.is_early);
         let is_early = proof.map(|proof| proof.is_needed = true).is_some();
         let records = if verdict.differs == 0 { Vec::new() } else { shared(probe.section, probe.span()) };
+        let differing = verdict.differs.count_ones() as usize;
+        let is_dense = differing > 1 && 4 * differing >= 3 * probe.ranges().count();
         let mut lacked = Vec::new();
         for finding in probe.findings(verdict) {
             if !finding.is_final {
-                self.unasked.insert(Unasked::new(probe.section, finding.range, true));
+                self.unasked.insert(Unasked { is_dense, ..Unasked::new(probe.section, finding.range, true) });
                 continue;
             }
             let records = within(&records, finding.range);

@@ -329,3 +329,23 @@ fn an_answer_waits_for_its_records_and_for_clearings_that_the_disk_could_not_lis
     assert_eq!(deliver(&mut resync, card), 0);
     assert_eq!((deliver(&mut resync, clearing), resync.is_answering()), (1, false));
 }
+
+#[test]
+fn a_verdict_may_ride_only_with_all_its_records() {
+    let (mut resync, cards) = (Resync::default(), [1, 2].map(|device| Key::Card(NodeId(device))));
+    let verdict = Verdict { probe: 0, differs: 1, empty: 0, is_early: false };
+    resync.answer_after(Section::Roster, cards.into(), Message::Verdict(verdict));
+    assert_eq!([1, 2].map(|sent| resync.verdicts_if(|key| cards[..sent].contains(&key)).count()), [0, 1]);
+    resync.await_listing(NodeId(1));
+    assert_eq!(resync.verdicts_if(|_| true).count(), 0);
+}
+
+#[test]
+fn a_card_that_was_not_pushed_is_found_before_the_link_is_level() {
+    let mut bench = Bench::empty();
+    bench.settle_only(&[Section::Roster]);
+    bench.link.ours = Records::of(Section::Roster, [9]);
+    bench.resync.compare_roster_again();
+    assert!(!bench.settle_only(&[Section::Orders]).contains(&Step::Level));
+    assert!(bench.settle().contains(&Step::Level) && bench.link.ours == bench.link.theirs);
+}
