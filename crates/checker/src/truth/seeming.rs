@@ -13,17 +13,28 @@ use crate::spans::{NEVER, Spans};
 
 impl Truth<'_> {
     /// The moments at which a device can seem to come into a unit: its former crew is moved in, or it joins one that has been moved out.
+    /// Likewise if its crew joins a team that has been moved out.
     pub fn seemed_in(&self, device: NodeId, unit: NodeId) -> Spans {
         let (chains, placement, mut all) = (self.chains(), self.placements.of(device), Spans::default());
-        if placement.is_fixed || placement.moves.is_empty() {
+        if placement.is_fixed {
             return all;
         }
         let holders = Vec::from_iter(self.units_above(unit).into_iter().chain(self.tree.deputy()));
         let losses = holders.iter().flat_map(|&node| &self.facts.faults.of(node).losses);
         let refills: Spans = losses.map(|loss| (loss.started, loss.started + 1)).collect();
-        for (came, left, crew) in
-            placement.timeline.iter().flat_map(|stay| stay.2.iter().map(|&crew| (stay.0, stay.1, crew)))
-        {
+        for &crew in placement.units.iter().filter(|&&unit| self.tree.is_crew(unit)) {
+            let added = chains.addition(crew).zip(self.tree.home(crew));
+            for (joined, team) in chains.transfers(crew).iter().map(|moved| (moved.call, moved.to)).chain(added) {
+                for left in chains.transfers(team).iter().filter(|left| left.from == unit && left.saved < joined.sent) {
+                    if holders.iter().any(|&node| self.heard_by(team, node, left.saved) > joined.sent) {
+                        all.insert(joined.sent, joined.sent + 1);
+                    }
+                    all = all.or(&refills.within(joined.sent, NEVER));
+                }
+            }
+        }
+        let stays = placement.timeline.iter().filter(|_| !placement.moves.is_empty());
+        for (came, left, crew) in stays.flat_map(|stay| stay.2.iter().map(|&crew| (stay.0, stay.1, crew))) {
             let inside = chains.under(crew, unit, Certainty::Maybe);
             for mover in chains.ever_above(crew) {
                 for moved @ &Transfer { call, saved, .. } in chains.transfers(mover) {

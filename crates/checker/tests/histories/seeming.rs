@@ -2,6 +2,7 @@
 
 use echelon_api::{EntryType, InboxEntry, Reply};
 use echelon_checker::Promise::{CountedOnce, Critical, OnceInOrder};
+use echelon_checker::chart::{Addition, TreeChange};
 use echelon_checker::history::Micros;
 
 use crate::model::{HIDDEN, MOVER, Plot, WITNESS, entry, maydays, s};
@@ -48,6 +49,18 @@ fn a_device_that_joins_a_moved_crew_may_count_in_its_old_team_only_until_the_mov
     let counted_after_move_at = |at| with_move(at, "d2-s2-c1", "d2-s1").counting("d2", s(75), "d2-s2", 5);
     counted_after_move_at(s(60)).passes();
     counted_after_move_at(s(5)).breaks(&[CountedOnce], "counted 5 devices");
+}
+
+#[test]
+fn a_crew_that_joins_a_moved_team_may_count_in_its_old_division_only_until_the_move_is_known() {
+    let counted_after_move_at = |at| {
+        let changes = vec![(at, moving("d2-s2", "d1")), (s(140), TreeChange::AddUnit { unit: "d2-s2-c3".into() })];
+        let additions = vec![Addition { parent: "d2-s2".into(), shape: vec![9] }];
+        let report =
+            History::of(Plot { changes, additions, ..Plot::default() }).counting("ic", s(141), "d2", 12).report();
+        !report.promises[&CountedOnce].examples.iter().any(|it| it.contains("counted 12 devices"))
+    };
+    assert_eq!([s(130), s(75)].map(counted_after_move_at), [true, false]);
 }
 
 #[test]
