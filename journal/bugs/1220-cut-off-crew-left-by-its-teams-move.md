@@ -19,6 +19,13 @@ An evacuation that must reach another division this way also goes up in the clas
 The checker now holds the old chain to such a crew until word of the move can have reached it (`truth/stragglers.rs`). The bench reads the crew's `units` to see when it has saved the move.
 
 ## What failed
+The first version had three faults, which the next 400 seeds showed.
+
+- It held a crew that had since saved a move to another team (11114). A crew is now held only while it may be in the team.
+- A post that had not heard a cut-off team's word moved it again, and its radios then took an evacuation of the division before last (11155). That race was there before, but waiting for
+  old orders made it certain. A node now remembers the units that it had left, and takes no order by those alone.
+- A node that lacked a retirement compared the team's move in another section than its upstream, for ever (11255). A change that is offered again is now answered with every move and retirement that bears on it.
+
 These were weighed, and not built.
 
 | option | why not |
@@ -32,4 +39,4 @@ These were weighed, and not built.
 A team's move is about 4 B longer for each crew, and each crew's word goes to every node. A single radio that is out of its crew's range still goes with its crew, and is `pending` on the new chain alone.
 
 ## Test
-`units::moves::a_crew_that_is_cut_off_as_its_team_saves_a_move_is_still_evacuated_by_the_old_chain`, and the checker's `reshaping::a_crew_stays_pending_on_the_old_chain_until_it_can_have_heard_of_its_teams_move`.
+`units::moves::a_crew_that_is_cut_off_as_its_team_saves_a_move_is_still_evacuated_by_the_old_chain` and the two after it, and the checker's `reshaping::a_crew_stays_pending_on_the_old_chain_until_it_can_have_heard_of_its_teams_move`.

@@ -99,8 +99,8 @@ impl Overlay {
                 (retired.contains(parent.0) && unaware().any(|(_, it)| it.units.contains(parent.0)))
                     || !(retired.contains(unit) || is_known(&held, deputy, parent))
             });
-            overlay.hold_back_crews(of_unit, &told);
         }
+        held.iter().for_each(|it| overlay.hold_back_crews(it, &held, &told));
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
         overlay.children.sort_unstable();
         overlay.also_under.sort_unstable();
@@ -136,18 +136,19 @@ impl Overlay {
         }
     }
 
-    /// For the team that has just been placed. A crew may be cut off from it, and stays in each division that it may believe
-    /// itself to be in until it has saved every move of the team, or is known to have `gone`.
-    fn hold_back_crews(&mut self, held: &[Held], gone: &IdSet) {
-        let Some(&(team, parent)) = self.parents.last() else { return };
-        let given = || held.iter().filter(|it| it.change.is_move()).flat_map(|it| it.change.parents().take(1));
-        for it in held {
-            let is_behind = |crew: NodeId| !it.saved_by.contains(crew.0) && !gone.contains(crew.0);
-            for &(crew, former) in it.change.crews().iter().filter(|&&(crew, _)| is_behind(crew)) {
-                for division in given().chain([former]) {
-                    if division != parent && !self.also_under.contains(&(team, division)) {
-                        self.also_under.push((crew, division));
-                    }
+    /// A crew may be cut off as its team is moved. While it may be in that team, it stays in each division that it may believe
+    /// itself to be in, until it has saved the move or is known to have `gone`.
+    fn hold_back_crews(&mut self, Held { change, saved_by }: &Held, held: &[Held], gone: &IdSet) {
+        let (team, parent_of) = (change.unit, |unit: NodeId| among(&self.parents, unit.0..unit.0 + 1).next());
+        for &(crew, former) in change.crews() {
+            let has_left = || parent_of(crew).is_some_and(|it| it != team) && !self.also_under.contains(&(crew, team));
+            if saved_by.contains(crew.0) || gone.contains(crew.0) || has_left() {
+                continue;
+            }
+            let rivals = held[of_unit(held, team)].iter().filter(|it| it.change.is_move());
+            for division in rivals.flat_map(|it| it.change.parents().take(1)).chain([former]) {
+                if Some(division) != parent_of(team) && !self.also_under.contains(&(team, division)) {
+                    self.also_under.push((crew, division));
                 }
             }
         }

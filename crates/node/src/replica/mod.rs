@@ -79,6 +79,8 @@ pub struct Replica {
     me: NodeId,
     /// On a unit, the earliest that each change can have been made, where this start knows.
     pub tree_changed_at: BTreeMap<TreeChangeId, Time>,
+    /// The units that this one had left, and is under again only as a post has moved it on without knowing that.
+    outgrown: IdSet,
     pub amendments: Amendments,
     cards: PackedMap<Card>,
     /// The crews of the devices that are not in their home crew.
@@ -136,6 +138,7 @@ impl Replica {
             incident,
             me,
             tree_changed_at: BTreeMap::new(),
+            outgrown: IdSet::default(),
             amendments: Amendments::default(),
             cards: PackedMap::default(),
             away: BTreeMap::new(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use echelon_crdt::{CommandId, IdSet, Receipts, SECOND, Time};
-use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId};
+use echelon_incident::{Held, NodeId, Topology, TreeChange, TreeChangeId};
 
 use super::Replicating;
 use super::spread::Way;
@@ -23,6 +23,12 @@ pub(super) fn class_for(side: &Interest, tree: &Topology, change: &TreeChange) -
     }
 }
 
+/// Those whose places decide which sides are near to a change.
+fn units_behind(tree: &Topology, change: &TreeChange) -> IdSet {
+    let retired = change.retirees().into_iter().flat_map(|retirees| retirees.units.iter().map(NodeId));
+    tree.with_all_ever_above(retired.chain(change.crews().iter().map(|&(crew, _)| crew)).chain([change.unit]))
+}
+
 impl Replicating<'_> {
     pub(super) fn receive_tree_change(&mut self, change: &Arc<TreeChange>, made_since: Option<Time>, from: NodeId) {
         let tree = &self.incident.tree;
@@ -31,17 +37,17 @@ impl Replicating<'_> {
             return;
         }
         self.answer_source(Some(from), Key::TreeChange(change.id()), false);
-        // Until the sender knows that a move has been saved, the two ends compare it in different sections.
-        if change.is_move() && tree.change(change.id()).is_some_and(|held| !held.saved_by.is_empty()) && !self.is_device
-        {
-            self.answer_source(Some(from), Key::TreeSaved(change.id()), true);
-        }
-        // The history of a unit elsewhere is not compared, so it goes down in answer to any word of that unit.
-        let is_history = tree.is_spent(change) && !self.is_from_above(Some(from));
-        let later = tree.changes_of(change.unit).filter(|held| is_history || held.supersedes(change));
-        let answers = later.chain(tree.retirements_of(change.unit).filter(|_| is_history)).map(|answer| answer.id());
-        for key in answers.filter(|&id| id != change.id()).flat_map(|id| [Key::TreeChange(id), Key::TreeSaved(id)]) {
-            self.answer_source(Some(from), key, true);
+        // A side that offers what is held here lacks a change, or word of one, that has taken those units elsewhere. The two ends
+        // then compare it in different sections, or in none if it is history.
+        let is_known = tree.change(change.id()).is_some() || tree.is_spent(change);
+        let units =
+            if is_known && !self.is_from_above(Some(from)) { units_behind(tree, change) } else { IdSet::default() };
+        let moves_them = |held: &TreeChange| (held.is_move() || held.retirees().is_some()) && held.changes_any(&units);
+        let others = tree.changes().iter().map(|held| &held.change).take_while(|_| !units.is_empty());
+        let later = tree.changes_of(change.unit).filter(|held| held.supersedes(change));
+        for id in later.chain(others.filter(|held| moves_them(held))).map(|answer| answer.id()) {
+            self.answer_source(Some(from), Key::TreeChange(id), id != change.id());
+            self.answer_source(Some(from), Key::TreeSaved(id), true);
         }
         // An addition may first have come with no age, from its own relay's key.
         let is_fresh = made_since >= Some(self.started_at);
@@ -158,6 +164,7 @@ impl Replicating<'_> {
         } else {
             self.replica.set_tree(after)
         }
+        self.replica.note_outgrown(&before);
         self.note_late_units(outside, made_since);
         if self.is_device && movers.contains(self.me.0) {
             self.doubt_after_move(&bound_before);
@@ -183,9 +190,12 @@ impl Replicating<'_> {
     /// After a batch, and at every tick. Says that this node has saved its retirement, or its own or its team's move.
     pub(super) fn confirm_tree_changes(&mut self) {
         let (tree, me) = (self.replica.tree(), self.me);
-        let is_behind = tree.also_under(me).any(|other| tree.tier(other) < Tier::Strike) && tree.is_crew(me);
-        let all = if is_behind && self.has_given_old_orders() { tree.changes() } else { &[] };
-        let of_team = all.iter().map(|held| &held.change).filter(|change| change.takes_along(me));
+        let is_owed = |change: &&Arc<TreeChange>| {
+            change.takes_along(me)
+                && tree.change(change.id()).is_some_and(|held| held.is_saved() && !held.saved_by.contains(me.0))
+        };
+        let of_team = tree.parents_ever(me).flat_map(|team| tree.changes_of(team)).filter(is_owed);
+        let of_team = of_team.filter(|_| self.has_given_old_orders());
         let has_taken_effect =
             |change: &&Arc<TreeChange>| change.parents().take(1).all(|parent| tree.is_placed(parent));
         let moves = tree.changes_of(me).chain(of_team).filter(has_taken_effect);
@@ -204,6 +214,7 @@ impl Replicating<'_> {
             let entry = &replica.commands()[&id];
             replica.binds(id, entry, radio)
                 && !replica.plainly_binds(id, entry, radio)
+                && !replica.has_outgrown(id, entry, radio)
                 && ![Receipts::APPLIED, Receipts::SHOWN].iter().any(|&rung| replica.has_receipt(id, rung, radio))
         };
         self.progress.ready

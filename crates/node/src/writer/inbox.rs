@@ -115,7 +115,8 @@ impl Drafting<'_> {
         let has_gone = replica.tree().is_retired(self.me) && !replica.leaving().contains(self.me.0);
         let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
         let binds = |id, entry: &Entry| {
-            replica.binds(id, entry, self.me) && !self.own.is_spared(id, entry) && !void.contains(&id) && counts(id)
+            let is_spared = || self.own.is_spared(id, entry) || replica.has_outgrown(id, entry, self.me);
+            replica.binds(id, entry, self.me) && !is_spared() && !void.contains(&id) && counts(id)
         };
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)

@@ -98,6 +98,39 @@ fn a_crew_that_is_cut_off_as_its_team_saves_a_move_is_still_evacuated_by_the_old
 }
 
 #[test]
+fn a_crew_that_has_left_a_team_is_not_held_by_that_teams_move() {
+    let mut cluster = Cluster::changing("3x2x1x1", false, &[], 1);
+    cluster.set_disk_stalled(STRIKE, true);
+    for (unit, parent) in [(STRIKE, "d2"), (CREW, "d3-s1")] {
+        cluster.call("ic", transfer(unit, parent)).unwrap();
+    }
+    await_saved_move(&mut cluster, CREW, "d3-s1");
+    cluster.run_for(20 * SECOND);
+    cluster.kill(CREW);
+    cluster.set_disk_stalled(STRIKE, false);
+    cluster.run_for(20 * SECOND);
+    let id = cluster.at("d1").evacuate("d1");
+    assert_eq!(cluster.at("d1").roll_call(&id).targets, 1);
+}
+
+#[test]
+fn a_second_move_does_not_bring_back_the_orders_of_a_division_that_a_radio_has_left() {
+    let mut cluster = Cluster::changing("3x1x1x1", false, &[], 1);
+    cluster.set_disk_stalled(STRIKE, true);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.run_for(10 * SECOND);
+    cluster.cut(STRIKE);
+    cluster.set_disk_stalled(STRIKE, false);
+    cluster.run_for(MINUTE);
+    let [old, new] = ["d1", "d2"].map(|division| cluster.at(division).evacuate(division));
+    cluster.call("ic", transfer(STRIKE, "d3")).unwrap();
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!([old, new].map(|id| cluster.at(DEVICE).entries_for(&id).len()), [0, 1]);
+    assert!(units_at(&mut cluster, "ic").units.iter().all(|unit| unit.also_under.is_empty()));
+}
+
+#[test]
 fn both_chains_evacuate_a_team_whose_relay_can_not_save_the_move() {
     for is_dead in [true, false] {
         let mut cluster = two_divisions();
