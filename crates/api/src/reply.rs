@@ -43,6 +43,8 @@ pub enum Reply {
     Unit(crate::Unit),
     UnitRetired(crate::UnitRetired),
     Units(crate::Units),
+    Warranted(crate::Unit),
+    Deeds(crate::Deeds),
     Preview(crate::Preview),
     Record(crate::RecordPage),
 }

@@ -69,6 +69,10 @@ pub enum Request {
     RetireUnit { name: String, retirement: Retirement, key: Option<String> },
     /// `GET /v1/units`
     Units,
+    /// `POST /v1/warrants`
+    Warrant(crate::Warrant),
+    /// `GET /v1/units/{name}/deeds`
+    Deeds { name: String, query: crate::DeedsQuery },
     /// `GET /v1/record/lines`
     Record(crate::RecordQuery),
     /// `POST /v1/commands/preview`

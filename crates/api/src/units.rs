@@ -15,9 +15,6 @@ pub struct NewUnit {
     pub tier: Option<String>,
     /// Where its relay is dialled, such as `192.0.2.7:17000`.
     pub address: Option<String>,
-    /// It is the second command post. That is named `ic2`, and has no parent.
-    #[serde(default)]
-    pub deputy: bool,
     /// The unit exists, and is to have a new relay in place of its present one. It takes no parent.
     #[serde(default)]
     pub replace: bool,

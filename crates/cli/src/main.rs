@@ -162,6 +162,13 @@ enum Command {
         "unit retire d1-s1-c2"
     ))]
     Unit(units::UnitVerb),
+    /// Replace or revoke a command post, with authority.key
+    #[command(subcommand, after_help = examples!(
+        "post replace ic --address 192.0.2.8:17000",
+        "post deeds ic --node ic2",
+        "post revoke ic --after 3fa95c01d2e7 --node ic2"
+    ))]
+    Post(verbs::posts::PostVerb),
     /// List the units, and whom each is under
     #[command(after_help = examples!("units", "units d1-s2"))]
     Units(NamedNode),
@@ -242,6 +249,7 @@ impl Command {
             Self::Enrol(args) => enrol::enrol(args),
             Self::Revoke(args) => enrol::revoke(args),
             Self::Unit(verb) => units::unit(verb),
+            Self::Post(verb) => verbs::posts::post(verb),
             Self::Units(node) => units::units(node.into()),
             Self::Capabilities(args) => device::capabilities(args),
         }

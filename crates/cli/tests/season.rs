@@ -7,6 +7,8 @@ mod daily_roster;
 mod ground;
 #[path = "season/single_resources.rs"]
 mod single_resources;
+#[path = "season/stolen_post.rs"]
+mod stolen_post;
 
 use std::fs;
 use std::sync::atomic::Ordering;

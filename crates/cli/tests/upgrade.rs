@@ -381,3 +381,20 @@ fn a_repeated_enrolment_of_an_earlier_release_gives_out_no_key_that_has_died_sin
     let first = answers["keyed"].as_object().unwrap().keys().find(|line| line.starts_with("enrol")).unwrap();
     incident.refused(first, "replaced or revoked since");
 }
+
+#[test]
+fn an_incident_of_a_release_gets_a_deputy_which_commands_it_without_ic() {
+    let (mut incident, answers) = released(include_bytes!("releases/ab17874.tar.gz"));
+    let address = format!("{}:21700", std::net::Ipv4Addr::from_bits(0x7f40_0000 | std::process::id()));
+    UNITS.into_iter().chain([DEVICE]).for_each(|name| incident.start(name));
+    incident.until(&format!("unit add ic2 --deputy --address {address}"), |added| added["unit"] == "ic2");
+    incident.start_with("ic2", incident.command("node incident/nodes/ic2 --api 127.0.0.1:0"));
+    let old = answers["keyed"]["order evacuate ic south --key first-order"]["id"].as_str().unwrap();
+    incident.until(&format!("orders {old} --node ic2"), |roll_call| roll_call["unable"] == json!(["d1-s1-c2-u1"]));
+    incident.until("maydays --node ic2", |list| list["total"] == answers["reads"]["ic"]["maydays"]["total"]);
+
+    incident.stop("ic", Signal::KILL);
+    incident.ok(&format!("order evacuate {DEVICE} north --wait --timeout 120 --node ic2"));
+    incident.ok(&format!("cancel {old} --node ic2"));
+    incident.until(&format!("orders {old} --node {DEVICE}"), |roll_call| roll_call["state"] == "cancelled");
+}

@@ -147,9 +147,13 @@ impl Amendment {
             && self.ban().is_none_or(|ban| tree.has(ban.by))
     }
 
+    pub fn is_under(&self, key: &[u8; 32]) -> bool {
+        crate::is_signed(key, &self.change.signed_bytes(), &self.signature)
+    }
+
     pub fn is_by(&self, incident: &Incident, post: NodeId) -> bool {
         let key = incident.keys.unit(&incident.tree, post);
-        key.is_some_and(|key| key.verify_strict(&self.change.signed_bytes(), &self.signature).is_ok())
+        key.is_some_and(|key| self.is_under(key.as_bytes()))
     }
 
     pub fn is_genuine(&self, incident: &Incident) -> bool {

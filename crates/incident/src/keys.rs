@@ -1,10 +1,13 @@
 //! The incident's authority, the keys that it hands to nodes, and the public half that all nodes hold.
 
+mod warrant;
+
 use std::sync::Arc;
 
 use curve25519_dalek::Scalar;
 use ed25519_dalek::{Digest, Sha512, Signature, Signer, SigningKey, VerifyingKey, hazmat};
 use serde::{Deserialize, Serialize};
+pub use warrant::Deed;
 
 use crate::Topology;
 use crate::layout::{self, Tail, layouts};
@@ -162,6 +165,10 @@ impl Credentials {
         SigningKey::from_bytes(&self.secret)
     }
 
+    pub fn public_key(&self) -> [u8; 32] {
+        self.signing_key().verifying_key().to_bytes()
+    }
+
     /// The X25519 secret for link handshakes.
     pub fn link_secret(&self) -> [u8; 32] {
         self.signing_key().to_scalar_bytes()
@@ -260,7 +267,7 @@ impl PublicKeys {
 
     /// Whether it is the key of a relay that has been replaced. One that is unknown may be a later relay's.
     pub fn is_replaced(&self, tree: &Topology, unit: NodeId, key: &[u8; 32]) -> bool {
-        tree.last_replacement(unit).is_some()
+        (tree.last_replacement(unit).is_some() || tree.was_robbed(unit))
             && self.all_of(tree, unit).any(|known| link_key(&known) == *key)
             && !self.serving_link_keys(tree, unit).contains(key)
     }
@@ -268,7 +275,8 @@ impl PublicKeys {
     /// The keys of the relays that work for a unit. There are several only while replacements are rivals.
     pub fn serving_link_keys(&self, tree: &Topology, unit: NodeId) -> Vec<[u8; 32]> {
         let rivals = tree.serving_replacements(unit).skip(1).filter_map(|rival| rival.link_key());
-        self.unit_link_key(tree, unit).into_iter().chain(rivals).collect()
+        let present = self.unit(tree, unit).filter(|key| !tree.is_revoked_post(unit, key.as_bytes()));
+        present.iter().map(link_key).chain(rivals).collect()
     }
 
     /// The X25519 key with which a unit answers handshakes.
@@ -276,13 +284,11 @@ impl PublicKeys {
         self.unit(tree, unit).as_ref().map(link_key)
     }
 
-    /// The authority speaks for the founders, and either post for the nodes and relays that come later.
+    /// The authority speaks for the founders and the posts, and either post for the nodes and relays that come later.
     pub fn certifies(&self, tree: &Topology, node: NodeId, link_key: &[u8; 32], certificate: &Signature) -> bool {
         let statement = certified(node, link_key);
         if tree.is_spare(node) || tree.is_added(node) {
             self.is_by_post(tree, &statement, certificate)
-        } else if tree.is_deputy(node) && tree.deputy_key().is_none() {
-            self.is_by(tree, tree.top(), &statement, certificate)
         } else {
             let is_new_relay =
                 || tree.is_unit(node) && !tree.is_post(node) && self.is_by_post(tree, &statement, certificate);

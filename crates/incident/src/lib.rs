@@ -28,7 +28,7 @@ pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use channels::Channels;
 pub use deputy::DEPUTY_NAME;
 pub use id_set::IdSet;
-pub use keys::{Authority, Credentials, PublicKeys, RadioSignature, is_signed, mark_test, sign_marked};
+pub use keys::{Authority, Credentials, Deed, PublicKeys, RadioSignature, is_signed, mark_test, sign_marked};
 pub use listings::{Amounts, Listing, Listings};
 pub use nets::{NetSettings, Role};
 pub use ranges::Ranges;
@@ -37,7 +37,7 @@ pub use settings::{Duplex, Radio, SettingError, Settings, within};
 pub use shape::Shape;
 pub use topology::{Held, Rank, Topology};
 pub use tree::{NodeId, Tier, Tree};
-pub use tree_change::{Act, Retirees, TreeChange, TreeChangeId, Version, signature_digest};
+pub use tree_change::{Act, Part, Retirees, TreeChange, TreeChangeId, Version, signature_digest};
 
 /// Everything public about an incident. Every node starts from the same one.
 #[derive(Debug, Clone)]
@@ -91,7 +91,8 @@ impl Incident {
                 && enrolment.is_well_formed(self)
                 && enrolment.is_genuine(self)
         };
-        let is_listed = self.tree.is_listed(credentials.node);
+        let (tree, node) = (&self.tree, credentials.node);
+        let is_listed = tree.is_listed(node) && (!tree.is_deputy(node) || tree.deputy().is_some());
         self.keys.issued(&self.tree, credentials) && credentials.enrolment.as_deref().map_or(is_listed, is_enrolled)
     }
 

@@ -3,7 +3,7 @@
 //! An addition and a retirement stand for good. A unit's parent and its address are *registers*: a change to one names the
 //! changes that its post had seen, and takes their place. So only the present is kept, and two that are both left are in conflict.
 
-use ed25519_dalek::{Signature, Signer, SigningKey};
+use ed25519_dalek::{Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, Decode, Encode, layouts};
@@ -41,6 +41,7 @@ pub enum Act {
         key: [u8; 32],
         /// Their [digests](signature_digest), sorted.
         kept: Vec<[u8; 12]>,
+        part: Part,
     },
     /// A new relay's own word that it is the one that was started, and not the rivals that the change has seen.
     Claim {
@@ -55,6 +56,21 @@ pub struct Bound {
     pub formers: u32,
     /// For a team, each of its crews with each such division.
     pub crews: Vec<(NodeId, NodeId)>,
+}
+
+/// The share of all digests that one list speaks for. A list that is too long for one change goes in several, in any order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    pub fn covers(self, &[a, b, c, d, ..]: &[u8; 12]) -> bool {
+        u32::from_be_bytes([a, b, c, d]).checked_rem(self.count) == Some(self.index)
+    }
 }
 
 /// Those whom a retirement takes.
@@ -96,6 +112,7 @@ enum Signed {}
 
 layouts! { Signed:
     struct Retirees { units: IdSet, devices: IdSet, left: IdSet, gone: bool }
+    struct Part { index: u32, count: u32 }
     struct Version { generation: u32, tag: [u8; 4] }
     enum Act {
         0 = Add { parent: NodeId, name: String, key: [u8; 32], address: Option<String> },
@@ -103,7 +120,7 @@ layouts! { Signed:
         2 = Address { 0: String },
         3 = Retire { 0: Box<Retirees> },
         4 = Replace { key: [u8; 32], salt: [u8; 8], after_theft: bool },
-        5 = Distrust { key: [u8; 32], kept: Vec<[u8; 12]> },
+        5 = Distrust { key: [u8; 32], kept: Vec<[u8; 12]>, part: Part },
         6 = Claim { key: [u8; 32] },
     }
 }
@@ -166,7 +183,15 @@ impl TreeChange {
     pub fn sign(tree: &Topology, unit: NodeId, act: Act, post: &Credentials, mark: &[u8]) -> Self {
         let seen = tree.seen_by(unit, &act);
         let unsigned = Self { unit, by: post.node, act, seen, signature: [0; 64].into() };
-        Self { signature: sign_marked(&post.signing_key(), mark, &unsigned.signed_bytes()), ..unsigned }
+        unsigned.signed_with(&post.signing_key(), mark)
+    }
+
+    pub(crate) fn signed_with(self, key: &SigningKey, mark: &[u8]) -> Self {
+        Self { signature: sign_marked(key, mark, &self.signed_bytes()), ..self }
+    }
+
+    pub fn is_under(&self, key: &[u8; 32]) -> bool {
+        is_signed(key, &self.signed_bytes(), &self.signature)
     }
 
     /// By a unit's relay, over all its rivals in `tree`.
@@ -174,7 +199,7 @@ impl TreeChange {
         let key = relay.verifying_key().to_bytes();
         let seen = tree.rivals_of(unit, &key).map(|rival| rival.version()).take(Self::RIVALS_MAX).collect();
         let unsigned = Self { unit, by: unit, act: Act::Claim { key }, seen, signature: [0; 64].into() };
-        Self { signature: relay.sign(&unsigned.signed_bytes()), ..unsigned }
+        unsigned.signed_with(relay, &[])
     }
 
     fn signed_bytes(&self) -> Vec<u8> {
@@ -237,6 +262,14 @@ impl TreeChange {
         matches!(self.act, Act::Distrust { .. } | Act::Replace { after_theft: true, .. })
     }
 
+    pub fn revokes_post(&self, tree: &Topology) -> bool {
+        tree.is_post(self.unit) && matches!(self.act, Act::Distrust { .. })
+    }
+
+    pub fn gives_post_a_key(&self, tree: &Topology) -> bool {
+        tree.is_post(self.unit) && self.key().is_some()
+    }
+
     pub fn is_replacement(&self) -> bool {
         matches!(self.act, Act::Replace { .. })
     }
@@ -288,9 +321,8 @@ impl TreeChange {
                 && tree.tier(parent).below() == Some(tree.tier(self.unit))
         };
         let fits = match &self.act {
-            // Otherwise one post could give the other a new key.
             Act::Add { parent, name, address, .. } if tree.is_deputy(self.unit) => {
-                let is_first = tree.deputy_key().is_none() && [self.by, *parent] == [tree.top(); 2];
+                let is_first = tree.deputy_key().is_none() && *parent == tree.top();
                 return is_first && name == DEPUTY_NAME && address.iter().all(is_address);
             }
             Act::Add { name, address, .. } => {
@@ -303,8 +335,8 @@ impl TreeChange {
                     && crews.iter().all(|&(crew, division)| is_a(Tier::Crew, crew) && is_a(Tier::Division, division))
             }
             Act::Address(address) => is_address(address),
-            Act::Replace { .. } => !tree.is_post(self.unit),
-            Act::Distrust { kept, .. } => !tree.is_post(self.unit) && kept.is_sorted(),
+            Act::Replace { .. } => true,
+            Act::Distrust { kept, .. } => kept.is_sorted(),
             Act::Claim { .. } => {
                 !tree.is_post(self.unit) && self.by == self.unit && self.seen.len() <= Self::RIVALS_MAX
             }
@@ -326,7 +358,8 @@ impl TreeChange {
         let Incident { tree, keys, .. } = incident;
         let bytes = self.signed_bytes();
         match self.claimant() {
-            Some(key) => tree.replacement_with(self.unit, key).is_some() && is_signed(key, &bytes, &self.signature),
+            Some(key) => tree.replacement_with(self.unit, key).is_some() && self.is_under(key),
+            None if tree.is_post(self.unit) => keys.may_change_post(tree, self, &bytes),
             None => tree.is_post(self.by) && keys.is_by(tree, self.by, &bytes, &self.signature),
         }
     }

@@ -50,7 +50,12 @@ impl Terms {
             is_answer: false,
             node,
             dialled: None,
-            keys: digest(&incident.keys.unit_link_key(&incident.tree, incident.tree.top()).unwrap_or_default()),
+            keys: digest(
+                &incident
+                    .keys
+                    .unit_link_key(&incident.founding.clone().into(), incident.tree.top())
+                    .unwrap_or_default(),
+            ),
             catalogue: digest(&postcard::to_stdvec(&incident.settings.catalogue).expect("a catalogue serialises")),
             whole: digest(&incident.fingerprint()),
         }

@@ -8,6 +8,7 @@ pub mod maydays;
 mod muster;
 pub mod orders;
 pub mod picture;
+pub mod posts;
 pub mod record;
 mod roll_call;
 pub mod units;

@@ -85,19 +85,20 @@ pub struct UnitArgs {
 pub struct RelayArgs {
     /// Where other nodes dial its relay [default: where it was, or a free port if the incident is on loopback]
     #[arg(long, value_name = "HOST:PORT")]
-    address: Option<String>,
+    pub(super) address: Option<String>,
     /// Where its relay listens [default: its address's port]
     #[arg(long, value_name = "IP:PORT", value_parser = parse::listening)]
-    listen: Option<SocketAddr>,
+    pub(super) listen: Option<SocketAddr>,
     /// The folder to make for its relay [default: DIR/nodes/NAME]
     #[arg(long, value_name = "FOLDER")]
-    out: Option<PathBuf>,
+    pub(super) out: Option<PathBuf>,
 }
 
 pub fn unit(verb: UnitVerb) -> Result<()> {
     match verb {
-        UnitVerb::Add { under, tier, deputy, relay, unit } => {
-            add(NewUnit { parent: under, tier, deputy, ..NewUnit::default() }, relay, unit)
+        UnitVerb::Add { deputy: true, relay, unit, .. } => super::posts::add_deputy(&unit.name, relay, &unit.session),
+        UnitVerb::Add { under, tier, relay, unit, .. } => {
+            add(NewUnit { parent: under, tier, ..NewUnit::default() }, relay, unit)
         }
         UnitVerb::Replace { stolen, relay, unit } => {
             add(NewUnit { replace: true, stolen, ..NewUnit::default() }, relay, unit)
@@ -177,7 +178,11 @@ pub(super) fn add_with_folder(
 }
 
 /// A unit on nets may need none. One that is told to listen on a port can be given its address later.
-fn choose_address(shared: &SharedFiles, units: &[Unit], listen: Option<SocketAddr>) -> Result<Option<SocketAddr>> {
+pub(super) fn choose_address(
+    shared: &SharedFiles,
+    units: &[Unit],
+    listen: Option<SocketAddr>,
+) -> Result<Option<SocketAddr>> {
     if let Some(listen) = listen {
         return Ok((listen.port() != 0 && !listen.ip().is_unspecified()).then_some(listen));
     }

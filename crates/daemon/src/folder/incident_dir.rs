@@ -140,6 +140,10 @@ impl IncidentDir {
         &self.path
     }
 
+    pub fn authority(&self) -> &Authority {
+        &self.authority
+    }
+
     pub fn incident(&self) -> &Incident {
         &self.incident
     }

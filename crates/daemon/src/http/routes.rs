@@ -193,6 +193,10 @@ routes! {
     PUT "/v1/units/{id}": ChangeUnit { name: id, key: key, change: body } => OK Unit;
     /// Retire a unit with all that is below it, on a command post
     DELETE "/v1/units/{id}": RetireUnit { name: id, key: key, retirement: query } => OK UnitRetired;
+    /// Add, replace or revoke a command post, by a warrant that the authority's key has signed
+    POST "/v1/warrants": Warrant { 0: body } => OK Warranted;
+    /// All that a command post has signed, on a command post
+    GET "/v1/units/{id}/deeds": Deeds { name: id, query: query } => OK Deeds;
     /// Record that a certificate of this node's TAK gateway is revoked
     POST "/v1/bans": Ban { 0: body } => OK Banned;
     /// The certificates that this node's TAK gateway must shut out

@@ -119,6 +119,8 @@ async fn every_request_survives_the_trip() {
         {"ban": {"certificate": "00112233445566778899aabbccddeeff"}},
         "bans",
         "units",
+        {"warrant": {"warrant": "00ff"}},
+        {"deeds": {"name": id, "query": {"back": 1}}},
         {"add_unit": {"unit": {"unit": id, "parent": "d1"}, "key": "k"}},
         {"change_unit": {"name": id, "change": {"parent": "d2"}}},
         {"retire_unit": {"name": id, "retirement": {"gone": true}}},

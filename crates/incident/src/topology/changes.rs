@@ -16,7 +16,11 @@ impl Topology {
         for Held { change, saved_by } in changes.into_iter().map(Into::into) {
             overlay::join(&mut held, Held { change: self.pool.share(change), saved_by });
         }
-        Self { overlay: Arc::new(Overlay::new(held, self.deputy_id())), ..self.clone() }
+        let mut overlay = Overlay::new(held, self.deputy_id());
+        // An added deputy's new relay starts without the addition.
+        overlay.adds_deputy |=
+            overlay.held.iter().any(|it| self.is_deputy(it.change.unit) && it.change.is_replacement());
+        Self { overlay: Arc::new(overlay), ..self.clone() }
     }
 
     /// `ids` are sorted.
@@ -59,9 +63,9 @@ impl Topology {
         let others = self.chain_of_command(unit).chain(self.spare_neighbours(unit)).map(|unit| unit.0);
         let units = IdSet::union(team.into_iter().chain([others.collect()]));
         let needed = self.changes().iter().map(|it| &it.change).filter(|change| change.changes_any(&units));
-        let mut changes = Vec::from_iter(needed.cloned());
-        // What the deputy has signed can be checked only after its own addition.
-        changes.sort_by_key(|change| self.rank(change.by));
+        let mut changes = Vec::from_iter(needed.filter(|change| !change.revokes_post(self)).cloned());
+        // What a post has signed can be checked only after the warrant for its key.
+        changes.sort_by_key(|change| (!change.gives_post_a_key(self), self.rank(change.by)));
         changes
     }
 }

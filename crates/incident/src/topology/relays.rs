@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ed25519_dalek::Signature;
 
 use super::Topology;
-use crate::{Act, NodeId, TreeChange, signature_digest};
+use crate::{Act, NodeId, Part, TreeChange, signature_digest};
 
 type Key = [u8; 32];
 
@@ -39,7 +39,9 @@ impl Topology {
     }
 
     fn may_serve(&self, relay: &TreeChange) -> bool {
-        relay.key().is_some_and(|key| self.kept_of(relay.unit, key).next().is_none())
+        // The authority numbers a post's relays, so there the last is the only one.
+        !self.is_post(relay.unit)
+            && relay.key().is_some_and(|key| self.kept_of(relay.unit, key).next().is_none())
             && self.replacements(relay.unit).all(|other| other.is_blind_to(relay) && !self.has_ousted(other, relay))
     }
 
@@ -63,16 +65,17 @@ impl Topology {
     }
 
     /// For each post that has found this key stolen, the signatures that it knew of.
-    fn kept_of(&self, unit: NodeId, stolen: &Key) -> impl Iterator<Item = &[[u8; 12]]> {
+    fn kept_of(&self, unit: NodeId, stolen: &Key) -> impl Iterator<Item = (Part, &[[u8; 12]])> {
         self.changes_of(unit).filter_map(move |change| match &change.act {
-            Act::Distrust { key, kept } if key == stolen => Some(kept.as_slice()),
+            Act::Distrust { key, kept, part } if key == stolen => Some((*part, kept.as_slice())),
             _ => None,
         })
     }
 
     fn is_kept(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
-        let mut lists = self.kept_of(unit, key).peekable();
-        lists.peek().is_none() || lists.any(|kept| kept.binary_search(&signature_digest(signature)).is_ok())
+        let mut lists =
+            self.kept_of(unit, key).filter(|(part, _)| part.covers(&signature_digest(signature))).peekable();
+        lists.peek().is_none() || lists.any(|(_, kept)| kept.binary_search(&signature_digest(signature)).is_ok())
     }
 
     /// Whether a signature counts that this key of the unit has made.
@@ -96,6 +99,15 @@ impl Topology {
         let own = self.serving_replacements(unit).find(|change| change.by == post && change.tells_of_theft());
         let others = self.serving_replacements(unit).filter(move |&other| own.is_some_and(|own| own != other));
         others.filter_map(|change| change.key())
+    }
+
+    pub fn is_revoked_post(&self, unit: NodeId, key: &Key) -> bool {
+        self.is_post(unit) && self.kept_of(unit, key).next().is_some()
+    }
+
+    /// Whether every part has come of a list of so many parts.
+    pub fn has_whole_list(&self, unit: NodeId, key: &Key, count: u32) -> bool {
+        (0..count).all(|index| self.kept_of(unit, key).any(|(part, _)| part == Part { index, count }))
     }
 
     pub fn was_robbed(&self, unit: NodeId) -> bool {

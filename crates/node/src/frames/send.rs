@@ -50,10 +50,9 @@ impl Framing<'_> {
     fn send_hello(&mut self, id: NodeId) -> Option<Time> {
         let peer = self.peers.get_mut(&id)?;
         let (due, sent) = peer.hello?;
-        // A radio that knows that it has been retired would only be told so again.
-        if self.replica.amendments.shut_out().contains(self.me.0) {
+        if self.replica.keeps_silent(self.now) {
             self.endpoint.forget(id);
-            return None;
+            return Some(self.now + SECOND);
         }
         if due > self.now {
             return Some(due);

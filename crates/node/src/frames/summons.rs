@@ -44,7 +44,7 @@ impl Framing<'_> {
         (is_silent || self.endpoint.session(device).is_none()).then_some(())?;
         let (_, address): (NodeId, String) = self.saver.get(&Row::HeardAt(device).key()).ok()??;
         let address = Address::udp(RadioId::FIRST, address.parse().ok()?);
-        for news in Vec::from_iter(self.own_particulars().flat_map(postcard::to_stdvec)) {
+        for news in Vec::from_iter(self.proofs().flat_map(postcard::to_stdvec)) {
             self.transmit(self.endpoint.summon_at(device, address, &news));
         }
         self.transmit(echelon_link::Transmit { heard_at: Some(address), ..self.endpoint.beckon(device) });
@@ -53,15 +53,25 @@ impl Framing<'_> {
 
     pub(super) fn summon<'a>(&mut self, node: NodeId, moves: impl Iterator<Item = &'a TreeChange>) {
         let encode = |change: &TreeChange| postcard::to_stdvec(change).expect("a change serialises");
-        for news in Vec::from_iter(self.own_particulars().map(encode).chain(moves.map(encode))) {
+        for news in Vec::from_iter(self.proofs().map(encode).chain(moves.map(encode))) {
             self.endpoint.summon(node, &news).into_iter().for_each(|piece| self.transmit(piece));
         }
+    }
+
+    /// Its particulars, after the warrants that are needed to check them.
+    fn proofs(&self) -> impl Iterator<Item = &TreeChange> {
+        let tree = &self.incident.tree;
+        let has_signed = |&post: &NodeId| post != self.me && self.own_particulars().any(|change| change.by == post);
+        let of_signers = tree.chain_of_command(tree.top()).filter(has_signed).flat_map(|post| tree.changes_of(post));
+        of_signers.map(|change| &**change).filter(|change| change.gives_post_a_key(tree)).chain(self.own_particulars())
     }
 
     /// The changes that give this unit's key and address.
     fn own_particulars(&self) -> impl Iterator<Item = &TreeChange> {
         let tree = &self.incident.tree;
         let own = tree.up_to_host(self.me).flat_map(|unit| tree.changes_of(unit)).map(|change| &**change);
-        own.filter(|change| !change.is_move() && change.retirees().is_none())
+        own.filter(|change| {
+            !change.is_move() && change.retirees().is_none() && !change.revokes_post(&self.incident.tree)
+        })
     }
 }

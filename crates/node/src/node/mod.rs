@@ -112,6 +112,8 @@ impl Node {
             incident,
         };
         node.saver.adopt_catalogue(&node.replica, me)?;
+        node.replicator().review_warrants();
+        node.share_tree();
         node.replicator().adopt_old_maydays();
         node.router().recall_old_ways();
         node.router().choose_neighbours();

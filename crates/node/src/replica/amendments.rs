@@ -1,6 +1,7 @@
 //! Who is on the roster, once devices have been enrolled, replaced and revoked.
 
 mod clashes;
+mod voided;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! A change to the tree gives a node other neighbours, but it may have no link to those yet. So it goes on dialling the old
 //! ones until it hears its parent or that parent's standby, and after that for as long as either end sends up by the link.
 
-use echelon_incident::NodeId;
+use echelon_incident::{Act, NodeId, TreeChange};
 
 use super::Routing;
 use crate::change::Reshaping;
@@ -27,6 +27,7 @@ impl Routing<'_> {
             self.shut_out(change.unit);
             self.incident.tree.hosted_by(change.unit).into_iter().for_each(|unit| self.shut_out(unit));
         }
+        self.follow_revocation(change);
         let side_before = self.route.interest.clone();
         self.retree();
         let (old, new) = (side_before.surroundings(before), self.route.interest.surroundings(&self.incident.tree));
@@ -44,6 +45,21 @@ impl Routing<'_> {
         let (wanted, dialled) = (self.wanted_neighbours(), self.peers.iter().filter(|(_, peer)| peer.is_dialled));
         self.route.old_ways = dialled.map(|(&id, _)| id).filter(|id| !wanted.contains(id)).collect();
         self.choose_neighbours();
+    }
+
+    /// A stolen post can have certified a key for any unit or enrolled radio. So they all dial again, once it is known which
+    /// certificates hold.
+    fn follow_revocation(&mut self, change: &TreeChange) {
+        let (tree, post) = (&self.incident.tree, change.unit);
+        let (Act::Distrust { key, part, .. }, true) = (&change.act, tree.is_post(post)) else { return };
+        let (is_whole, is_out) =
+            (tree.has_whole_list(post, key, part.count), self.incident.keys.serving_link_keys(tree, post).is_empty());
+        let may_be_false = |id| !tree.is_post(id) && (tree.is_unit(id) || tree.is_spare(id));
+        let ended = self
+            .peers
+            .iter()
+            .filter(|&(&id, peer)| (id == post && is_out) || (is_whole && !peer.is_dialled && may_be_false(id)));
+        Vec::from_iter(ended.map(|(&id, _)| id)).into_iter().for_each(|id| self.shut_out(id));
     }
 
     /// At every tick.

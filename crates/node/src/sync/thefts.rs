@@ -4,12 +4,13 @@
 //! have meant them before the theft. They stay with those who took them, who offer them in each comparison. The first unit to refuse
 //! one passes it to the posts, where it is an alarm until a post has cancelled that order. No disk keeps it, as it keeps coming.
 
+mod posts;
 mod rivals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{CommandId, Entry, EventId, SECOND, Time};
-use echelon_incident::{NodeId, TreeChange};
+use echelon_incident::{AmendmentId, NodeId, TreeChange};
 
 use super::Replicating;
 use crate::change::Change;
@@ -37,6 +38,8 @@ pub struct Forgeries {
     held: BTreeMap<Subject, (Time, Forgery)>,
     /// On a relay that has a rival, since when it has been the one that is served.
     served_since: Option<Time>,
+    /// On one of two posts, when each of the last day's amendments came.
+    amended: Vec<(Time, AmendmentId)>,
 }
 
 impl Forgeries {
@@ -107,6 +110,7 @@ impl Replicating<'_> {
     }
 
     pub(super) fn note_theft(&mut self, change: &TreeChange) {
+        self.follow_warrant(change);
         if self.replica.tree().was_robbed(change.unit) {
             self.state.has_weighed_thefts = false;
             self.undo_stolen_clearings();

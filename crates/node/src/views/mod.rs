@@ -1,6 +1,7 @@
 //! Clients' reads, and those that wait for news. No read changes what the node knows.
 
 mod bans;
+mod deeds;
 mod given;
 mod held;
 mod history;
@@ -146,6 +147,7 @@ impl Serving<'_> {
             Request::Bans => Ok(Reply::Bans(self.view.bans()).into()),
             Request::Units => Ok(Reply::Units(self.view.units()).into()),
             Request::Record(query) => self.view.record(query).map(Reply::Record).map(Read::from),
+            Request::Deeds { name, query } => self.view.deeds(name, query).map(Reply::Deeds).map(Read::from),
             Request::Roster(query) => self.view.roster(query),
             Request::Positions(query) => self.view.positions(query),
             Request::Summary(query) => self.view.summary(query).map(Reply::Summary).map(Read::from),

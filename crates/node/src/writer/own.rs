@@ -112,11 +112,13 @@ impl Own {
             | ChangeUnit { .. }
             | RetireUnit { .. }
             | Ban(_)
+            | Warrant(_)
             | ClearMayday { .. }
             | Answer { .. } => true,
             Status
             | Bans
             | Units
+            | Deeds { .. }
             | Events(_)
             | Roster(_)
             | Positions(_)

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use echelon_api::{ApiError, ErrorCode, NewUnit, UnitAdded};
-use echelon_crdt::fingerprint;
-use echelon_incident::{Act, NodeId, Topology, TreeChange, signature_digest};
+use echelon_api::{ApiError, Doubt, ErrorCode, NewUnit, UnitAdded};
+use echelon_crdt::{CommandId, Entry, fingerprint};
+use echelon_incident::{Act, NodeId, Part, Topology, TreeChange, signature_digest};
 
 use super::enrol::conflict;
 use super::units::read_address;
@@ -24,12 +24,15 @@ pub(super) fn stand_in(change: &TreeChange) -> String {
 
 impl Drafting<'_> {
     pub(super) fn draft_replacement(&self, draft: &mut Draft, name: &str, new: &NewUnit) -> Outcome<UnitAdded> {
-        if !new.replace || new.deputy || new.parent.is_some() {
-            return Err(bad_request("a new relay needs `replace`, and takes neither `parent` nor `deputy`"));
+        if !new.replace || new.parent.is_some() {
+            return Err(bad_request("a new relay needs `replace`, and takes no `parent`"));
         }
         let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
         if tree.is_post(unit) {
-            let message = format!("{} is a command post, and no post can replace one", self.name(unit));
+            let message = format!(
+                "{} is a command post, and only the holder of authority.key can replace one; use `echelon post replace`",
+                self.name(unit)
+            );
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let address = new.address.as_deref().map(read_address).transpose()?.map(Act::Address);
@@ -39,7 +42,7 @@ impl Drafting<'_> {
         // What this post took from a thief before the news must not become valid by a second theft.
         let is_doubted = |key: &_| tree.is_stolen(unit, key) || tree.suspects_of(self.me, unit).any(|it| it == key);
         let kept_of = |key| kept.clone().map(|kept| if is_doubted(&key) { Vec::new() } else { kept });
-        let distrust = stolen.filter_map(|&key| Some(Act::Distrust { key, kept: kept_of(key)? }));
+        let distrust = stolen.filter_map(|&key| Some(Act::Distrust { key, kept: kept_of(key)?, part: Part::WHOLE }));
         // A post that has lost its disk must not give out the stolen key again.
         let salt = fingerprint(&(self.incarnation, self.now, tree.changes_of(unit).count())).to_be_bytes();
         let acts =
@@ -73,6 +76,22 @@ impl Drafting<'_> {
         Ok(all.into_iter().collect())
     }
 
+    /// No record says when a relay was stolen, so what the post knew of may be the thief's too.
+    fn doubt_of_earlier_deeds(&self, unit: NodeId) -> Doubt {
+        let signer = |id: &CommandId, entry: &Entry| entry.cancel.as_ref().map_or(id.issuer(), |cancel| cancel.by);
+        let own = self.replica.commands().iter().filter(|(id, entry)| !entry.expired && signer(id, entry) == unit);
+        let ids = Vec::from_iter(own.map(|(&id, _)| self.command_name(id)));
+        let mut text = format!(
+            "This post can't tell when the relay of {} was stolen. Issue again any order whose confirmations came through it since.",
+            self.name(unit)
+        );
+        if !ids.is_empty() {
+            text +=
+                &format!(" These of its orders, cancellations and clearings stand, so check them: {}.", ids.join(", "));
+        }
+        Doubt::new("maybe_stolen", text).about(ids)
+    }
+
     /// The reply to a replacement that this post has signed. Whoever repeats the request must not get a key that has died since.
     pub(super) fn replaced_by(&self, tree: &Topology, change: &Arc<TreeChange>) -> Outcome<UnitAdded> {
         let (unit, is_last) = (change.unit, tree.serving_replacements(change.unit).any(|it| it == change));
@@ -88,7 +107,7 @@ impl Drafting<'_> {
             tier: tree.tier(unit).name().to_owned(),
             parent: self.name(parent),
             key: self.credentials.for_new_relay(unit, salt, after_theft).1.to_start_in(tree).to_text(),
-            doubts: Vec::new(),
+            doubts: Vec::from_iter(after_theft.then(|| self.doubt_of_earlier_deeds(unit))),
         })
     }
 }

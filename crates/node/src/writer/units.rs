@@ -1,6 +1,7 @@
 //! A command post's changes to the tree. A batch holds those of one request at most, so each is checked against all before it.
 
 mod hosting;
+mod warrants;
 
 use std::sync::Arc;
 
@@ -24,6 +25,14 @@ pub(super) fn read_address(text: &str) -> Outcome<String> {
     address.map_err(|problem| bad_request(format!("{text:?} is no address of a relay; {problem}")))
 }
 
+impl Draft {
+    fn add_tree_change(&mut self, change: &Arc<TreeChange>) {
+        self.own.writes.push(put(Row::TreeChange(change.id()).key(), &(change, IdSet::default())));
+        self.own.effects.push(Effect::TreeChange(change.clone()));
+        self.amends = true;
+    }
+}
+
 impl Drafting<'_> {
     fn require_post(&self) -> Outcome<()> {
         if !self.incident.tree.is_post(self.me) {
@@ -34,9 +43,7 @@ impl Drafting<'_> {
 
     pub(super) fn draft_tree_change(&self, draft: &mut Draft, unit: NodeId, act: Act) -> Arc<TreeChange> {
         let change = Arc::new(TreeChange::sign(&self.incident.tree, unit, act, self.credentials, &draft.mark));
-        draft.own.writes.push(put(Row::TreeChange(change.id()).key(), &(&change, IdSet::default())));
-        draft.own.effects.push(Effect::TreeChange(change.clone()));
-        draft.amends = true;
+        draft.add_tree_change(&change);
         change
     }
 
@@ -45,9 +52,6 @@ impl Drafting<'_> {
         let (tree, name) = (&self.incident.tree, tidy("name", &new.unit)?);
         if new.replace || new.stolen {
             return self.draft_replacement(draft, &name, new);
-        }
-        if new.deputy {
-            return self.draft_deputy(draft, &name, new);
         }
         self.require_free_name(&name)?;
         let parent = new
@@ -72,30 +76,6 @@ impl Drafting<'_> {
         let (act, _) = self.credentials.for_new_unit(unit, berth.unit, &name, address);
         let tree = self.draft_berth(draft, &berth);
         Ok(self.added_in(&tree, &self.draft_tree_change(draft, unit, act)).expect("it is an addition"))
-    }
-
-    fn draft_deputy(&self, draft: &mut Draft, name: &str, new: &NewUnit) -> Outcome<UnitAdded> {
-        let tree = &self.incident.tree;
-        if name::fold(name) != DEPUTY_NAME || new.parent.is_some() {
-            return Err(bad_request(format!(
-                "the deputy is named {DEPUTY_NAME}, and is under no unit; give that name, and no parent"
-            )));
-        }
-        match self.replica.find(DEPUTY_NAME) {
-            None => {}
-            Some(node) if tree.is_deputy(node) => {
-                return Err(conflict("this incident has a deputy already".to_owned()));
-            }
-            Some(node) => {
-                let noun = noun(tree.tier(node));
-                return Err(conflict(format!(
-                    "a {noun} has been named {DEPUTY_NAME}, so this incident can have no deputy"
-                )));
-            }
-        }
-        let address = new.address.as_deref().map(read_address).transpose()?;
-        let (act, _) = self.credentials.for_new_unit(tree.deputy_id(), tree.top(), DEPUTY_NAME, address);
-        Ok(self.added_by(&self.draft_tree_change(draft, tree.deputy_id(), act)).expect("it is an addition"))
     }
 
     /// That of a retired unit, or of a revoked radio, may be used again.

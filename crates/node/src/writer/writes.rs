@@ -64,6 +64,7 @@ impl Drafting<'_> {
             Request::RetireUnit { name, retirement, .. } => {
                 self.draft_retirement(draft, name, retirement.gone).map(Reply::UnitRetired)
             }
+            Request::Warrant(warrant) => self.draft_warrant(draft, warrant).map(Reply::Warranted),
             Request::Ban(ban) => self.draft_ban(draft, ban).map(Reply::Banned),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer.reply).map(Reply::Answered),

@@ -1,5 +1,6 @@
 //! A unit gets a new relay, in place of one that is burnt or stolen.
 
+mod posts;
 mod rivals;
 
 use echelon_api::*;
@@ -264,4 +265,15 @@ fn a_radio_leaves_a_thief_once_the_new_relay_hears_its_frames() {
         cluster.run_for(SECOND / 4);
     }
     assert_ne!(cluster.at(DEVICE).entries_for(&order), []);
+}
+
+#[test]
+fn a_post_names_what_a_stolen_relay_signed_before_anyone_knew() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let [order, _] = [STRIKE, "d1"].map(|issuer| cluster.at(issuer).evacuate(STRIKE));
+    cluster.run_for(20 * SECOND);
+    let Ok(Reply::UnitAdded(added)) = cluster.call("ic", new_relay(STRIKE, true, None)) else {
+        panic!("it was refused")
+    };
+    assert_eq!((added.doubts[0].code.as_str(), &added.doubts[0].names), ("maybe_stolen", &vec![order]));
 }

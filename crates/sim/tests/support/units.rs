@@ -42,3 +42,7 @@ pub fn units_at(cluster: &mut Cluster, node: &str) -> Units {
 pub fn parent_at(cluster: &mut Cluster, node: &str, unit: &str) -> Option<String> {
     units_at(cluster, node).units.into_iter().find(|row| row.name == unit)?.parent
 }
+
+pub fn warrant(change: &std::sync::Arc<echelon_incident::TreeChange>) -> Request {
+    Request::Warrant(echelon_api::Warrant { warrant: echelon_incident::Deed::Tree(change.clone()).to_text() })
+}

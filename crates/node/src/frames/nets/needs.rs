@@ -133,7 +133,7 @@ impl Framing<'_> {
             || (self.now >= net.served_at && self.incident.settings.neighbours);
         has_turn
             && self.peers[&id].hello.is_some_and(|(due, _)| due <= self.now || id == net.access.caller())
-            && !self.replica.amendments.shut_out().contains(self.me.0)
+            && !self.replica.keeps_silent(self.now)
     }
 
     pub(super) fn has_fresh(&self, id: NodeId, class: Class) -> bool {

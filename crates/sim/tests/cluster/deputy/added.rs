@@ -6,15 +6,15 @@ use echelon_incident::TreeChange;
 
 use super::*;
 
-fn deputy(unit: &str, parent: Option<&str>, key: Option<&str>) -> Request {
-    let unit = NewUnit { unit: unit.to_owned(), parent: parent.map(str::to_owned), deputy: true, ..NewUnit::default() };
-    Request::AddUnit { unit, key: key.map(str::to_owned) }
+fn deputy(cluster: &Cluster, address: Option<&str>) -> (Request, String) {
+    let deputy = cluster.authority().add_deputy(&cluster.incident().tree, address.map(str::to_owned));
+    (warrant(&deputy.tree_changes[0]), deputy.to_text())
 }
 
-fn add_deputy(cluster: &mut Cluster) -> String {
-    let key = key_from(cluster, "ic", deputy("ic2", None, Some("once")));
+fn add_deputy(cluster: &mut Cluster) {
+    let (request, key) = deputy(cluster, None);
+    cluster.call("ic", request).unwrap();
     cluster.start_new("ic2", &key);
-    key
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn it_outlasts_the_loss_of_every_other_disk() {
 
 fn lose_every_other_disk(seed: u64) {
     let mut cluster = Cluster::awaiting_deputy("2x1x2x2", seed);
-    let key = add_deputy(&mut cluster);
+    add_deputy(&mut cluster);
     expect_agreement(&mut cluster);
     let order = cluster.at("ic2").evacuate("ic");
     cluster.call("ic2", transfer("d1-s1-c2", "d2-s1")).unwrap();
@@ -59,7 +59,7 @@ fn lose_every_other_disk(seed: u64) {
         expect_whole_roll_call(&mut cluster, "ic", &order);
         cluster.expect_delivery(FAR, &order);
         assert_eq!(parent_at(&mut cluster, "ic", "d1-s1-c2").as_deref(), Some("d2-s1"));
-        assert_eq!(key_from(&mut cluster, "ic", deputy("ic2", None, Some("once"))), key);
+        cluster.call("ic", deputy(&cluster, None).0).unwrap();
     }
 }
 
@@ -77,19 +77,21 @@ fn a_radio_that_it_enrols_in_a_crew_that_it_has_moved_can_start() {
 }
 
 #[test]
-fn there_is_one_deputy_at_most_and_ic_can_not_give_a_founding_one_another_key() {
+fn there_is_one_deputy_at_most_and_ic_can_make_none() {
     let mut cluster = Cluster::awaiting_deputy("1x1x1x1", 1);
-    assert_eq!(cluster.at("d1").refusal(deputy("ic2", None, None)), ErrorCode::WrongTier);
-    assert_eq!(cluster.at("ic").refusal(deputy("ic3", None, None)), ErrorCode::BadRequest);
-    assert_eq!(cluster.at("ic").refusal(deputy("ic2", Some("d1"), None)), ErrorCode::BadRequest);
-    add_deputy(&mut cluster);
-    assert_eq!(cluster.at("ic").refusal(deputy("ic2", None, None)), ErrorCode::Conflict);
-
-    let (incident, authority) = (cluster.incident(), cluster.authority());
+    let (incident, authority) = (cluster.incident().clone(), cluster.authority().clone());
     let (tree, ic) = (&incident.tree, authority.credentials(incident.tree.top()));
     let (act, usurper) = ic.for_new_unit(tree.deputy_id(), tree.top(), "ic2", None);
     let change = Arc::new(TreeChange::sign(tree, tree.deputy_id(), act, &ic, &[]));
-    let holds_in =
-        |incident: &echelon_incident::Incident| [change.is_well_formed(&incident.tree), incident.owns(&usurper)];
-    assert_eq!([holds_in(incident), holds_in(&incident.founded_with_deputy(authority))], [[true; 2], [false; 2]]);
+    assert_eq!(cluster.at("ic").refusal(warrant(&change)), ErrorCode::Forbidden);
+
+    let [first, second] = [None, Some("127.0.0.1:1")].map(|address| deputy(&cluster, address).0);
+    assert_eq!(cluster.at("d1").refusal(first), ErrorCode::WrongTier);
+    add_deputy(&mut cluster);
+    assert_eq!(cluster.at("ic").refusal(second), ErrorCode::Conflict);
+
+    let added = incident.as_known_to(&authority.add_deputy(tree, None)).unwrap();
+    for incident in [&*incident, &added, &incident.founded_with_deputy(&authority)] {
+        assert!(!change.is_genuine(incident) && !incident.owns(&usurper));
+    }
 }

@@ -1,0 +1,46 @@
+//! `ic` is stolen and keeps running.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::ground::{Ground, host, names};
+
+#[test]
+fn the_authority_shuts_a_stolen_post_out_and_all_that_it_retired_or_revoked_comes_back() {
+    let mut ground = Ground::new(21_800);
+    ground.ok(&format!("unit add ic2 --deputy --address {}:21810", host()));
+    ground.ok("enrol a3 --crew Ash");
+    ground.start("ic2 a3");
+    ground.until("summary --node ic2", |summary| summary["present"] == 4 && summary["stale"] != true);
+
+    fs::rename(ground.folder("ic").path(), ground.folder("thief").path()).unwrap();
+    ground.stop("ic", Signal::KILL);
+    let thief = ground.command("node incident/nodes/thief --api 127.0.0.1:0");
+    ground.start_with("thief", thief);
+    for misdeed in ["revoke a1", "unit retire Birch --gone", "enrol spy --crew Ash", "unit move Ash --under T2"] {
+        ground.until(&format!("{misdeed} --node thief"), |_| true);
+    }
+    ground.until("status a1", |status| status["revoked"] == true);
+    ground.until("status Ash", |status| status["parent"] == "T2");
+    ground.refused("post replace ic2 --dir incident/nodes/thief", "only authority.key");
+    ground.refused("unit replace ic2 --out usurper --node thief", "authority.key");
+
+    ground.ok(&format!("post replace ic --address {}:21811", host()));
+    ground.start("ic");
+    let list = ground.until("post deeds ic --node ic2", |list| list["deeds"][4].is_object() && list["stale"] != true);
+    let mut deeds = list["deeds"].as_array().unwrap().iter();
+    let last = deeds.find(|deed| deed["what"] == "enrolled a3").unwrap()["id"].as_str().unwrap();
+    ground.refused("post revoke ic --after 123 --node ic2", "no deed");
+    let void = ground.json(&format!("post revoke ic --after {last} --node ic2"));
+    assert_eq!(names(&void["deeds"], "what"), "enrolled spy moved Ash under T2 retired Birch revoked a1");
+
+    // A revoked radio asks again at each start, and otherwise only every five minutes.
+    ground.until("summary Ash --node Ash", |summary| summary["devices"] == 3);
+    ground.stop("a1", Signal::KILL);
+    ground.start("a1");
+    ground.until("roster ic", |roster| names(&roster["members"], "device") == "a1 a2 a3 b1");
+    ground.assert_evacuates("ic", "a1 a2 a3 b1");
+    ground.assert_evacuates("T1", "a1 a2 a3");
+    ground.until("status thief", |status| status["links"].as_array().unwrap().iter().all(|link| link["up"] == false));
+}

@@ -1,0 +1,86 @@
+//! Takes back what a revoked post did to the tree and the roster. Its orders and clearings fare as a stolen relay's do.
+
+use std::sync::Arc;
+
+use echelon_crdt::{IdSet, SECOND, Time};
+use echelon_incident::{Act, Amendment, AmendmentId, NodeId, TreeChange, signature_digest};
+use ed25519_dalek::Signature;
+
+use super::{Forgeries, Replicating};
+use crate::change::{Change, Reshaping};
+use crate::disk::Row;
+use crate::peer::Cue;
+
+const AGES_KEPT_FOR: Time = 24 * 3_600 * SECOND;
+
+impl Forgeries {
+    pub fn amended_at(&self, id: AmendmentId) -> Option<Time> {
+        self.amended.iter().find(|&&(_, known)| known == id).map(|&(at, _)| at)
+    }
+}
+
+impl Replicating<'_> {
+    /// An amendment has no age. But one that comes to a post whose picture is current is new, and that helps to tell a thief's.
+    pub(in crate::sync) fn date_amendment(&mut self, id: AmendmentId) {
+        let has_other_post = self.incident.tree.other_post(self.me).is_some();
+        if has_other_post && self.progress.ready && self.progress.heard.lacking(self.replica).is_empty() {
+            let amended = &mut self.state.forgeries.amended;
+            amended.drain(..amended.partition_point(|&(at, _)| self.now - at > AGES_KEPT_FOR));
+            amended.push((self.now, id));
+        }
+    }
+
+    pub(super) fn follow_warrant(&mut self, change: &TreeChange) {
+        match change.act {
+            _ if !self.incident.tree.is_post(change.unit) => {}
+            Act::Distrust { part, .. } => {
+                let is_covered = |signature: &Signature| part.covers(&signature_digest(signature));
+                self.void_among(|it| is_covered(&it.signature), |it| is_covered(&it.signature));
+            }
+            Act::Replace { .. } => self.void_among(|it| it.unit == change.unit, |_| false),
+            _ => {}
+        }
+    }
+
+    /// At a start. Its key may have brought void changes, or the last start may have ended before it had saved their end.
+    pub(crate) fn review_warrants(&mut self) {
+        let tree = &self.incident.tree;
+        let has_warrant = |post| tree.was_robbed(post) || tree.last_replacement(post).is_some();
+        if tree.chain_of_command(tree.top()).any(has_warrant) {
+            self.void_among(|_| true, |amendment| !amendment.retires().is_empty());
+        }
+    }
+
+    /// It checks the signatures of those that it is told to.
+    fn void_among(&mut self, changes: impl Fn(&TreeChange) -> bool, amendments: impl Fn(&Amendment) -> bool) {
+        let incident = self.replica.incident.clone();
+        let (before, all) = (&incident.tree, || incident.tree.changes().iter().map(|held| &held.change));
+        let unsigned = Vec::from_iter(all().filter(|change| changes(change) && !change.is_genuine(&incident)));
+        let is_orphan =
+            |claim: &TreeChange| claim.claimant().is_some_and(|key| unsigned.iter().any(|it| it.key() == Some(key)));
+        let changes = Vec::<&Arc<TreeChange>>::from_iter(all().filter(|it| unsigned.contains(it) || is_orphan(it)));
+        let records = self.replica.amendments.records().values();
+        let amendments =
+            Vec::from_iter(records.filter(|it| amendments(it) && !it.is_genuine(&incident)).map(|it| it.id()));
+        if changes.is_empty() && amendments.is_empty() {
+            return;
+        }
+        let (ids, retired) =
+            (Vec::from_iter(changes.iter().map(|it| it.id())), self.replica.amendments.retired().clone());
+        let moved = IdSet::union(changes.iter().filter(|it| it.is_move()).map(|it| self.replica.placed_in(it.unit)));
+        self.list_unit_leavers(&moved);
+        self.replica.take_back(before.without(&ids), &amendments);
+        let back = retired.minus(self.replica.amendments.retired());
+        self.replica.notes.newest_at_retirement.retain(|radio, _| !back.contains(radio.0));
+        let rows = ids.into_iter().map(Row::TreeChange).chain(amendments.into_iter().map(Row::Amendment));
+        rows.chain(back.iter().map(NodeId).map(Row::Retirement)).for_each(|row| self.saver.mark(self.now, row));
+        self.saver.save_soon(self.now);
+        let reshaping =
+            |change: &Arc<TreeChange>| Reshaping { before: before.clone(), change: change.clone(), is_fresh: false };
+        self.changes.extend([Change::TreeForgotten, Change::Card]);
+        self.changes.extend(changes.into_iter().map(|change| Change::Tree(Box::new(reshaping(change)))));
+        self.changes.extend(IdSet::union([back, moved]).iter().map(NodeId).map(Change::Placed));
+        let cue = Cue::TreeChanged { is_of_chain: true };
+        self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, cue));
+    }
+}

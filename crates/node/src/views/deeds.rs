@@ -1,0 +1,116 @@
+//! All that one relay of a command post has signed, so that a person can say where its thief took over.
+
+use echelon_api::{ApiError, Deeds, DeedsQuery, ErrorCode};
+use echelon_crdt::Time;
+use echelon_incident::{Act, Amendment, Deed, NodeId, TreeChange, signature_digest};
+use ed25519_dalek::Signature;
+
+use super::View;
+use crate::client::{Outcome, bad_request};
+use crate::replica::clearing_in;
+use crate::signing::Statement;
+
+type Key = [u8; 32];
+type Row = echelon_api::Deed;
+
+impl View<'_> {
+    pub(super) fn deeds(&self, name: &str, query: &DeedsQuery) -> Outcome<Deeds> {
+        let (tree, post) = (&self.incident.tree, self.find_unit(name)?);
+        if !tree.is_post(self.me) {
+            return Err(ApiError::new(ErrorCode::WrongTier, "only a command post holds all that a post has signed"));
+        }
+        if !tree.is_post(post) {
+            return Err(bad_request(format!("{} is no command post", self.name(post))));
+        }
+        let relays = self.incident.keys.relays_of_post(tree, post);
+        let Some((serial, key)) = relays.get(query.back as usize) else {
+            let message = format!("this node knows of {} earlier relays of {}", relays.len() - 1, self.name(post));
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        };
+        let mut deeds = Vec::from_iter(self.old_deeds(post)?);
+        deeds.extend(
+            self.changes_under(post, key).chain(self.amendments_under(key)).chain(self.commands_under(post, key)),
+        );
+        deeds.sort_by_key(|deed| deed.age_ms.map(std::cmp::Reverse));
+        let (stale, unheard) = self.staleness(self.me);
+        Ok(Deeds { post: self.name(post), serial: *serial, deeds, stale, unheard })
+    }
+
+    fn deed(&self, signature: &Signature, what: String, at: Option<Time>, record: Deed) -> Row {
+        let id = hex::encode(&signature_digest(signature)[..6]);
+        Row { id, what, age_ms: self.age_ms(at), moved: None, record: record.to_text() }
+    }
+
+    fn changes_under(&self, post: NodeId, key: &Key) -> impl Iterator<Item = Row> {
+        let changes = self.incident.tree.changes().iter().map(|held| &held.change);
+        changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
+            let at = self.replica.tree_changed_at.get(&change.id()).copied();
+            let moved = change.parents().nth(1).map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
+            Row { moved, ..self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone())) }
+        })
+    }
+
+    fn describe_change(&self, change: &TreeChange) -> String {
+        let unit = self.name(change.unit);
+        match &change.act {
+            Act::Add { parent, .. } => format!("added {unit} under {}", self.name(*parent)),
+            Act::Move { parent, .. } => format!("moved {unit} under {}", self.name(*parent)),
+            Act::Address(address) => format!("gave {unit} the address {address}"),
+            Act::Retire(_) => format!("retired {unit}"),
+            Act::Replace { .. } | Act::Claim { .. } => format!("gave {unit} a new relay"),
+            Act::Distrust { .. } => format!("called the relay of {unit} stolen"),
+        }
+    }
+
+    fn amendments_under(&self, key: &Key) -> impl Iterator<Item = Row> {
+        let describe = |amendment: &Amendment| match amendment.newcomer() {
+            Some(newcomer) if newcomer.replaces.is_empty() => format!("enrolled {}", newcomer.name),
+            Some(newcomer) => format!("gave {} a new radio", newcomer.name),
+            None => format!("revoked {}", self.name(amendment.id().device)),
+        };
+        let all = self.replica.amendments.records().iter().filter(|(_, it)| it.ban().is_none() && it.is_under(key));
+        all.map(move |(&id, it)| {
+            self.deed(&it.signature, describe(it), self.replicator.forgeries.amended_at(id), Deed::Roster(it.clone()))
+        })
+    }
+
+    /// A clearing goes with its notice.
+    fn commands_under(&self, post: NodeId, key: &Key) -> Vec<Row> {
+        let mut deeds = Vec::new();
+        for (&id, entry) in self.replica.commands() {
+            let (order, at) =
+                (format!("{} to {}", self.command_name(id), self.name(entry.header.target)), entry.issued.known());
+            if let Some(body) = entry.body.as_ref().filter(|_| id.issuer() == post)
+                && Statement::of_command(id, &entry.header, body).is_under(key, &body.signature)
+            {
+                let clearing = clearing_in(id, entry).and_then(|(_, clearing)| clearing.unit_signature().copied());
+                let record = Deed::Other(clearing.into_iter().chain([body.signature]).collect());
+                deeds.push(self.deed(&body.signature, format!("gave {order}: {:?}", body.text), at, record));
+            }
+            if let Some(cancel) = entry.cancel.as_ref().filter(|cancel| cancel.by == post)
+                && Statement::Cancel(id, &entry.header).is_under(key, &cancel.signature)
+            {
+                deeds.push(self.deed(
+                    &cancel.signature,
+                    format!("cancelled {order}"),
+                    at,
+                    Deed::Other(vec![cancel.signature]),
+                ));
+            }
+        }
+        deeds
+    }
+
+    /// The sweeps, and the clearings whose notices have been swept.
+    fn old_deeds(&self, post: NodeId) -> Outcome<Option<Row>> {
+        let mut clearings = self.saver.clearings_by(&self.replica.maydays, post)?;
+        let notices = self.replica.commands().iter().filter(|(id, _)| id.issuer() == post);
+        notices.filter_map(|(&id, entry)| clearing_in(id, entry)).for_each(|(mayday, _)| _ = clearings.remove(&mayday));
+        clearings.retain(|_, clearing| clearing.copied_from().is_none());
+        let held = self.replica.sweeps().iter().filter(|(stream, _)| stream.issuer == post).map(|(_, it)| it.clone());
+        let sweeps = held.chain(self.saver.sweeps_by(post)?).map(|sweep| sweep.signature);
+        let all = Vec::from_iter(clearings.values().filter_map(|it| it.unit_signature().copied()).chain(sweeps));
+        let what = format!("cleared {} maydays long ago, and swept ended orders", clearings.len());
+        Ok(all.first().map(|first| self.deed(first, what, None, Deed::Other(all.clone()))))
+    }
+}

@@ -1,0 +1,114 @@
+//! The authority's key replaces and revokes a command post.
+
+use echelon_incident::{Credentials, NodeId};
+
+use super::*;
+
+fn deeds(cluster: &mut Cluster, node: &str, post: &str, back: u32) -> Deeds {
+    match cluster.call(node, Request::Deeds { name: post.to_owned(), query: DeedsQuery { back } }) {
+        Ok(Reply::Deeds(list)) => list,
+        other => panic!("expected deeds, got {other:?}"),
+    }
+}
+
+/// The padding makes it take several parts.
+fn revoke_post(cluster: &mut Cluster, node: &str, list: &Deeds, is_valid: impl Fn(&Deed) -> bool) {
+    let padding = (0..1_000_u32).map(|it| <[u8; 64]>::try_from(it.to_be_bytes().repeat(16)).unwrap().into());
+    let valid = list
+        .deeds
+        .iter()
+        .filter(|deed| is_valid(deed))
+        .flat_map(|deed| echelon_incident::Deed::from_text(&deed.record));
+    let valid = Vec::from_iter(valid.chain([echelon_incident::Deed::Other(padding.collect())]));
+    for part in cluster.authority().revoke_post(cluster.id(&list.post), list.serial, &valid) {
+        cluster.call(node, warrant(&part)).unwrap();
+    }
+}
+
+fn gets_in(cluster: &mut Cluster, credentials: Credentials, unit: &str) -> bool {
+    let mut stranger = Captured::with(cluster, credentials);
+    stranger.dial(cluster.id(unit));
+    stranger.run_for(cluster, 2 * SECOND);
+    !stranger.peers.is_empty()
+}
+
+#[test]
+fn what_a_stolen_post_retired_revoked_or_replaced_comes_back_while_it_runs_on() {
+    for (has_deputy, witness) in [(true, "ic2"), (false, "ic")] {
+        let mut cluster = Cluster::changing("2x1x2x2", has_deputy, &[], 1);
+        let key = key_from(&mut cluster, "ic", enrolment(replacement(MATE)));
+        cluster.start_new(MATE, &key);
+        let key = key_from(&mut cluster, "ic", new_relay(CREW, false, None));
+        cluster.start_new(CREW, &key);
+        let order = cluster.at("ic").evacuate("ic");
+        let id =
+            cluster.at(MATE).emit(NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, None) });
+        cluster.run_for(MINUTE);
+        let valid = Vec::from_iter(deeds(&mut cluster, witness, "ic", 0).deeds.into_iter().map(|deed| deed.id));
+
+        let clear = Request::ClearMayday { id, clearing: Clearing::default(), key: None };
+        let spy = enrolment(newcomer("Spy", CREW));
+        for misdeed in [revocation(DEVICE), retirement("d2", true), new_relay("d1-s1-c2", true, None), spy, clear] {
+            cluster.call("ic", misdeed).unwrap();
+        }
+        cluster.call("ic", addition("Ghosts", "d1")).unwrap();
+        cluster.run_for(MINUTE);
+        let old_disk = cluster.snapshot(STRIKE);
+        cluster.steal("ic");
+        cluster.start_new("ic", &cluster.authority().replace_post(NodeId::IC, 7, None).to_text());
+        cluster.run_for(2 * MINUTE);
+        assert_eq!(open_maydays(&mut cluster, witness), 0);
+        let list = deeds(&mut cluster, witness, "ic", 1);
+        assert_eq!((valid.len(), list.deeds.len()), (3, 10), "{list:#?}");
+        assert!(!has_deputy || list.deeds[..3].iter().all(|deed| valid.contains(&deed.id)), "{list:#?}");
+        revoke_post(&mut cluster, witness, &list, |deed| valid.contains(&deed.id));
+
+        cluster.run_for(5 * MINUTE);
+        for restarts in [
+            vec![],
+            vec![(STRIKE, old_disk), ("ic", StartDisk::Kept), (DEVICE, StartDisk::Kept), (CREW, StartDisk::Empty)],
+        ] {
+            restarts.into_iter().for_each(|(node, disk)| cluster.restart(node, disk));
+            let later = cluster.at("ic").evacuate("ic");
+            cluster.run_for(2 * MINUTE);
+            for node in ["ic", witness] {
+                let (summary, units) = (cluster.at(node).summary("ic"), units_at(&mut cluster, node).units.len());
+                assert_eq!((summary.devices, summary.present, units), (8, 8, 9 + usize::from(has_deputy)), "{node}");
+                assert_eq!([&order, &later].map(|id| cluster.at(node).roll_call(id).applied), [8; 2], "{node}");
+                assert_eq!(open_maydays(&mut cluster, node), 1, "{node}");
+            }
+            [DEVICE, MATE, "d2-s1-c1-u1"].into_iter().for_each(|device| cluster.expect_service(device));
+        }
+    }
+}
+
+#[test]
+fn a_revoked_post_is_shut_out_with_any_key_that_it_has_made_unseen() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    let stolen = cluster.authority().credentials(cluster.id("ic2"));
+    let (_, impostor) = stolen.for_new_relay(cluster.id(STRIKE), [1; 8], false);
+    cluster.kill(STRIKE);
+    assert!(gets_in(&mut cluster, impostor.clone(), "d1"));
+
+    let own = cluster.authority().revoke_post(stolen.node, 0, &[]);
+    assert_eq!(cluster.at("ic2").refusal(warrant(&own[0])), ErrorCode::Conflict);
+    let list = deeds(&mut cluster, "ic", "ic2", 0);
+    revoke_post(&mut cluster, "ic", &list, |_| true);
+    cluster.run_for(MINUTE);
+    assert!(!gets_in(&mut cluster, impostor, "d1"));
+    assert!(cluster.at("ic2").status().links.iter().all(|link| !link.up));
+}
+
+#[test]
+fn neither_post_can_sign_a_change_to_the_other() {
+    use echelon_incident::{Act, Part, TreeChange};
+    let cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    let (incident, deputy) = (cluster.incident(), cluster.authority().credentials(cluster.id("ic2")));
+    let address = Act::Address("127.0.0.1:1".to_owned());
+    let holds = |post, act| TreeChange::sign(&incident.tree, post, act, &deputy, &[]).is_genuine(incident);
+    let key = cluster.authority().credentials(NodeId::IC).public_key();
+    let distrust = Act::Distrust { key, kept: Vec::new(), part: Part::WHOLE };
+    for act in [address.clone(), distrust, deputy.for_new_relay(NodeId::IC, [1; 8], false).0] {
+        assert_eq!([NodeId::IC, deputy.node].map(|post| holds(post, act.clone())), [false, act == address]);
+    }
+}
