@@ -1,34 +1,35 @@
-Status: open
+Status: fixed
 
 # 1031: Wrong answers while a stolen relay keeps running
 
 ## Found by
-The swarm, with `--season replace_relay,deputy`. Of about 230 seeds, 31 were wrong. We read 14 of those.
+The swarm, with `--season replace_relay,deputy`. Of about 230 seeds, 31 were wrong. After the first fix below, 8 of 250 were. After the next four, 9 of about 600 were.
 
-## How it showed
-| seeds | what was seen |
-| --- | --- |
-| 9003, 9004, 9014, 9018, 9035, 9040, 9046, 9055, 9061, 9083, 9112 | Both posts replaced one unit's relay, mostly within seconds of each other. In most, the unit then had no working relay. In 9083 `ic` took a thief's order, and in 9112 it showed a device as present with no answer from it in 60 s |
-| 9075 | A radio listed a mayday after its clearing. A thief and a post had both cleared it |
-| 9063, 9098 | A relay that was replaced about a minute before the check was still catching up |
+## How it showed, its causes and the fixes
+| seeds | what was seen | cause | fix |
+| --- | --- | --- | --- |
+| 9004, 9018 and most others | A unit had no working relay | Two posts had replaced it, and the key that lost was the one started | [Both work until one claims](../new-relays.md#two-posts-two-relays) |
+| 9033, 9063, probably 7131 | A new relay or its child never caught up | The thief at the same address could not read their frames, and its resets ended their sessions every few seconds | A reset says which relay sent it, and a dead one's is ignored |
+| 9192, 7301 | A mayday that only a team-mate held never came back | The word that it was raised was the stolen relay's | That word outlasts a theft |
+| by reading | A mayday was listed again by a node that had a true clearing too | A node keeps the first clearing | It falls back on another unit's notice, and the caller's own clearing takes a unit's place |
+| 9180 | A name dropped from a roll call | [1260](1260-name-drops-with-a-replaced-visitor.md) | |
+| 9285, probably 9489 | An emptied radio gave its orders as current, without some | Its session was with the thief, so it ignored the new relay's resets | It asks an unknown relay for its key |
+| 9341 | The true relay was shut out | Its rival got a link during an outage, and claimed | The younger holds a link through 300 s of silence, and dials a dead neighbour again |
+| 9448 | A mayday ended closed by a thief | A second theft kept all that the post held, a stolen rival's clearing too | A doubted key keeps nothing |
 
-## Cause
-None was traced to its end. By reading:
+Three more were the checker's.
 
-- If neither post has seen the other's replacement, one key wins, and the run keeps the later relay, which may be the loser. Both posts then have the alarm `change_lost`. A post can also
-  distrust only the key that it knows of.
-- A node keeps one clearing of each mayday. If that is the thief's, it reopens the mayday until the valid one comes again.
-- The false presence has no explanation yet. It may share a cause with the false ages in [the design's notes](../new-relays.md#the-key).
-
-## Fix
-None yet. Replace a relay on one post only, and replace it again if `change_lost` appears.
+| seeds | its rule | why that was wrong | its rule now |
+| --- | --- | --- | --- |
+| 9075 | No mayday is listed again once any true clearing has been sent | The post's clearing was behind a ridge, and the promise is that a thief's is undone | The same, unless only a thief's can have reached that node |
+| 9182, 9313, probably 9112 | A unit passes nothing on while its new relay is off | The thief was running and relaying, so those ages and that presence were true | A thief counts as running for each neighbour until that surely has the news |
+| 9129, 9448 | All of a unit's stolen calls are one thief's | A unit can be robbed twice | Each call goes by the theft of its own relay |
 
 ## What failed
-Nothing was built. Accepting both keys was weighed, but a dialler must choose one before it can speak.
+We took the false presence and the false ages for two relays' sessions taking turns. Seed 9112 no longer failed by the time that we traced the others. The first hold on a link was 30 s, which an ordinary outage outlasted.
 
 ## Cost
-None, as nothing has changed.
+One byte in a new relay's resets, and about five with its hellos.
 
 ## Test
-`echelon sim` plays [1031-9112.toml](1031-9112.toml) and [1031-9075.toml](1031-9075.toml). Neither is a test, as each rests on one draw.
-`new_relays::open_whichever_relay_is_started_works_when_both_posts_have_made_one` is expected to fail.
+`new_relays` has a test for each row of the first table. Each failed before its fix, but for the fall back on a notice and the second dial, which have none that did. The checker's `thefts` tests its first two rules from both sides.
