@@ -12,7 +12,7 @@ pub trait Directory: Send + Sync {
     /// None unless it is a unit, as only those are dialled. Several if it is unknown which of its relays was started.
     fn keys_to_dial(&self, unit: NodeId) -> Vec<[u8; 32]>;
 
-    /// Whether it is an added unit of which no news has come.
+    /// Whether it is an added unit of which no news has come, or a revoked post, which may have a new relay.
     fn lacks_key(&self, unit: NodeId) -> bool;
 
     /// Whether packets to it go in an [`Envelope`](crate::Envelope).
@@ -46,7 +46,8 @@ impl Directory for Incident {
     }
 
     fn lacks_key(&self, unit: NodeId) -> bool {
-        self.tree.is_added(unit) && self.tree.changes_of(unit).all(|change| change.key().is_none())
+        (self.tree.is_added(unit) && self.tree.changes_of(unit).all(|change| change.key().is_none()))
+            || (self.tree.was_robbed(unit) && self.keys_to_dial(unit).is_empty())
     }
 
     fn is_hosted(&self, unit: NodeId) -> bool {

@@ -66,7 +66,8 @@ impl Drafting<'_> {
             )));
         };
         let address = new.address.as_deref().map(read_address).transpose()?;
-        let tiers = &Tier::ALL[tier as usize..Tier::Device as usize];
+        let next = |tier: &Tier| tier.below().filter(|&tier| tier != Tier::Device);
+        let tiers = Vec::from_iter(std::iter::successors(Some(tier), next));
         let Some(&tier) = tiers.iter().find(|tier| new.tier.as_ref().is_none_or(|wanted| wanted == tier.name())) else {
             let tiers = Vec::from_iter(tiers.iter().map(|tier| tier.name())).join(" or ");
             return Err(bad_request(format!("the tier of a unit under {} must be {tiers}", self.name(parent))));

@@ -97,6 +97,12 @@ fn a_revoked_post_is_shut_out_with_any_key_that_it_has_made_unseen() {
     cluster.run_for(MINUTE);
     assert!(!gets_in(&mut cluster, impostor, "d1"));
     assert!(cluster.at("ic2").status().links.iter().all(|link| !link.up));
+
+    cluster.start(STRIKE, StartDisk::Kept);
+    cluster.start_new("ic2", &cluster.authority().replace_post(stolen.node, 7, None).to_text());
+    cluster.kill("ic");
+    let order = cluster.at("ic2").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &order);
 }
 
 #[test]
