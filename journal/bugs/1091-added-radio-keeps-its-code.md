@@ -13,7 +13,7 @@ A node asked for a missing name only from the neighbour that brought the record,
 a team-mate who walked out must have carried the mayday, before it had the name itself.
 
 ## Fix
-For a radio of an added crew, a node goes on asking its upstream, which does the same if it lacks the name (`sync/amend.rs`). What is awaited is not saved, so a restart ends the asking.
+For a radio of an added crew, a node goes on asking its upstream, which does the same if it lacks the name (`sync/amend.rs`). At first a restart ended the asking, which seed 12109 showed. A start now asks for each such radio whose events are on its disk.
 
 ## Test
-`scenarios/once-failed/tree-42.toml` failed before the fix. It rests on one draw of the losses.
+`scenarios/once-failed/tree-42.toml` and `tree-12109.toml` failed before the fixes. Each rests on one draw of the losses.

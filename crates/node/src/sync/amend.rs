@@ -154,7 +154,14 @@ impl Replicating<'_> {
     }
 
     /// A radio that walks out of a new team can bring a mayday without its caller's name, which no comparison then brings.
+    /// A start takes up the asking for those on its disk.
     fn ask_upstream_for_a_name(&mut self) {
+        if !self.progress.ready && !self.incident.tree.is_post(self.me) {
+            let heard = self.replica.tracks().keys().map(|track| track.device);
+            for device in Vec::from_iter(heard.filter(|&device| self.is_unnamed_newcomer(device))) {
+                self.replica.await_name(device, self.started_at);
+            }
+        }
         let again = ASK_UPSTREAM_AFTER.at(self.replica.path_period);
         let awaited = self.replica.amendments.awaited.iter().filter(|&(&device, _)| self.is_unnamed_newcomer(device));
         let longest = awaited.map(|(&device, &(_, asked_at))| (asked_at, device)).min();

@@ -104,7 +104,12 @@ impl Replicating<'_> {
             }
             if !had_gone {
                 self.list_among(id, &IdSet::of(device.0));
-            } else if self.replica.binds(id, &self.replica.commands()[&id], device) {
+            } else if !self.replica.binds(id, &self.replica.commands()[&id], device) {
+                continue;
+            } else if self.incident.tree.has_moved(self.replica.crew_of(device)) {
+                // Its card was not held here until its crew came, so it has been named, and a cancellation must follow it.
+                self.merge_receipts(id, Receipts::MAYBE, &IdSet::of(device.0), None);
+            } else {
                 self.state.possible_targets.by_command.entry(id).or_default().insert(device.0);
             }
         }

@@ -128,3 +128,18 @@ fn a_radio_that_joins_a_crew_of_whose_move_it_has_not_heard_applies_nothing_out_
         assert!(first.id == ids[0] || first.entry_type == EntryType::Repeat, "{seed}");
     }
 }
+
+#[test]
+fn a_cancellation_awaits_one_who_was_named_for_a_crew_that_it_had_left() {
+    let mut cluster = Cluster::changing("2x1x2x1", false, &[], 1);
+    cluster.run_for(20 * SECOND);
+    cluster.at(DEVICE).call(place("d1-s1-c2")).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.cut(STRIKE);
+    let id = cluster.at("d2-s1").issue(notice("d2-s1"));
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.at("d2-s1").call(cancel(&id)).unwrap();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.at("d2-s1").roll_call(&id).pending, [DEVICE]);
+}
