@@ -110,8 +110,8 @@ The checker was wrong in these ways:
 
 The first mend of the first was too wide. Its excuse never expired, and a disk that was lost after a read could excuse that read. A second reading caught it, and each excuse now has a history on either side of its edge.
 
-The swarm's own third draws only a deputy and additions. With all five kinds, one of the 33 gated seeds was late ([1092](bugs/1092-dead-parent-shows-as-up.md)), and at about one fault in 14 seeds
-nearly any change to the node would have failed the gate. The other kinds join `NOVELTIES` in `swarm/troubles.rs` once 1090 is closed.
+At first the swarm's own third drew only a deputy and additions. With all five kinds, one of the 33 gated seeds was late ([1092](bugs/1092-dead-parent-shows-as-up.md)), and at about one fault in 14 seeds
+nearly any change to the node would have failed the gate. The other kinds joined once 1090 was closed.
 
 ## Excuses that were withdrawn
 
@@ -135,7 +135,6 @@ before them, so the last run's count is likely too low.
 - `record`, the alarms for a stolen relay's deeds, a clash of names, and "needs a crew".
 - `retire --gone`, `unit address`, single resources, a deputy that is added later, and replacing a post. No step makes these.
 - A radio that one post replaces as the other retires it. The swarm does not draw that.
-- A unit that one post adds under a parent which the other retires. The bench switches the parent off, and moves the unit nowhere.
 - That a new or moved unit calls its picture current only after hearing its neighbours. That rule is kept for units that have stayed.
 - A double count in a summary that is smaller than the number of devices retired by then, as its upper bound is all that have ever joined. Rosters, and the check at the end, are exact.
 - A stale picture within 60 s of a move's end, at a post or in a division that the move touches.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 1090: About one seed in 35 is wrong when the tree changes amid other faults
 
@@ -22,5 +22,25 @@ Status: open
 Seventeen more were late with no bad link. Most often a retired radio was not `released` from a roll call, perhaps as it had joined a serving crew.
 A spare link is another suspect: a retired unit leaves its ring at once, while the bench closes the ring a minute later.
 
+## Cause
+It was many faults. Those that need a replaced relay are with [1031](1031-wrong-answers-beside-a-running-thief.md). The others were traced from the histories of a fixed binary.
+
+| where | bugs |
+| --- | --- |
+| a mayday dropped | [1221](1221-mayday-hidden-by-an-unknown-crew.md) |
+| a name dropped from a roll call | [1222](1222-crew-moved-in-and-out-vanishes.md), [1223](1223-regained-order-drops-the-released.md), [1226](1226-retirement-overtakes-a-replacement.md), [1227](1227-issuer-never-hears-of-a-far-retirement.md), [1230](1230-cancellation-skips-a-moved-crews-leaver.md) |
+| an order out of turn | [1228](1228-order-passed-over-on-a-move.md) |
+| a needless `stale` | [1224](1224-addition-with-no-age-makes-all-stale.md) |
+| the bench and the checker | [1225](1225-bench-leaves-nodes-with-no-link.md), [1229](1229-checker-knows-two-moves-together.md) |
+
+## Fix
+Each has its own. These runs drew `deputy,add_unit,move_unit,retire`, and the later ones had new seeds.
+
+| seeds | code | wrong | late with no bad link |
+| --- | --- | ---: | ---: |
+| 5001 to 5400 | `fb8f5ff4` | 10 | 7 |
+| 11001 to 11400 | with 1220 to 1225 | 5, of which 3 came with the fix of 1220 | 2 |
+| 12001 to 12500 | with 1226 to 1229 | 2 | 3 |
+
 ## Test
-None. Any change to the node draws these seeds' losses afresh, so each needs a test of its own once it is traced. `--swarm-scenario` with the same `--season` prints a seed's file.
+Each bug names its own, and every third seed of the swarm now draws all five kinds.

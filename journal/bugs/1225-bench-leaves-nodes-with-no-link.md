@@ -15,6 +15,7 @@ In 5017 one post added a crew under a team that the other retired. The bench swi
 
 ## Fix
 All are in the bench, and no rule of the checker has changed. A holder who is refused tries a crew that was there from the start, and a new radio gets a crew that serves. A post moves a unit that needs a parent, as its alarm asks, and the retired radios stay on until that has its new link.
+On private links, the holder of an emptied radio that has refused its added crew for 30 s walks to a founder too, as that is the limit that [1003](1003-lost-disk-beside-an-added-crew.md) proves.
 
 ## Test
 `scenarios/once-failed/tree-5007.toml` and `tree-5017.toml`.

@@ -29,7 +29,7 @@ pub struct Args {
     /// Give every seed's orders to lists and areas
     #[arg(long, conflicts_with = "RunArgs")]
     pub audiences: bool,
-    /// Let every seed draw these, and no other change to the incident [default: every third seed draws deputy,add_unit]
+    /// Let every seed draw these, and no other change to the incident [default: every third seed draws all of them]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
     /// Also write the report as JSON. A swarm's has `seeds`, and the lists `wrong` and `late`

@@ -245,12 +245,15 @@ impl Conductor {
         self.tree().exists(device) && !self.tree().exists(self.whereabouts().unit(device))
     }
 
+    pub(super) fn nearest_crew(&self, device: NodeId, must_be_founder: bool) -> Option<NodeId> {
+        let will_do = |&crew: &NodeId| !must_be_founder || self.tree().added_with(crew).is_none();
+        let last_in = |unit| self.tree().below(unit, Tier::Crew).into_iter().rfind(will_do);
+        self.whereabouts().lineage(device).find_map(last_in)
+    }
+
     /// A radio refuses a crew that was added while it was out of touch, so its holder then tries one of the founders.
     fn rehouse(&mut self, due: Micros, device: NodeId, is_again: bool) {
-        let will_do = |&crew: &NodeId| !is_again || self.tree().added_with(crew).is_none();
-        let last_in = |unit| self.tree().below(unit, Tier::Crew).into_iter().rfind(will_do);
-        let nearest = self.whereabouts().lineage(device).find_map(last_in);
-        if let Some(crew) = nearest.filter(|_| self.is_stranded(device)) {
+        if let Some(crew) = self.nearest_crew(device, is_again).filter(|_| self.is_stranded(device)) {
             self.grant(due, device, Wish::Move { crew }, None);
             self.plan_chore(due + REHOUSE_EVERY, Chore::Rehouse { device, is_again: true });
         }

@@ -19,9 +19,9 @@ const SECOND_DETOUR_CHANCE: f64 = 0.3;
 /// Time for two detours, and for what the second lost to be overdue.
 const SECOND_DETOUR_S: u32 = 130;
 const LOST_ENTRY_CHANCE: f64 = 0.15;
-/// What every third seed may draw as well. The others still fail some seeds, so only `--season` draws them.
-/// Add each once that is no longer so: see journal/changing-tree-bench.md.
-const NOVELTIES: &[Novelty] = &[Novelty::Deputy, Novelty::AddUnit];
+/// What every third seed may draw as well.
+const NOVELTIES: &[Novelty] =
+    &[Novelty::Deputy, Novelty::AddUnit, Novelty::MoveUnit, Novelty::Retire, Novelty::ReplaceRelay];
 
 const LINK_STEP: Choices =
     &[("kbps", &["2.4", "9.6"]), ("loss", &["0.6", "0.95"]), ("delay_ms", &["300", "2000"]), ("fade_ms", &["3000"])];
