@@ -16,8 +16,20 @@ fn every_device_confirms_an_order_by_name_across_both_nets() {
     assert!(shown.contains("12 of 12") && shown.contains("d1-s2-c2-u3"), "{shown}");
 
     home.ok("unit add Hotshots --under d1-s1");
-    up.until("it has said why it starts no relay", |up| up.output().contains("have radios only for"));
-    home.until("status d1-s1-c1", |status| status["nets"][0]["heard"][0] == "d1-s1");
+    up.until("it has started the relay", |up| up.output().contains("Started Hotshots"));
+    home.ok("enrol Ortiz --crew Hotshots");
+    home.until("status Ortiz", |status| {
+        status["nets"][0]["heard"].as_array().is_some_and(|all| all.contains(&"Hotshots".into()))
+    });
+    home.ok("unit move Hotshots --under d1-s2");
+    let is_on_new_net = |net: &serde_json::Value| {
+        net["head"] == "d1-s2" && net["heard"].as_array().is_some_and(|all| all.contains(&net["head"]))
+    };
+    home.until("status Hotshots", |status| {
+        status["nets"].as_array().is_some_and(|nets| nets.iter().any(is_on_new_net))
+    });
+    let shown = home.ok("order evacuate ic Again --wait");
+    assert!(shown.contains("13 of 13") && shown.contains("Ortiz"), "{shown}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{IncidentDir, NodeFolder};
-use echelon_incident::{NodeId, Role, Tier};
+use echelon_incident::{NodeId, Tier};
 use echelon_scenario::print;
 use parking_lot::Mutex;
 
@@ -29,7 +29,7 @@ impl<'a> Newcomers<'a> {
         Self { dir, settled: folders.map(|folder| folder.path().to_owned()).collect(), last_look: Instant::now() }
     }
 
-    /// One that can't be started is reported, and the others run on.
+    /// One that can't be started is reported, and the others run on. Radios on nets are tuned to suit the tree.
     pub fn start_any(&mut self, rig: &mut Rig, terrain: &Mutex<Terrain>) -> Result<()> {
         if self.last_look.elapsed() < SURVEY_EVERY || !terrain.lock().has_changed {
             return Ok(());
@@ -45,7 +45,7 @@ impl<'a> Newcomers<'a> {
             });
             self.settled.extend(is_settled.then_some(path));
         }
-        Ok(())
+        terrain.lock().tunings().into_iter().try_for_each(|(radio, tuning)| rig.emulator().tune(radio, tuning))
     }
 
     /// False for a unit that no post lists yet.
@@ -55,8 +55,6 @@ impl<'a> Newcomers<'a> {
         if incident.founding.has(credentials.node) {
             return Ok(true);
         }
-        let is_on_net = Role::ALL.into_iter().any(|role| incident.settings.allows_radio(tier, role));
-        ensure!(!is_on_net, "the emulated nets have radios only for the nodes that `init` made");
         let dialled_at = match terrain.addresses.get(&name) {
             _ if tier == Tier::Device => None,
             Some(address) => address

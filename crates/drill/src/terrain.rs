@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use echelon_api::{Reply, Request, Unit};
+use echelon_api::{NetStatus, Reply, Request, Unit};
 use echelon_daemon::Client;
 use echelon_daemon::folder::NodeFolder;
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::{NodeId, Role, Tier};
+use echelon_radio::{RadioId, Tuning};
 use parking_lot::Mutex;
 
 pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
@@ -20,6 +21,8 @@ pub struct Place {
     pub name: String,
     pub tier: Tier,
     pub parent: Option<NodeId>,
+    /// The head of the net that each of its radios should be on, by its own status.
+    nets: Vec<(Role, NodeId)>,
     /// It holds the node's token.
     pub console: String,
     client: Arc<Client>,
@@ -49,6 +52,7 @@ impl Place {
             name,
             tier,
             parent,
+            nets: Vec::new(),
             console: echelon_console::link(api, &token),
             client: Client::new(api, &token).into(),
         })
@@ -80,6 +84,22 @@ impl Terrain {
         self.nodes().map(|node| lineage(node).find(|unit| self.behind_ridges.contains(unit))).collect()
     }
 
+    /// As if each holder turned the knobs as `status` says.
+    pub fn tunings(&self) -> Vec<(RadioId, Tuning)> {
+        let of_node = |(node, ridge): (NodeId, Option<NodeId>)| {
+            self.place(node).nets.iter().map(move |&(role, head)| {
+                (RadioId { station: node.0, role }, Tuning { ridge: ridge.map(|team| team.0), ..Tuning::to(head.0) })
+            })
+        };
+        self.nodes().zip(self.ridges()).flat_map(of_node).collect()
+    }
+
+    fn note_nets(&mut self, node: NodeId, nets: &[NetStatus]) {
+        let head_of =
+            |role: Role| Some((role, self.find(&nets.iter().find(|net| net.role == role.to_string())?.head)?));
+        self.places[node.0 as usize].nets = Role::ALL.into_iter().filter_map(head_of).collect();
+    }
+
     fn note_units(&mut self, units: Vec<Unit>) {
         let parent = |unit: &Unit| unit.parent.as_deref().and_then(|name| self.find(name));
         let is_known = |unit: &Unit| self.find(&unit.name).is_some_and(|node| self.place(node).parent == parent(unit));
@@ -89,7 +109,7 @@ impl Terrain {
     }
 }
 
-/// Asks the posts for their units. Once those have changed, it also asks each node for its parent.
+/// Asks the posts for their units. Once those have changed, it also asks each node for its parent and its nets.
 pub async fn keep_surveyed(terrain: Arc<Mutex<Terrain>>) {
     loop {
         let nodes = terrain.lock().nodes();
@@ -106,6 +126,7 @@ pub async fn keep_surveyed(terrain: Arc<Mutex<Terrain>>) {
                 Ok(Ok(Reply::Units(list))) => terrain.lock().note_units(list.units),
                 Ok(Ok(Reply::Status(status))) => {
                     let mut terrain = terrain.lock();
+                    terrain.note_nets(node, &status.nets);
                     terrain.places[node.0 as usize].parent = status.parent.and_then(|name| terrain.find(&name));
                 }
                 _ => {}

@@ -191,6 +191,11 @@ impl Access {
         self.net
     }
 
+    /// When the radio seems to have left its net, unless it hears more of that.
+    pub fn leaves_at(&self) -> Time {
+        self.leaves_at
+    }
+
     /// A child keeps to the net that it hears until it hears this one.
     pub fn set_home(&mut self, home: NodeId) {
         self.home = home;

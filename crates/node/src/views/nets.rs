@@ -24,13 +24,28 @@ impl View<'_> {
     }
 
     /// A radio does not say what channel it is on.
-    pub(super) fn doubt_of_channel(&self) -> Option<Doubt> {
-        let has_listened = self.now - self.started_at > DEAD_AFTER.at(self.replica.path_period);
-        let crew = self.head_of(Role::Child).filter(|&crew| self.is_device && has_listened && !self.is_heard(crew))?;
-        let name = self.name(crew);
-        let channel =
-            self.channel_of(&name).map_or_else(|| "that crew's channel".to_owned(), |label| format!("channel {label}"));
-        Some(Doubt::new("maybe_wrong_channel", format!("This radio can't hear {name}. Check that it is on {channel}.")))
+    pub(super) fn doubts_of_channels(&self) -> impl Iterator<Item = Doubt> {
+        let wait = DEAD_AFTER.at(self.replica.path_period);
+        let doubt = move |role: Role| {
+            let head = self.head_of(role).filter(|_| self.now - self.started_at > wait)?;
+            let is_unheard = match role {
+                Role::Child => !self.is_heard(head),
+                // It may have a private link to that head.
+                Role::Standby => self.now > self.peers.nets.as_ref()?.get(role)?.access.leaves_at() + wait,
+                Role::Head => false,
+            };
+            let name = Some(self.name(head)).filter(|_| is_unheard)?;
+            let (radio, unit) =
+                if self.is_device { ("This".to_owned(), "crew") } else { (format!("The {role}"), "unit") };
+            let channel = self
+                .channel_of(&name)
+                .map_or_else(|| format!("that {unit}'s channel"), |label| format!("channel {label}"));
+            Some(Doubt::new(
+                "maybe_wrong_channel",
+                format!("{radio} radio can't hear {name}. Check that it is on {channel}."),
+            ))
+        };
+        Role::ALL.into_iter().filter_map(doubt)
     }
 
     fn head_of(&self, role: Role) -> Option<NodeId> {

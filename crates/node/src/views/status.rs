@@ -100,7 +100,7 @@ impl View<'_> {
                 .chain(self.clash_doubts(&self.replica.placed_in(self.me)))
                 .chain(self.saver.doubt_of_unplaced_values())
                 .chain(self.doubts_of_store())
-                .chain(self.doubt_of_channel())
+                .chain(self.doubts_of_channels())
                 .collect(),
         }
     }
