@@ -95,8 +95,8 @@ impl NetKey {
 /// One session's part in broadcasts.
 #[derive(Default)]
 pub struct Sharing {
-    /// The peer's key, and the earliest that it can have had that age.
-    theirs: Option<(Tie, Time)>,
+    /// The latest frame that gave the peer's key, that key, and the earliest that it can have had that age.
+    theirs: Option<(u64, Tie, Time)>,
     /// Ours, as the peer has acknowledged it, and as the frame with this number last carried it.
     given: Option<Tie>,
     offered: Option<(u64, Tie)>,
@@ -120,13 +120,14 @@ impl Sharing {
         self.given = self.offered.take_if(|(number, _)| ack.covers(*number)).map(|(_, tie)| tie).or(self.given);
     }
 
-    pub fn take(&mut self, tie: Tie, built_at: Time) {
-        self.theirs = Some((tie, built_at));
+    /// A frame is acknowledged even if it was overtaken, so its key counts unless a later one has come.
+    pub fn take(&mut self, number: u64, tie: Tie, built_at: Time) {
+        self.theirs = self.theirs.filter(|&(last, ..)| last > number).or(Some((number, tie, built_at)));
     }
 
     /// The key of the peer's broadcast that gives this age, and the earliest that it can have been built.
     pub fn date(&self, age_ms: u32) -> Option<(Tie, Time)> {
-        let (tie, tied_at) = self.theirs?;
+        let (_, tie, tied_at) = self.theirs?;
         let since = (Time::from(age_ms) - Time::from(tie.age_ms)) * MILLISECOND;
         Some((Tie { age_ms, ..tie }, tied_at + since - since.abs() / DRIFT))
     }

@@ -78,10 +78,10 @@ impl Received {
         u32::try_from(self.expected - 1 - number).map_or(0, |below| 1u64.unbounded_shl(below))
     }
 
-    /// Every acknowledgment from our frame `from` on names the highest, until the peer has heard one.
-    pub fn keep_telling(&mut self, from: u64) {
+    /// Every acknowledgment from our frame `from` on names this frame, until the peer has heard one.
+    pub fn keep_telling(&mut self, number: u64, from: u64) {
         self.untold.truncate(Ack::OLDER_MAX);
-        self.untold.push_front((self.expected - 1, from));
+        self.untold.insert(self.untold.partition_point(|&(other, _)| other > number), (number, from));
     }
 
     /// The peer has heard our frame before `confirmed`.

@@ -173,7 +173,7 @@ impl<T> Session<T> {
         }
         self.received.told(self.outgoing.confirmed);
         if self.estimate.is_lossy() && skipped.is_some() && !payload.is_empty() && !self.is_on_net() {
-            self.received.keep_telling(self.outgoing.next_number);
+            self.received.keep_telling(number, self.outgoing.next_number);
         }
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
     }
@@ -204,11 +204,6 @@ impl<T> Session<T> {
 
     pub(crate) fn sharing_mut(&mut self) -> Option<&mut Sharing> {
         self.sharing.as_deref_mut()
-    }
-
-    /// Whether no later frame has come.
-    pub(crate) fn is_latest(&self, number: u64) -> bool {
-        number + 1 == self.received.expected
     }
 
     /// A stub has room for only a short number, and draws no reset from a peer that has restarted.
@@ -244,6 +239,8 @@ impl<T> Session<T> {
             return Ok(None);
         }
         self.heard_at = now;
+        // Many letters may follow before our turn, and all of a long broadcast would go again if it went unacknowledged.
+        self.received.keep_telling(number, self.outgoing.next_number);
         skipped.into_iter().for_each(|skipped| self.count_skipped(gap, skipped));
         let (built_at, payload) = (built_at.min(now), tie.mask(masked));
         Ok(Some(Frame { number, built_at, sharp: now - built_at <= SHARP_WITHIN, payload }))

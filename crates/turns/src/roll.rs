@@ -219,9 +219,12 @@ impl Roll {
         self.stations.values().any(|station| station.is_answering(now))
     }
 
-    /// A turn is also missed when all the copies of its call are, which is about one miss in seven.
+    /// A turn is also missed when all the copies of its call are, which is about one miss in ten. Too low a figure costs more than
+    /// too high a one, so it is raised by its standard error.
     pub fn loss(&self) -> f64 {
-        (0.86 * (1.0 - self.turns_heard.0 / self.turns_heard.1)).clamp(LOSS_MIN, LOSS_MAX)
+        let (heard, turns) = (self.turns_heard.0 / self.turns_heard.1, self.turns_heard.1);
+        let error = (heard * (1.0 - heard) / turns).max(0.0).sqrt();
+        (0.9 * (1.0 - heard + error)).clamp(LOSS_MIN, LOSS_MAX)
     }
 
     /// People come in groups.

@@ -92,9 +92,8 @@ impl<T> Endpoint<T> {
         match incoming {
             Incoming::Frame { peer, opened, is_first, frame } => {
                 let (tie, payload): (Option<Tie>, _) = postcard::take_from_bytes(&frame.payload).unwrap_or_default();
-                let sharing =
-                    self.session_mut(peer).filter(|it| it.is_latest(frame.number)).and_then(Session::sharing_mut);
-                tie.into_iter().zip(sharing).for_each(|(tie, sharing)| sharing.take(tie, frame.built_at));
+                let sharing = self.session_mut(peer).and_then(Session::sharing_mut);
+                tie.into_iter().zip(sharing).for_each(|(tie, sharing)| sharing.take(frame.number, tie, frame.built_at));
                 Incoming::Frame { peer, opened, is_first, frame: Frame { payload: payload.to_vec(), ..frame } }
             }
             Incoming::Refused(Refusal::Replayed, None) => Incoming::Ignored,

@@ -92,6 +92,18 @@ fn a_broadcast_never_seems_younger_than_it_is() {
 }
 
 #[test]
+fn a_key_whose_letter_was_overtaken_still_reads_broadcasts() {
+    let mut net = Net::new();
+    net.head.forget(DEVICES[1]);
+    let letters = [100, 0].map(|key_room| net.head.seal_letter(SECOND, DEVICES[0], (&[], Ask::Never, 0), key_room));
+    letters.iter().rev().flatten().for_each(|letter| _ = net.devices[0].receive_letter(SECOND, at(HEAD), letter));
+    net.answer(SECOND, 0);
+    assert!(net.head.can_broadcast_to(SECOND, DEVICES[0]));
+    let bytes = net.broadcast(2 * SECOND, &DEVICES[..1]);
+    assert!(net.read(2 * SECOND, 0, &bytes).is_some());
+}
+
+#[test]
 fn the_key_of_a_radio_that_is_shut_out_reads_no_later_broadcast() {
     let mut net = Net::new();
     let before = net.broadcast(SECOND, &DEVICES[..1]);

@@ -23,7 +23,7 @@ use crate::frames::turn::{Carries, Turn};
 use crate::peer::{Class, Key, Outbox, Part};
 
 /// The share of stations that may miss a fresh order's broadcast. Any other may be missed by so many stations, on average.
-const RISK_OF_ORDER: f64 = 0.004;
+const RISK_OF_ORDER: f64 = 0.007;
 const MISSES: f64 = 0.35;
 /// So many cards don't wait for more news.
 const BULK_CARDS_MIN: usize = 30;

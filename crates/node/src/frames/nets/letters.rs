@@ -17,6 +17,8 @@ use crate::wire::{Message, Verdict};
 pub(super) const AWAITED_MAX: usize = 7;
 /// A caller sends a letter this short twice, as its loss would cost a whole turn.
 const DOUBLED_BYTES_MAX: usize = 64;
+/// The net key with its age.
+const KEY_BYTES: usize = 20;
 /// More than any letter takes.
 const KEYS_MAX: usize = 48;
 /// A verdict that so many ranges differ draws a probe for each.
@@ -110,7 +112,7 @@ impl Framing<'_> {
         let presence_at = exchange.presence.due_at + if is_calling { 3 * sending.net.access.period() } else { 0 };
         let has_presence = role.tells_presence && presence_at <= self.now;
         let must_go = self.letter_at(id) < self.now
-            && ((owes_key && session.awaited() == 0)
+            && ((owes_key && (session.awaited() == 0 || sending.net.access.has_answered(id)))
                 || (!is_calling && (self.is_probe_due(id, false) || session.ack_due().is_some())));
         // Readings go down only after a detour or a lost disk. Such a letter would also take what a broadcast is about to.
         let has_readings = (self.has_fresh(id, Class::Readings)
@@ -144,15 +146,18 @@ impl Framing<'_> {
                 (0..EVENTS_MAX).for_each(|_| _ = outbox.next_critical(class));
             }
         }
+        let owes_key = self.owes_net_key(sending, id);
         let Some(own) = self.peers[&id].exchange.as_ref().map(|with| &with.outbox) else { return Vec::new() };
         let (listeners, is_reserve) = (self.listeners(sending), self.is_held_in_reserve(sending.net, id));
         // It would only go on to find, range by range, the cards that it is about to be sent. But its own card waits for the first
         // verdicts, and every other net waits for that.
         let has_backlog = owes_many_cards(own) || own.backlog(Class::Maydays).nth(KEYS_MAX).is_some();
+        let awaits_key = owes_many_cards(own) && !listeners.contains(&id) && sending.peers.len() > 2 && owes_key;
         let has_card = self.replica.cards().get(&id).is_some();
         let is_held = |verdict: Verdict| has_backlog && (has_card || verdict.differs.count_ones() >= MANY_RANGES);
         let is_own = |&(class, key): &(Class, Key)| match key {
             Key::Message(serial) => !matches!(own.message(self.now, serial), Some(Message::Verdict(it)) if is_held(it)),
+            Key::Card(device) if device != id && awaits_key => false,
             _ if is_reserve => !is_second_copy(key),
             _ => !self.audience(sending, &listeners, class, key).contains(&id),
         };
@@ -178,7 +183,8 @@ impl Framing<'_> {
             sending.grant.load.room(Some(id)).checked_sub(self.endpoint.letter_overhead_bytes(now, id)? + 1)? + 1;
         let is_calling = sending.grant.caller == self.me;
         let is_whole = matches!(takes, Takes::Own | Takes::All);
-        let owes_key = is_whole && self.owes_net_key(sending, id);
+        let owes_key = is_whole && self.letter_at(id) < now && room > 2 * KEY_BYTES && self.owes_net_key(sending, id);
+        let key_room = if owes_key { KEY_BYTES } else { 0 };
         let is_probe = owes_key || (!is_calling && self.is_probe_due(id, id == sending.grant.caller));
         let turn = |framing: &mut Self| {
             let mut own = if takes == Takes::Own { framing.own_keys(sending, id) } else { Vec::new() };
@@ -206,7 +212,14 @@ impl Framing<'_> {
             let lacks_roster = exchange.interest.is_device() && owes_many_cards(&exchange.outbox);
             let may_ride = is_whole || (takes == Takes::Presence && exchange.presence.due_at <= now);
             let has_presence = may_ride && role.tells_presence && is_rested && !lacks_roster;
-            Some(Turn { carries, has_presence, is_probe, is_bulk: true, fill_bytes: Some(room), ..Turn::default() })
+            Some(Turn {
+                carries,
+                has_presence,
+                is_probe,
+                is_bulk: true,
+                fill_bytes: Some(room - key_room),
+                ..Turn::default()
+            })
         };
         // The first try may only have cut a long record into pieces.
         let (first, item_bytes) = (turn(self)?, sending.net.item_bytes());
@@ -232,9 +245,9 @@ impl Framing<'_> {
         sending.routine_bytes += if is_routine && !has_backfill { payload.len() } else { 0 };
         // Little else can happen in a new session until its adverts have crossed.
         let is_opening = !self.peers[&id].is_attached() && token.contains(&Sent::Key(Class::Roster, Key::Advert));
-        let key_room = if owes_key { room.saturating_sub(payload.len()) } else { 0 };
+
         let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
-        let is_doubled = is_calling && (is_opening || bytes.len() <= DOUBLED_BYTES_MAX);
+        let is_doubled = is_calling && (is_opening || owes_key || bytes.len() <= DOUBLED_BYTES_MAX);
         sending.told_twice.extend((is_doubled || copies.is_some()).then_some(id));
         sending.grant.load.add(Letter { to: Some(id), bytes }, copies.unwrap_or(1 + usize::from(is_doubled)));
         if is_whole || !payload.is_empty() {
