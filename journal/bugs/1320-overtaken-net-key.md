@@ -6,8 +6,8 @@ Status: fixed
 A count of the cards that each station was sent in a full division's start. One device had 3,185 by letter, where its nine crew-mates had 15 between them.
 
 ## How it showed
-The station could read no broadcast for five minutes, until the key was given again. It got each order seconds late, by letter. Two such stations on one net got no summary at all,
-since what both lacked always went by broadcast. Their crew was not ready meanwhile, so `ic` gave no roll call for 271 s.
+The station could read no broadcast until the key was next given, which is after five minutes. It got each order late, by letter. In the same run two devices of one crew had old summaries at the end,
+and `ic` gave no roll call for 271 s.
 
 ## Cause
 The key was taken only from the latest frame of a session, lest an old key replace a new one. But a frame that had been overtaken was still acknowledged, and the head then took the key for given.
