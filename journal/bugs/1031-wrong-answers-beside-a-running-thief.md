@@ -16,6 +16,8 @@ The swarm, with `--season replace_relay,deputy`. Of about 230 seeds, 31 were wro
 | 9285, probably 9489 | An emptied radio gave its orders as current, without some | Its session was with the thief, so it ignored the new relay's resets | It asks an unknown relay for its key |
 | 9341 | The true relay was shut out | Its rival got a link during an outage, and claimed | The younger holds a link through 300 s of silence, and dials a dead neighbour again |
 | 9448 | A mayday ended closed by a thief | A second theft kept all that the post held, a stolen rival's clearing too | A doubted key keeps nothing |
+| 12082 | A post took a stolen rival's order | The other post had replaced that rival, which then no longer counted as a suspect | Every rival is one until a claim |
+| 12096 | A radio obeyed a thief long after the news | It had the order as a team-mate, and then joined that crew | An inbox takes no order that is known to be a thief's |
 
 Three more were the checker's.
 

@@ -97,8 +97,8 @@ impl Topology {
     /// The keys that may be the one which this post has called stolen, until a claim says which relay is running.
     pub fn suspects_of(&self, post: NodeId, unit: NodeId) -> impl Iterator<Item = &Key> {
         let own = self.serving_replacements(unit).find(|change| change.by == post && change.tells_of_theft());
-        let others = self.serving_replacements(unit).filter(move |&other| own.is_some_and(|own| own != other));
-        others.filter_map(|change| change.key())
+        let rivals = own.and_then(|own| own.key()).into_iter().flat_map(move |key| self.rivals_of(unit, key));
+        rivals.filter_map(|change| change.key()).filter(move |key| !self.is_stolen(unit, key))
     }
 
     pub fn is_revoked_post(&self, unit: NodeId, key: &Key) -> bool {

@@ -7,6 +7,7 @@ use super::Draft;
 use super::Drafting;
 use super::draft::BATCH_WRITES_MAX;
 use crate::disk::{Effect, InboxLine, LineKind, Table, put};
+use crate::signing::Statement;
 
 /// Choosing an entry may look at every command. A batch looks at about so many, as a mayday may be waiting to be saved.
 const LOOKED_AT_MAX: usize = 500_000;
@@ -116,10 +117,22 @@ impl Drafting<'_> {
         let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
         let binds = |id, entry: &Entry| {
             let is_spared = || self.own.is_spared(id, entry) || replica.has_outgrown(id, entry, self.me);
-            replica.binds(id, entry, self.me) && !is_spared() && !void.contains(&id) && counts(id)
+            replica.binds(id, entry, self.me)
+                && !is_spared()
+                && !void.contains(&id)
+                && counts(id)
+                && !self.is_thiefs(id, entry)
         };
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)
+    }
+
+    /// A radio may have taken an order before the news of a theft, and be bound by it only afterwards.
+    fn is_thiefs(&self, id: CommandId, entry: &Entry) -> bool {
+        let is_stolen = |body: &Body| {
+            Statement::of_command(id, &entry.header, body).is_by_thief(self.incident, id.issuer(), &body.signature)
+        };
+        !self.own.inbox.has(id) && entry.standing().is_some_and(is_stolen)
     }
 
     /// A closer date may end a doubt. It also decides between rival reassignments, and can't be had once one has moved the device.

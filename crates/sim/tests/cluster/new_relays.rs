@@ -277,3 +277,19 @@ fn a_post_names_what_a_stolen_relay_signed_before_anyone_knew() {
     };
     assert_eq!((added.doubts[0].code.as_str(), &added.doubts[0].names), ("maybe_stolen", &vec![order]));
 }
+
+#[test]
+fn a_radio_that_has_the_news_does_not_obey_the_thief_when_it_joins_that_crew() {
+    let (mut cluster, mover) = (Cluster::ready("1x1x2x1", 1), "d1-s1-c2-u1");
+    cluster.cut(STRIKE);
+    let forged = cluster.at(CREW).evacuate(CREW);
+    cluster.run_for(20 * SECOND);
+    let key = key_from(&mut cluster, "ic", new_relay(CREW, true, None));
+    cluster.start_new(CREW, &key);
+    cluster.run_for(MINUTE);
+    cluster.walk(mover, CREW);
+    cluster.call(mover, place(CREW)).unwrap();
+    let order = cluster.at(CREW).evacuate(CREW);
+    cluster.expect_delivery(mover, &order);
+    assert_eq!(cluster.at(mover).entries_for(&forged), []);
+}

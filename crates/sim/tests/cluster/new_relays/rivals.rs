@@ -80,3 +80,18 @@ fn a_second_theft_makes_nothing_valid_that_a_stolen_rival_has_signed() {
     key_from(&mut cluster, "ic2", new_relay(STRIKE, true, None));
     assert!(cluster.at("ic2").roll_call(&forged).command.doubts.iter().any(|doubt| doubt.code == "stolen_order"));
 }
+
+#[test]
+fn a_post_takes_no_order_from_a_rival_that_the_other_post_has_replaced_meanwhile() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    cluster.partition([&["ic"], &["ic2", "d1"]]);
+    let [first, _] = ["ic2", "ic"].map(|post| key_from(&mut cluster, post, new_relay(STRIKE, true, None)));
+    cluster.start_new(STRIKE, &first);
+    let forged = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.run_for(20 * SECOND);
+    cluster.kill(STRIKE);
+    key_from(&mut cluster, "ic2", new_relay(STRIKE, false, None));
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(["ic", "ic2"].map(|post| cluster.at(post).standing().contains(&forged)), [false, true]);
+}
