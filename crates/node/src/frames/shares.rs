@@ -26,6 +26,8 @@ pub struct Shares {
     passed_over: [u8; Class::ALL.len()],
     /// What each class has been charged, beyond the least charged of those that were due.
     charged: [u32; Class::ALL.len()],
+    /// Whether some list above is partial for want of the archive's copies. They then get as much air as readings.
+    pub are_copies_awaited: bool,
 }
 
 impl Shares {
@@ -66,6 +68,7 @@ impl Shares {
             Class::Readings if has_returns => 1,
             Class::Repair => 3,
             Class::Readings => 15,
+            Class::Archive if self.are_copies_awaited => 15,
             Class::Archive => 45,
             _ => 0,
         };
@@ -79,7 +82,10 @@ mod tests {
 
     /// How many of 900 equal frames each class leads, while all of `due` have more to send.
     fn frames<const N: usize>(due: [Class; N], has_returns: bool) -> [usize; N] {
-        let mut shares = Shares::default();
+        frames_of(Shares::default(), due, has_returns)
+    }
+
+    fn frames_of<const N: usize>(mut shares: Shares, due: [Class; N], has_returns: bool) -> [usize; N] {
         let mut lead = || {
             let lead = shares.choose_lead(|class| due.contains(&class)).unwrap();
             shares.charge(lead, 200, has_returns);
@@ -92,6 +98,12 @@ mod tests {
     #[test]
     fn copies_for_the_ancestors_take_little_from_held_back_critical_events() {
         assert_eq!(frames(WEIGHED, false), [710, 142, 48]);
+    }
+
+    #[test]
+    fn copies_that_are_awaited_get_as_much_as_readings() {
+        let shares = Shares { are_copies_awaited: true, ..Shares::default() };
+        assert_eq!(frames_of(shares, [Class::Readings, Class::Archive], false), [450, 450]);
     }
 
     #[test]

@@ -76,6 +76,7 @@ impl Exchange {
         self.fence.word.offer(word, Word::intersection, owed).iter().for_each(|&key| self.outbox.promote(key));
         self.advance_fence();
         let Fence { word, caught_up, returns, .. } = &self.fence;
+        self.scheduler.shares.are_copies_awaited = caught_up.next.is_some() || !late_copies.is_empty();
         Word {
             challenge,
             caught_up: caught_up.said.clone(),

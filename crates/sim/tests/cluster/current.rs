@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::maydays::critical;
 use crate::support::fuzz::{Random, for_each_seed};
 use crate::support::*;
-use echelon_api::{Clearing, CommandsQuery, MaydaysQuery, Reply, Request, UnitQuery};
+use echelon_api::{Clearing, CommandsQuery, MaydaysQuery, Reply, Request, RollCallQuery, UnitQuery};
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -115,5 +115,37 @@ fn the_first_current_reply_is_the_final_one() {
         cluster.run_for(2 * MINUTE);
         assert!(!first.contains(&None), "{node} stayed stale");
         assert_eq!(first, picture(&mut cluster, &node), "{node}, cut: {is_cut}");
+    });
+}
+
+#[test]
+fn the_first_current_roll_call_of_a_new_order_has_the_final_targets() {
+    for_each_seed(20, |random| {
+        let mut cluster = Cluster::ready(&SHAPE.map(|count| count.to_string()).join("x"), random.random());
+        let (node, mut writes) = (draw_lineage(random)[..3].choose(random).unwrap().clone(), Writes::default());
+        writes.make(&mut cluster, random, &node);
+        let disk =
+            [cluster.snapshot(&node), StartDisk::Empty, StartDisk::Kept].into_iter().nth(random.random_range(0..3));
+        writes.make(&mut cluster, random, &node);
+        cluster.kill(&node);
+        writes.make(&mut cluster, random, &node);
+        cluster.start(&node, disk.unwrap());
+
+        let id = cluster.at(&node).evacuate(&node);
+        let read = Request::RollCall { id, query: RollCallQuery { names: Some(true), ..RollCallQuery::default() } };
+        let mut first = BTreeSet::new();
+        cluster.expect("the roll call is current", |cluster| match cluster.call(&node, read.clone()) {
+            Ok(Reply::RollCall(roll)) if !roll.stale => {
+                first.extend(roll.applied_names.into_iter().flatten().chain(roll.pending));
+                true
+            }
+            _ => false,
+        });
+        cluster.run_for(MINUTE);
+        assert_eq!(
+            first,
+            cluster.at(&node).roster(&node).members.into_iter().map(|row| row.device).collect(),
+            "{node}"
+        );
     });
 }
