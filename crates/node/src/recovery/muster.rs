@@ -9,7 +9,9 @@
 
 mod moves;
 
-use echelon_crdt::{CommandId, IdSet, Incarnation, Join, fingerprint};
+use std::ops::RangeInclusive;
+
+use echelon_crdt::{CommandId, IdSet, Incarnation, Join, Time, fingerprint};
 use echelon_incident::NodeId;
 
 use self::moves::{moved, radios_shared};
@@ -36,8 +38,8 @@ pub struct Mustering {
 #[derive(Default)]
 pub(super) struct MusterOnLink {
     proof: Option<Box<Proof>>,
-    /// How many of the latest moves have been sent ahead of the comparison.
-    moves_offered: u32,
+    /// The times of the earliest and the latest move that have been sent ahead of the comparison.
+    moves_offered: Option<Box<RangeInclusive<Time>>>,
 }
 
 /// What has come of a neighbour's early word.

@@ -10,9 +10,9 @@ use crate::peer::{Class, Key};
 use crate::recovery::Recovering;
 use crate::replica::{Interest, Replica};
 
-/// They take one frame, and cover a minute of a division's moves. Each later batch is as many as have gone.
-const FIRST_BATCH: u32 = 8;
-const BATCH_MAX: u32 = 32;
+/// They take one frame, and nearly always cover a division's moves in an outage of 20 s.
+const FIRST_BATCH: usize = 6;
+const LATER_BATCH: usize = 24;
 
 /// Those whose cards both ends of the link to that side should hold.
 pub(super) fn radios_shared(replica: &Replica, side: &Interest) -> IdSet {
@@ -33,19 +33,25 @@ impl Recovering<'_> {
         let peer = &self.peers[&id];
         let in_use = self.side_of(peer).filter(|_| peer.is_upstream || peer.is_attached());
         let Some((side, with)) = in_use.zip(peer.exchange.as_ref()) else { return };
-        let offered = with.fence.muster.moves_offered;
-        let is_wanted = offered == 0 || peer.differs_from_us() || peer.muster().is_some_and(|theirs| theirs.differs);
-        if !is_wanted || with.outbox.has_any(Class::Urgent, |key| matches!(key, Key::Card(_))) {
-            return;
-        }
-        // What the issuer's own disk held is not news.
-        let may_be_news = |&radio: &NodeId| peer.is_asking() || self.replica.last_move(radio).is_exact;
-        let radios = radios_shared(self.replica, side);
-        let mut movers = Vec::from_iter(moved(self.replica, &radios).map(|(radio, _)| radio).filter(may_be_news));
-        movers.sort_by_cached_key(|&radio| Reverse(self.replica.last_move(radio).by));
-        for radio in movers.into_iter().skip(offered as usize).take(offered.clamp(FIRST_BATCH, BATCH_MAX) as usize) {
+        let offered = with.fence.muster.moves_offered.as_deref().cloned();
+        let differs = peer.differs_from_us() || peer.muster().is_some_and(|theirs| theirs.differs);
+        let batch = match offered {
+            None => FIRST_BATCH,
+            Some(_) if differs && !with.outbox.has_any(Class::Urgent, |key| matches!(key, Key::Card(_))) => LATER_BATCH,
+            Some(_) => 0,
+        };
+        // Those that it has from its disk have no order, and are left to the comparison.
+        let timed = |(radio, _)| Some(self.replica.last_move(radio)).filter(|it| it.is_exact).map(|it| (it.by, radio));
+        let mut moves = Vec::from_iter(moved(self.replica, &radios_shared(self.replica, side)).filter_map(timed));
+        moves.retain(|(at, _)| offered.as_ref().is_none_or(|offered| !offered.contains(at)));
+        moves.sort_unstable_by_key(|&it| Reverse(it));
+        let new = moves.iter().take_while(|(at, _)| offered.as_ref().is_some_and(|offered| at > offered.end())).count();
+        for (at, radio) in moves.into_iter().take((new + batch).min(LATER_BATCH)) {
             self.peers.queue(id, Class::Urgent, Key::Card(radio));
-            self.peers.exchange_mut(id).into_iter().for_each(|with| with.fence.muster.moves_offered += 1);
+            if let Some(with) = self.peers.exchange_mut(id) {
+                let offered = with.fence.muster.moves_offered.get_or_insert(Box::new(at..=at));
+                **offered = at.min(*offered.start())..=at.max(*offered.end());
+            }
         }
     }
 }
