@@ -462,6 +462,7 @@ impl<'a> Composer<'a> {
 
     fn place_for(&mut self, class: Class, key: Option<Key>, item: &Item) -> Placed {
         let next = self.last_item.as_ref().and_then(|last_item| last_item.shorten(item));
+        let next = self.records.in_dense_form(item).or(next);
         let bytes = postcard::to_stdvec(next.as_ref().unwrap_or(item)).expect("an item serialises");
         if self.payload.len() + bytes.len() <= self.capacity {
             self.exchange.scheduler.shares.charge(class, bytes.len(), self.exchange.telemetry.has_returns());

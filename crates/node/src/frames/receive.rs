@@ -41,6 +41,9 @@ impl Framing<'_> {
             let item = match (&item, &last_item) {
                 (Item::NextItem(next), Some(last_item)) => last_item.expand(next.clone()).unwrap_or(item),
                 (Item::NextCard(next), Some(last_item)) => last_item.expand_card(next.clone()).unwrap_or(item),
+                (&Item::DenseReceipts { id, rung, ref devices }, _) => {
+                    devices.expand().map_or(item, |devices| Item::Receipts { id, rung, devices })
+                }
                 _ => item,
             };
             *last_item = LastItem::of(&item);

@@ -15,6 +15,8 @@ use crate::wire::{Age, Background, Dating, Item, Signed, Stay, Whereabouts};
 
 /// The rest go in a later frame.
 const RECEIPT_RUNS_MAX: usize = 40;
+/// For an area, so that those inside and those outside fit one frame.
+const DENSE_RUNS_MAX: usize = 72;
 
 /// What a frame for one neighbour is filled from.
 pub struct Records<'a> {
@@ -208,9 +210,21 @@ impl Records<'_> {
         Some(Item::Command { id, header: entry.header.clone(), dated, age, slack, signed })
     }
 
+    fn is_to_area(&self, id: CommandId) -> bool {
+        self.replica.commands().get(&id).is_some_and(|entry| entry.area().is_some())
+    }
+
+    pub fn in_dense_form(&self, item: &Item) -> Option<Item> {
+        let &Item::Receipts { id, rung, ref devices } = item else { return None };
+        // With fewer, it is shorter to leave out the id of the item before.
+        let is_worth_it = devices.runs().len() > size_of::<CommandId>() / 2 && self.is_to_area(id);
+        is_worth_it.then(|| Item::DenseReceipts { id, rung, devices: devices.into() })
+    }
+
     /// Going up, what is owed is widened to the whole runs that we hold, which join up as a roll call fills.
     fn receipts(&self, exchange: &Exchange, id: CommandId, rung: u8) -> Option<IdSet> {
-        let owed = exchange.outbox.owed_receipts(id, rung)?.runs().take(RECEIPT_RUNS_MAX);
+        let runs_max = if self.is_to_area(id) { DENSE_RUNS_MAX } else { RECEIPT_RUNS_MAX };
+        let owed = exchange.outbox.owed_receipts(id, rung)?.runs().take(runs_max);
         let held = self.replica.receipts.get(&id)?.rung(rung)?;
         let all: IdSet =
             if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() };

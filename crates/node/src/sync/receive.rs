@@ -141,7 +141,12 @@ impl Replicating<'_> {
             // It has been noted with its frame.
             Item::HeldBack => {}
             // These are for other parts, or should have been expanded.
-            Item::Advert { .. } | Item::Presence(_) | Item::Readings(_) | Item::NextCard(_) | Item::NextItem(_) => {
+            Item::Advert { .. }
+            | Item::Presence(_)
+            | Item::Readings(_)
+            | Item::NextCard(_)
+            | Item::NextItem(_)
+            | Item::DenseReceipts { .. } => {
                 return Err(Malformed);
             }
         }

@@ -422,6 +422,12 @@ pub enum Item {
     },
     /// A copy that rides on the last of the records that it vouches for. It follows as a message too.
     Verdict(Verdict),
+    /// It is checked as `Receipts`.
+    DenseReceipts {
+        id: CommandId,
+        rung: u8,
+        devices: super::dense::DenseSet,
+    },
 }
 
 /// On disk and under its signature, a command's text is plain.

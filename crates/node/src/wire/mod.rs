@@ -1,6 +1,7 @@
 //! What crosses a link, and who may send it. It is public only for tests that play a captured node.
 
 mod beyond;
+mod dense;
 mod forgery;
 mod items;
 mod next_item;

@@ -86,6 +86,8 @@ impl Item {
                 tree.is_device(*device) && card.fits(tree) && card.has_capabilities_within(catalogue.capabilities.len())
             }
             Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack | Self::Verdict(_) => true,
+            // It could not be expanded.
+            Self::DenseReceipts { .. } => false,
             Self::Presence(report) => report.sets().all(are_devices),
             Self::Watermark { units, .. } => are_units(units),
             Self::Summary { unit, totals, .. } => {
@@ -143,6 +145,7 @@ impl Item {
             Self::Presence(_)
             | Self::NextCard(_)
             | Self::NextItem(_)
+            | Self::DenseReceipts { .. }
             | Self::Summary { .. }
             | Self::Confirmation(_)
             | Self::Watermark { .. } => false,
