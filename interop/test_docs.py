@@ -12,6 +12,7 @@ from pathlib import Path
 ROOT = Path(__file__).parent.parent
 PAGES = [
     "docs/areas.md",
+    "docs/messages.md",
     "README.md",
     *(
         f"docs/{name}.md"

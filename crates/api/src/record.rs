@@ -76,6 +76,9 @@ pub struct RecordLine {
 #[serde(rename_all = "snake_case")]
 pub enum Recorded {
     Order,
+    /// The polygon of the order before it.
+    Area,
+    Outside,
     Targeted,
     MaybeTargeted,
     NotTargeted,
@@ -90,6 +93,7 @@ pub enum Recorded {
     CancellationShown,
     Mayday,
     Cleared,
+    Message,
     Moved,
     Enrolled,
     Revoked,

@@ -46,6 +46,10 @@ pub enum Reply {
     Warranted(crate::Unit),
     Deeds(crate::Deeds),
     Preview(crate::Preview),
+    Nearest(crate::Nearest),
+    Said(crate::Message),
+    Messages(crate::Messages),
+    Message(crate::Message),
     Record(crate::RecordPage),
 }
 
@@ -401,6 +405,9 @@ pub struct RollCall {
     pub applied: u64,
     pub accepted: u64,
     pub unable: Vec<String>,
+    /// By name, the reason that came with each last answer that has one.
+    #[serde(default)]
+    pub reasons: BTreeMap<String, String>,
     pub pending: Vec<String>,
     pub left: Vec<String>,
     /// For an area: how many of the target's devices say that they are outside it, and are still heard. They are not in `targets`.
@@ -539,6 +546,9 @@ pub struct Revisions {
     pub inbox: u64,
     #[serde(default)]
     pub maydays: u64,
+    /// Their receipts too.
+    #[serde(default)]
+    pub messages: u64,
     pub next: String,
 }
 

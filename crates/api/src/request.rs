@@ -77,6 +77,14 @@ pub enum Request {
     Record(crate::RecordQuery),
     /// `POST /v1/commands/preview`
     Preview(NewCommand),
+    /// `POST /v1/messages`
+    Say { message: crate::NewMessage, key: Option<String> },
+    /// `GET /v1/messages`
+    Messages(CursorQuery),
+    /// `GET /v1/messages/{id}`
+    Message { id: String },
+    /// `GET /v1/nearest`
+    Nearest(crate::NearestQuery),
 }
 
 pub type Capabilities = BTreeMap<String, i64>;
@@ -173,6 +181,10 @@ pub enum Answer {
 #[serde(deny_unknown_fields)]
 pub struct NewAnswer {
     pub reply: Answer,
+    /// Why. It replaces any earlier answer's reason.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(length(max = crate::MESSAGE_BYTES_MAX))]
+    pub text: Option<String>,
 }
 
 /// `stale=ok`: answer with what the node has, even while it is catching up.

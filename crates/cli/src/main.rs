@@ -84,6 +84,9 @@ enum Command {
     /// List where a unit's devices last were
     #[command(after_help = examples!("positions d1-s1-c1", "positions --json > map.geojson"))]
     Positions(picture::UnitArgs),
+    /// List the nearest medics, or devices with any other capability
+    #[command(after_help = examples!("nearest medic --to d1-s1-c1-u1", "nearest pump_lpm --position 39.1,-120.9 --limit 3"))]
+    Nearest(verbs::nearest::NearestArgs),
     /// Save an event on a device
     #[command(after_help = examples!(
         "emit --node d1-s1-c1-u1 --position 39.1,-120.9 --reading wind_kph=32",
@@ -108,6 +111,8 @@ enum Command {
     /// Issue an order from a unit
     #[command(after_help = examples!(
         "order evacuate ic \"Leave by the south road\" --wait",
+        "order evacuate ic \"Leave the drainage\" --area drainage.geojson --wait accepted",
+        "order evacuate d1-s1 --and d2-s3-c1 --and d2-s4-c2-u7",
         "order reassign d1-s1-c1-u3 --to d1-s1-c2 --node d1-s1",
         "order notice d2 \"Wind shift at 15:00\" --expires 3600"
     ))]
@@ -122,8 +127,14 @@ enum Command {
     #[command(after_help = examples!("inbox --node d1-s1-c1-u1 --follow"))]
     Inbox(device::InboxArgs),
     /// Answer an order on a device
-    #[command(after_help = examples!("reply ID accepted --node d1-s1-c1-u1"))]
+    #[command(after_help = examples!("reply ID accepted --node d1-s1-c1-u1", "reply ID unable \"Road is cut\" --node d1-s1-c1-u1"))]
     Reply(device::ReplyArgs),
+    /// Send word to a unit above, or from a device to its whole crew or strike team
+    #[command(after_help = examples!("say d1-s1-c1 \"Spot fire below you\" --node d1-s1-c1-u1 --wait", "say ic \"Road is blocked\" --node d1"))]
+    Say(verbs::messages::SayArgs),
+    /// List the messages that a node holds, oldest first
+    #[command(after_help = examples!("messages --node d1-s1-c1-u2", "messages --follow --after now"))]
+    Messages(verbs::messages::MessagesArgs),
     /// Move a device to another crew
     #[command(after_help = examples!("move d1-s1-c2 --node d1-s1-c1-u1"))]
     Move(device::MoveArgs),
@@ -239,11 +250,14 @@ impl Command {
             Self::Status(args) => picture::status(args.into()),
             Self::Roster(args) => picture::roster(args),
             Self::Summary(args) => picture::summary(args),
+            Self::Nearest(args) => verbs::nearest::nearest(args),
             Self::Positions(args) => picture::positions(args),
             Self::Emit(args) => events::emit(args),
             Self::Events(args) => events::events(args),
             Self::Record(args) => record::record(args),
             Self::Inbox(args) => device::inbox(args),
+            Self::Say(args) => return verbs::messages::say(args),
+            Self::Messages(args) => verbs::messages::messages(args),
             Self::Reply(args) => device::reply(args),
             Self::Move(args) => device::move_to(args),
             Self::Enrol(args) => enrol::enrol(args),
@@ -265,7 +279,7 @@ fn completions(shell: clap_complete::Shell) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    let arguments = parse::marking_texts(Cli::command, std::env::args_os().collect());
+    let arguments = parse::marking_texts(Cli::command, parse::joining_wait(std::env::args_os().collect()));
     Cli::parse_from(arguments).command.run().unwrap_or_else(|error| {
         // A reader such as `head` that has seen enough needs no message.
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {

@@ -59,6 +59,16 @@ pub fn marking_texts(cli: fn() -> clap::Command, arguments: Vec<OsString>) -> Ve
     marked
 }
 
+/// `--wait` takes a value only after `=`, or it would take the id or the text that follows it. This lets its one value follow a space.
+pub fn joining_wait(mut arguments: Vec<OsString>) -> Vec<OsString> {
+    let mut pairs = arguments.windows(2).take_while(|pair| pair[0] != "--");
+    let is_for_order = arguments.get(1).is_some_and(|verb| verb == "order" || verb == "orders");
+    if let Some(at) = pairs.position(|pair| pair == ["--wait", "accepted"]).filter(|_| is_for_order) {
+        arguments.splice(at..at + 2, ["--wait=accepted".into()]);
+    }
+    arguments
+}
+
 /// HTTP can't tell a blank key from none.
 pub fn key(text: &str) -> Result<String, String> {
     let refusal = "a blank key would not make this safe to repeat; give one, or leave the option out";

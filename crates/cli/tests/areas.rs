@@ -47,3 +47,19 @@ fn an_area_and_a_list_are_previewed_evacuated_and_confirmed() {
     let inbox = incident.until(&format!("inbox {MATE}"), |inbox| inbox["entries"][0]["text"] == "drainage");
     assert_eq!(inbox["entries"][0]["area"]["coordinates"][0][2], json!(c[..2]));
 }
+
+#[test]
+fn the_nearest_medics_are_listed_from_where_a_caller_was() {
+    let incident = Incident::whole();
+    for (device, lat) in [(DEVICE, 39.5), (MATE, 39.6), (NEIGHBOUR, 39.49)] {
+        incident.ok(&format!("emit --node {device} --position {lat},-121.25"));
+    }
+    for medic in [MATE, NEIGHBOUR] {
+        incident.ok(&format!("capabilities medic=1 --node {medic}"));
+    }
+    incident.until("nearest --position 39.5,-121.25", |found| found["devices"][0]["device"] == DEVICE);
+    incident.until(&format!("nearest medic --to {DEVICE}"), |found| found["devices"][1]["device"] == MATE);
+    let shown = incident.ok(&format!("nearest medic --to {DEVICE} --limit 1"));
+    assert!([NEIGHBOUR, "1112 m", "180°"].iter().all(|part| shown.contains(part)) && !shown.contains(MATE), "{shown}");
+    incident.until(&format!("positions --node {DEVICE}"), |map| map["features"][1]["properties"]["device"] == MATE);
+}

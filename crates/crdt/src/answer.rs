@@ -17,12 +17,13 @@ pub struct Said {
     pub version: u32,
     pub is_unable: bool,
     pub by: Lineage,
+    pub reason: Box<str>,
 }
 
 impl Said {
     /// What each later answer of the holder adds to the version, even if it is the same. A device that says one again by itself adds 1.
     const HOLDERS_STEP: u32 = 2;
-    /// That of a first "unable".
+    /// That of a first answer that is "unable", or has a reason.
     const FIRST_REGISTER: u32 = 1;
 
     /// Whether it is a first answer that has only a place in a set.
@@ -33,6 +34,12 @@ impl Said {
     /// That is a first answer of either kind.
     pub fn follows_no_other(&self) -> bool {
         self.is_first() || (self.version == Self::FIRST_REGISTER && self.by.forgotten == 0)
+    }
+
+    /// A set has no room for a reason.
+    pub fn because(self, reason: &str) -> Self {
+        let version = if reason.is_empty() { self.version } else { self.version.max(Self::FIRST_REGISTER) };
+        Self { version, reason: reason.into(), ..self }
     }
 
     /// The rung of a first answer.
@@ -49,7 +56,7 @@ impl Said {
 
     pub fn above(&self, theirs: &Self, start: Incarnation) -> Self {
         let version = self.version.max(theirs.version).saturating_add(1);
-        let mut again = Self { version, is_unable: self.is_unable, by: self.by.after(&theirs.by, start) };
+        let mut again = Self { version, by: self.by.after(&theirs.by, start), ..self.clone() };
         again.keep_unable();
         again
     }
@@ -76,10 +83,13 @@ impl Receipts {
     /// The answer that a device gives now. `earlier` are its starts before this one, in order, one of which gave any answer that
     /// is on the ladder alone.
     pub fn say(&self, device: NodeId, is_unable: bool, start: Incarnation, earlier: &[Incarnation]) -> Said {
+        let reason = Box::default();
         let mut said = match self.said(device) {
-            Some(last) => Said { is_unable, ..last.clone() },
-            None if self.answer(device).is_some() => Said { version: 0, is_unable, by: Lineage::unnamed(earlier) },
-            None => Said { version: 0, is_unable, by: Lineage::default() },
+            Some(last) => Said { is_unable, reason, ..last.clone() },
+            None if self.answer(device).is_some() => {
+                Said { version: 0, is_unable, by: Lineage::unnamed(earlier), reason }
+            }
+            None => Said { version: 0, is_unable, by: Lineage::default(), reason },
         };
         said.by.sign(start);
         said.keep_unable();

@@ -1,6 +1,8 @@
 //! The part of its target that an order is for. It is in the signed body, as the header's bytes can never change. So the order
 //! travels to the whole target, like any other.
 
+use std::fmt;
+
 use echelon_incident::Topology;
 use geo::{Coord, Distance, Euclidean, LineString, Polygon};
 use serde::{Deserialize, Serialize};
@@ -65,6 +67,18 @@ impl Area {
         let narrowing = (f64::from(farthest) / Point::STEPS_PER_DEGREE).to_radians().cos();
         let mut rings = self.rings().map(|ring| LineString::from_iter(ring.map(|point| flatten(point, narrowing))));
         Ground { polygon: Polygon::new(rings.next().unwrap_or_else(LineString::empty), rings.collect()), narrowing }
+    }
+}
+
+/// As well-known text, which a GIS can load from a column of a table.
+impl fmt::Display for Area {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let degrees = |point| geo::Point::from(point).x_y();
+        let rings = self.rings().map(|ring| {
+            let points = ring.clone().chain(ring.take(1)).map(degrees).map(|(lon, lat)| format!("{lon} {lat}"));
+            format!("({})", Vec::from_iter(points).join(", "))
+        });
+        write!(f, "POLYGON ({})", Vec::from_iter(rings).join(", "))
     }
 }
 

@@ -59,7 +59,9 @@ impl Receipts {
     pub const IN_ARREARS: u8 = 43;
     /// Those who have found themselves outside an order's area. That ends when they show the order.
     pub const OUTSIDE: u8 = 44;
-    pub const RUNGS: u8 = 45;
+    /// Those who were still outside it when they saw it expire.
+    pub const STAYED_OUTSIDE: u8 = 45;
+    pub const RUNGS: u8 = 46;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.

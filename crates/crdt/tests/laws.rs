@@ -240,7 +240,10 @@ fn receipts() -> impl Strategy<Value = Receipts> {
     (rungs, vec((0..3u32, 1..3u32, any::<bool>(), 0..2u8), 0..3)).prop_map(|(rungs, answers)| {
         let mut receipts = Receipts::default();
         for (device, version, is_unable, start) in answers {
-            receipts.hear(NodeId(device), &Said { version, is_unable, by: Lineage::unnamed(&[[start; 4]]) });
+            receipts.hear(
+                NodeId(device),
+                &Said { version, is_unable, by: Lineage::unnamed(&[[start; 4]]), reason: Default::default() },
+            );
         }
         rungs.iter().for_each(|(rung, devices)| _ = receipts.add(*rung, devices));
         receipts

@@ -107,6 +107,12 @@ impl<F> Encode<F> for str {
     }
 }
 
+impl<F> Decode<F> for Box<str> {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        <String as Decode<F>>::decode(bytes).map(Self::from)
+    }
+}
+
 impl<F, const N: usize> Encode<F> for [u8; N] {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(self);

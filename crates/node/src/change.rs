@@ -38,6 +38,8 @@ pub enum Change {
     Readings,
     /// A mayday has been opened or cleared.
     Maydays,
+    /// A memo, or one of its receipts.
+    Memos,
 
     // From the replicator, of commands.
     /// Any part of one is new here, or it has expired.

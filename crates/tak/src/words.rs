@@ -90,6 +90,22 @@ fn repeat(reason: RepeatReason) -> &'static str {
     }
 }
 
+/// An answer, and the reason that follows its number. After ACCEPT that needs a colon, as "accept 4821 if the road is open" is no
+/// acceptance.
+pub fn split_reason(text: &str) -> (&str, Option<&str>) {
+    let text = text.trim();
+    let Some((word, rest)) = text.split_once(char::is_whitespace) else { return (text, None) };
+    let ends_number = |letter: char| {
+        letter == ':' || (word.eq_ignore_ascii_case("unable") && (letter == ',' || letter.is_whitespace()))
+    };
+    let Some(at) = rest.trim_start().find(ends_number) else { return (text, None) };
+    let (answer, reason) = text.split_at(text.len() - rest.trim_start().len() + at);
+    (answer, Some(reason.trim_start_matches(ends_number).trim_start()).filter(|reason| !reason.is_empty()))
+}
+
+pub const NO_SUCH_ROOM: &str = "NOT PASSED ON: the radio carries chat only to the units above it, which are among your \
+    contacts. All Chat Rooms goes to your crew.";
+
 /// The order that a chat answers, and the answer. The error is what to say back.
 pub fn answer<'a>(text: &str, orders: &'a Book) -> Result<(&'a Command, Answer), String> {
     let unknown = || {
@@ -194,6 +210,14 @@ mod tests {
         for text in others.map(|text| text.replace('N', &live)).into_iter().chain([format!("accept {cancelled}")]) {
             assert!(answer(&text, &book).unwrap_err().ends_with(&format!("Standing orders: {live}.")), "{text}");
         }
+    }
+
+    #[test]
+    fn a_reason_follows_the_number() {
+        assert_eq!(split_reason("unable  4821, road is cut: rocks"), ("unable  4821", Some("road is cut: rocks")));
+        assert_eq!(split_reason("UNABLE 4821. Flat tyre"), ("UNABLE 4821.", Some("Flat tyre")));
+        assert_eq!(split_reason("Accept 4821: in 5 min"), ("Accept 4821", Some("in 5 min")));
+        assert_eq!(split_reason("accept 4821 if we can"), ("accept 4821 if we can", None));
     }
 
     #[test]

@@ -293,7 +293,8 @@ impl Model {
 
     fn orders(&mut self) {
         self.issue(s(20), "o1", None, "ic");
-        let request = Request::Answer { id: "o1".into(), answer: NewAnswer { reply: Answer::Accepted }, key: None };
+        let request =
+            Request::Answer { id: "o1".into(), answer: NewAnswer { reply: Answer::Accepted, text: None }, key: None };
         self.write(s(25), WITNESS, request, Reply::Answered(Answered { id: "o1".into(), reply: Answer::Accepted }));
         self.issue(s(40), "o2", None, "ic");
         self.issue(s(50), CANCELLED, None, "d2");
@@ -393,6 +394,7 @@ impl Model {
             outside: None,
             outside_age_ms: None,
             outside_names: None,
+            reasons: Default::default(),
         };
         let request = Request::RollCall { id: command.id.clone(), query: RollCallQuery::default() };
         self.records.push(read(at, &command.issuer, request, Reply::RollCall(roll)));

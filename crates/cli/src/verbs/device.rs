@@ -101,11 +101,14 @@ fn remark(entry: &InboxEntry) -> Option<&'static str> {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg(parse::TEXT_ID, |text| super::short_text(text).value_name("REASON")))]
 pub struct ReplyArgs {
     /// The order, as the inbox names it
     id: String,
     #[arg(value_parser = parse::one_of::<Answer>(&["accepted", "unable"]))]
     reply: Answer,
+    #[command(flatten)]
+    reason: super::TextArg,
     #[command(flatten)]
     key: KeyArg,
     #[command(flatten)]
@@ -114,7 +117,8 @@ pub struct ReplyArgs {
 
 pub fn reply(args: ReplyArgs) -> Result<()> {
     let session = args.session.open()?;
-    let request = Request::Answer { id: args.id, answer: NewAnswer { reply: args.reply }, key: args.key.key };
+    let text = Some(args.reason.text()).filter(|text| !text.is_empty());
+    let request = Request::Answer { id: args.id, answer: NewAnswer { reply: args.reply, text }, key: args.key.key };
     let answered = call!(session, request => Answered)?;
     session.show(&answered, |answered| line(format_args!("Answered {}: {}", answered.id, word(answered.reply))))
 }

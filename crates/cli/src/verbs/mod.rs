@@ -5,7 +5,9 @@ pub mod device;
 pub mod enrol;
 pub mod events;
 pub mod maydays;
+pub mod messages;
 mod muster;
+pub mod nearest;
 pub mod orders;
 pub mod picture;
 pub mod posts;
@@ -32,6 +34,11 @@ struct TextArg {
     /// Up to 1,000 bytes; shorter texts arrive sooner
     #[arg(id = parse::TEXT_ID, value_name = "TEXT")]
     words: Vec<String>,
+}
+
+/// For a message or a reason.
+fn short_text(text: clap::Arg) -> clap::Arg {
+    text.help("Up to 200 bytes")
 }
 
 impl TextArg {

@@ -54,7 +54,7 @@ pub fn order(args: OrderArgs) -> Result<ExitCode> {
     let issued = call!(session, Request::Issue { command, key: args.key.key } => Issued)?;
     let id = &issued.id;
     // A program that waits gets one JSON value: the roll call, which has the id too.
-    if !(args.wait.wait && session.json) {
+    if !(args.wait.is_asked() && session.json) {
         session.show(&issued, |Issued { issuer, devices, others_inside, .. }| {
             line(format_args!("{issuer} issued {id}"))?;
             if *devices == Some(0) {
@@ -63,15 +63,16 @@ pub fn order(args: OrderArgs) -> Result<ExitCode> {
             audience::warn_of_others(others_inside.as_deref().unwrap_or_default(), &target)
         })?;
     }
-    if !args.wait.wait {
+    if !args.wait.is_asked() {
         return Ok(ExitCode::SUCCESS);
     }
-    roll_call::follow(&session, id, Goal::Delivery, &args.wait).with_context(|| {
+    roll_call::follow(&session, id, args.wait.goal(), &args.wait).with_context(|| {
         format!("the order is saved, but its roll call broke off; go on with `echelon orders {id} --wait`")
     })
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("wait", |wait| wait.num_args(0).require_equals(false)))]
 pub struct CancelArgs {
     /// The order, as `order` or `orders` names it
     id: String,
@@ -87,10 +88,10 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
     let session = args.session.open()?;
     let command = call!(session, Request::Cancel { id: args.id, key: args.key.key } => Cancelled)?;
     let id = &command.id;
-    if !(args.wait.wait && session.json) {
+    if !(args.wait.is_asked() && session.json) {
         session.show(&command, |command| list(slice::from_ref(command)))?;
     }
-    if args.wait.wait {
+    if args.wait.is_asked() {
         return roll_call::follow(&session, id, Goal::End, &args.wait).with_context(|| {
             format!("the cancellation is saved, but its roll call broke off; go on with `echelon cancel {id} --wait`")
         });
@@ -102,9 +103,9 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("wait", |wait| wait.requires("id")))]
 pub struct OrdersArgs {
     /// Show this order's roll call
-    #[arg(required_if_eq("wait", "true"))]
     id: Option<String>,
     /// List the orders that bind this unit or anything in it [default: the node itself, or a device's crew]
     #[arg(long, conflicts_with = "id")]
@@ -123,7 +124,7 @@ pub struct OrdersArgs {
 pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
     let session = args.session.open()?;
     match args.id {
-        Some(id) if args.wait.wait => return roll_call::follow(&session, &id, Goal::Delivery, &args.wait),
+        Some(id) if args.wait.is_asked() => return roll_call::follow(&session, &id, args.wait.goal(), &args.wait),
         Some(id) => session.show(&roll_call::read(&session, &id, args.stale.query())?, |roll_call| {
             list(slice::from_ref(&roll_call.command))?;
             line("")?;

@@ -13,20 +13,38 @@ use crate::output::{age, last_position, line, lines, table, word, yes_or_no};
 use crate::session::{HOLD_S, Session, call};
 
 /// Apart from 1, which is an error, and 2, which is a wrong argument.
-const EXIT_MISSING: u8 = 3;
+pub const EXIT_MISSING: u8 = 3;
 /// Each read costs the node a list of every target, so they are spaced out.
 const READ_GAP: Duration = Duration::from_millis(100);
 const NAMES_IN_A_LINE: usize = 6;
 const HEAD: [&str; 5] = ["DEVICE", "CREW", "PRESENT", "LAST POSITION", "ITS AGE"];
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Until {
+    /// Every radio has it
+    Applied,
+    /// Every holder has accepted it
+    Accepted,
+}
+
 #[derive(clap::Args)]
 pub struct WaitArgs {
     /// Show confirmations as they come, then who is missing. Exits with 3 unless everyone is known to have confirmed
-    #[arg(long)]
-    pub wait: bool,
+    #[arg(long, value_name = "UNTIL", num_args = 0..=1, require_equals = true, default_missing_value = "applied")]
+    wait: Option<Until>,
     /// How long to wait
     #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "wait")]
     timeout: u32,
+}
+
+impl WaitArgs {
+    pub fn is_asked(&self) -> bool {
+        self.wait.is_some()
+    }
+
+    pub fn goal(&self) -> Goal {
+        if self.wait == Some(Until::Accepted) { Goal::Acceptance } else { Goal::Delivery }
+    }
 }
 
 fn ask(session: &Session, id: &str, query: RollCallQuery) -> Result<RollCall> {
@@ -47,10 +65,12 @@ pub fn read(session: &Session, id: &str, stale: Option<Stale>) -> Result<RollCal
 }
 
 /// What a wait must end with to count as a success, besides a roll call that is settled.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Goal {
     /// The order was for someone, and reached them all.
     Delivery,
+    /// And each of their holders has accepted it.
+    Acceptance,
     /// It no longer stands.
     End,
 }
@@ -66,8 +86,13 @@ impl Goal {
             && (!is_cancelled || roll_call.released.iter().all(|released| released.had_cancellation));
         match self {
             Self::Delivery => is_known && roll_call.targets > 0 && roll_call.applied == roll_call.targets,
+            Self::Acceptance => Self::Delivery.is_met(roll_call) && roll_call.accepted == roll_call.targets,
             Self::End => is_known && is_cancelled,
         }
+    }
+
+    fn awaits_answers(self, roll_call: &RollCall) -> bool {
+        self == Self::Acceptance && roll_call.accepted + (roll_call.unable.len() as u64) < roll_call.applied
     }
 }
 
@@ -101,18 +126,31 @@ pub fn follow(session: &Session, id: &str, goal: Goal, args: &WaitArgs) -> Resul
         if !session.json {
             progress.show(&roll_call)?;
         }
-        if is_settled(&roll_call) || has_ended || left_s == 0.0 {
+        if (is_settled(&roll_call) && !goal.awaits_answers(&roll_call)) || has_ended || left_s == 0.0 {
             // The names are shown even if the node fails in between.
             let lacks_places = !session.json && sought(&roll_call).next().is_some();
-            let with_places = lacks_places.then(|| read(session, id, Some(Stale::Ok)).ok()).flatten();
+            let query = RollCallQuery { last_seen: Some(true), wait: None, ..query };
+            let with_places = lacks_places.then(|| ask(session, id, query).ok()).flatten();
             let roll_call = with_places.unwrap_or(roll_call);
             session.show(&roll_call, |roll_call| report(roll_call, &session.status().unwrap_or(status)))?;
+            if goal.awaits_answers(&roll_call) && !session.json {
+                list_silent(&roll_call)?;
+            }
             return Ok(if goal.is_met(&roll_call) { ExitCode::SUCCESS } else { EXIT_MISSING.into() });
         }
         std::thread::sleep(READ_GAP);
         query.wait = Some(left_s.min(HOLD_S));
         query.after = Some(roll_call.next);
     }
+}
+
+fn list_silent(roll_call: &RollCall) -> Result<()> {
+    let answered: HashSet<_> = roll_call.accepted_names.iter().flatten().chain(&roll_call.unable).collect();
+    let silent =
+        Vec::from_iter(roll_call.applied_names.iter().flatten().filter(|name| !answered.contains(name)).cloned());
+    line("")?;
+    line(format_args!("NO ANSWER, though the radio has the order ({}):", silent.len()))?;
+    lines(silent)
 }
 
 /// Prints each confirmation once, as it comes.
@@ -248,6 +286,12 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
             Some(seen) => table(HEAD, names.iter().map(|&(name, at)| row(name, seen, at)))?,
             None => lines(names.iter().map(|&(name, _)| name.to_owned()))?,
         }
+    }
+    if !roll_call.reasons.is_empty() {
+        let unable: HashSet<_> = roll_call.unable.iter().collect();
+        let answer = |name| if unable.contains(name) { "unable" } else { "accepted" };
+        line("")?;
+        table(["DEVICE", "ANSWER", "REASON"], roll_call.reasons.iter().map(|(name, why)| [name, answer(name), why]))?;
     }
     list_released(roll_call)?;
     let unsure = [

@@ -165,6 +165,8 @@ routes! {
     GET "/v1/roster": Roster { 0: query } => OK Roster;
     /// Where a unit's devices last were, as GeoJSON
     GET "/v1/positions": Positions { 0: query } => OK Positions;
+    /// The devices with a capability that are nearest to a point
+    GET "/v1/nearest": Nearest { 0: query } => OK Nearest;
     /// A unit's totals and readings, and their age
     GET "/v1/summary": Summary { 0: query } => OK Summary;
     /// Issue a command from a unit
@@ -181,6 +183,12 @@ routes! {
     GET "/v1/inbox": Inbox { 0: query } => OK Inbox;
     /// Record a person's answer to a command, on a device
     POST "/v1/commands/{id}/reply": Answer { id: id, key: key, answer: body } => OK Answered;
+    /// Send word to a unit above, or from a device to everyone in its crew or strike team
+    POST "/v1/messages": Say { key: key, message: body } => CREATED Said;
+    /// Messages, in the order in which this node learned them
+    GET "/v1/messages": Messages { 0: query } => OK Messages;
+    /// One message, with its receipt
+    GET "/v1/messages/{id}": Message { id: id } => OK Message;
     /// Add a device to the running incident, or replace its radio, on `ic`
     POST "/v1/enrolments": Enrol { key: key, device: body } => CREATED Enrolled;
     /// Shut a device's radio out, and take it off the roster, on `ic`

@@ -38,6 +38,8 @@ use crate::map::MapFiles;
 pub const CONNECTIONS_MAX: usize = 512;
 /// The longest text is 6,000 bytes when every character is escaped.
 pub const BODY_BYTES_MAX: usize = 16 * 1024;
+/// Room for a list of 500 of the longest names.
+const ORDER_BYTES_MAX: usize = 64 * 1024;
 /// An oversize body is read this far, because many clients look for a reply only once they have sent everything.
 const DISCARDED_BYTES_MAX: u64 = 16 * 1024 * 1024;
 const HEAD_BYTES_MAX: usize = 16 * 1024;
@@ -125,7 +127,8 @@ impl Server {
             (_, routes::METRICS) => authorize(&head.headers, &metrics_token(&self.token)),
             _ => Err(refusal),
         })?;
-        let body = timeout(BODY_TIME_MAX, read_body(body)).await.map_err(|_| {
+        let bytes_max = if uri.path().starts_with("/v1/commands") { ORDER_BYTES_MAX } else { BODY_BYTES_MAX };
+        let body = timeout(BODY_TIME_MAX, read_body(body, bytes_max)).await.map_err(|_| {
             ApiError::new(ErrorCode::BadRequest, format!("the body must arrive within {BODY_TIME_MAX:?}"))
         })??;
         head.extensions.insert(caller.clone());
@@ -155,8 +158,8 @@ fn authorize(headers: &HeaderMap, expected: &str) -> Result<(), ApiError> {
     Err(ApiError::new(ErrorCode::Unauthorized, message))
 }
 
-async fn read_body(mut body: Incoming) -> Result<Vec<u8>, ApiError> {
-    let too_large = || ApiError::new(ErrorCode::TooLarge, format!("a body can be {BODY_BYTES_MAX} bytes at most"));
+async fn read_body(mut body: Incoming, bytes_max: usize) -> Result<Vec<u8>, ApiError> {
+    let too_large = || ApiError::new(ErrorCode::TooLarge, format!("a body can be {bytes_max} bytes at most"));
     let (mut kept, mut length) = (Vec::new(), 0);
     while body.size_hint().lower().saturating_add(length) <= DISCARDED_BYTES_MAX {
         let Some(frame) = body.frame().await else {
@@ -166,7 +169,7 @@ async fn read_body(mut body: Incoming) -> Result<Vec<u8>, ApiError> {
             frame.map_err(|error| ApiError::new(ErrorCode::BadRequest, format!("the body broke off: {error}")))?;
         let data = frame.into_data().unwrap_or_default();
         length += data.len() as u64;
-        if length <= BODY_BYTES_MAX as u64 {
+        if length <= bytes_max as u64 {
             kept.extend_from_slice(&data);
         }
     }

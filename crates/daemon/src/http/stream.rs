@@ -261,7 +261,7 @@ fn resync(reason: &str) -> String {
 /// Names the reads whose answers may have changed: all of them at first, and after the node has restarted.
 fn notice(known: Option<&Revisions>, now: &Revisions) -> String {
     let parts = |revisions: &Revisions| {
-        let &Revisions { status, roster, readings, commands, roll_calls, maydays, .. } = revisions;
+        let &Revisions { status, roster, readings, commands, roll_calls, maydays, messages, .. } = revisions;
         [
             ("status", status),
             ("roster", roster),
@@ -270,6 +270,7 @@ fn notice(known: Option<&Revisions>, now: &Revisions) -> String {
             ("commands", commands),
             ("roll_calls", roll_calls),
             ("maydays", maydays),
+            ("messages", messages),
         ]
     };
     let known = known.filter(|known| known.boot == now.boot).map(parts);

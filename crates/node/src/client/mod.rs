@@ -2,6 +2,7 @@
 
 mod audience;
 mod clashes;
+mod memos;
 mod names;
 mod scope;
 mod units;
@@ -10,7 +11,7 @@ pub use audience::{Whereabout, show_area};
 use echelon_api::{ApiError, ErrorCode, Reply};
 use echelon_crdt::Time;
 use echelon_incident::Incident;
-pub use names::{Measured, check_length, digest, position};
+pub use names::{Measured, check_length, digest, parse_position, position};
 
 use crate::disk::{Saver, Shown};
 use crate::recovery::Progress;
@@ -74,6 +75,7 @@ impl Lookup<'_> {
         match reply {
             Reply::Commands(_) | Reply::Tallies(_) => Some(Shown::Commands(None)),
             Reply::RollCall(roll_call) => Some(Shown::Commands(self.parse_command_id(&roll_call.command.id))),
+            Reply::Messages(_) => Some(Shown::Memos),
             Reply::Maydays(_) => Some(Shown::Maydays),
             _ => None,
         }

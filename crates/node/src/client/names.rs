@@ -31,7 +31,7 @@ pub fn position(point: Point) -> Position {
     Position { lat: degrees(point.lat), lon: degrees(point.lon) }
 }
 
-pub(super) fn parse_position(Position { lat, lon }: Position) -> Outcome<Point> {
+pub fn parse_position(Position { lat, lon }: Position) -> Outcome<Point> {
     if !(lat.abs() <= 90.0 && lon.abs() <= 180.0) {
         return Err(bad_request(format!(
             "position {lat}, {lon} is not on Earth; lat is within ±90 and lon within ±180"

@@ -1,6 +1,6 @@
 //! Which reads a node may answer: none while it catches up, and only of the units in its view.
 
-use echelon_api::{ApiError, Doubt, ErrorCode, Stale};
+use echelon_api::{ApiError, Doubt, ErrorCode, Request, Stale};
 use echelon_crdt::{CommandId, Entry, IdSet};
 use echelon_incident::NodeId;
 
@@ -92,6 +92,21 @@ impl Lookup<'_> {
             |&unit: &NodeId| tree.children(unit).find(|&it| tree.is_hosted(it) && tree.child_set(unit).len() == 1);
         let found = std::iter::successors(Some(unit), same).find(|&unit| is_in_view(unit));
         found.ok_or_else(|| ApiError::new(ErrorCode::OutOfView, message()))
+    }
+
+    /// On a device, whether a query names its crew, as one does by default.
+    pub fn is_own_crew(&self, name: Option<&str>) -> bool {
+        self.is_device
+            && name.is_none_or(|name| name != self.name(self.me) && self.replica.find(name) == self.replica.parent())
+    }
+
+    /// Whether a read has the positions of this device's crew-mates.
+    pub fn shows_mates(&self, request: &Request) -> bool {
+        match request {
+            Request::Positions(query) => self.is_own_crew(query.unit.as_deref()),
+            Request::Nearest(_) => self.is_device,
+            _ => false,
+        }
     }
 
     /// This node itself, or the unit below it that a query names. `what` is the kind of record that is asked for.

@@ -26,6 +26,9 @@ pub enum Effect {
     /// Its first targets.
     Listed(CommandId, IdSet),
     Receipt(CommandId, u8),
+    /// With whether it is "unable", and its reason.
+    Answer(CommandId, bool, String),
+    Memo(echelon_crdt::Memo),
     Inbox(InboxLine),
     Amendment(Arc<Amendment>),
     TreeChange(Arc<TreeChange>),

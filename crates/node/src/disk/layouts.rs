@@ -61,7 +61,6 @@ layouts! { Stored:
         7 = Narrowed { is_evacuation: bool, audience: Arc<Audience> },
     }
     struct Cancel { by: NodeId, signature: Signature }
-    struct Said { version: u32, is_unable: bool, by: Lineage }
     struct Sweep { numbers: IdSet, signature: Signature }
     struct InboxLine { kind: LineKind, id: CommandId, at: i64, action: Action, text: String }
     enum LineKind {
@@ -206,6 +205,25 @@ impl Encode<Stored> for Receipts {
         if count >= SETS_BEFORE_ANSWERS {
             Encode::<Stored>::encode(&said, out);
         }
+    }
+}
+
+const IS_UNABLE: u8 = 1;
+/// In the byte that was a flag for the first alone, so that an answer with no reason keeps its bytes.
+const HAS_REASON: u8 = 2;
+
+impl Encode<Stored> for Said {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let flags = u8::from(self.is_unable) * IS_UNABLE + u8::from(!self.reason.is_empty()) * HAS_REASON;
+        Encode::<Stored>::encode(&(self.version, flags, &self.by, Tail(self.reason.clone())), out);
+    }
+}
+
+impl Decode<Stored> for Said {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let (version, flags, by): (_, u8, _) = Decode::<Stored>::decode(bytes)?;
+        let reason = if flags & HAS_REASON == 0 { Box::default() } else { Decode::<Stored>::decode(bytes)? };
+        Ok(Self { version, is_unable: flags & IS_UNABLE != 0, by, reason })
     }
 }
 

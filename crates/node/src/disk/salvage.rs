@@ -75,6 +75,9 @@ pub fn mend_salvaged(
     mending.keep(Table::Summaries, |_, (unit, _): (NodeId, Totals)| tree.is_unit(unit))?;
     mending.keep(Table::Maydays, |_, row| is_sound_mayday(incident, &row))?;
     mending.keep(Table::Clearings, |_, (id, clearing)| is_sound_clearing(incident, id, &clearing))?;
+    mending.keep(Table::Memos, |_, filed| super::memos::is_sound(tree, &filed))?;
+    mending.keep(Table::OpenMemos, |_, _: echelon_crdt::MemoId| true)?;
+    mending.keep(Table::MemoLog, |_, _: (crate::replica::LogPoint, echelon_crdt::MemoId)| true)?;
     // A mayday whose own row is lost is found again among the critical events.
     mending.keep(Table::MaydaysAdopted, |_, (): ()| false)?;
     mending.writes.extend(mark_plain_events(disk, format)?);

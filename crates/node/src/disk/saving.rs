@@ -170,6 +170,7 @@ impl Saving<'_> {
             Row::Retirement(id) => replica.notes.newest_at_retirement.get(&id).map(|newest| put(key, &(id, newest))),
             Row::Unconfirmed(id) => replica.notes.unconfirmed.get(&id).map(|count| put(key, &(id, count))),
             Row::HeardAt(id) => replica.notes.heard_at.get(&id).map(|address| put(key, &(id, address))),
+            Row::Memo(id, row) => super::memos::write_memo(&replica.memos, id, row),
             Row::MaydaysAdopted => Some(put(key, &true)),
             Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),
             Row::Receipts(id) => replica.receipts.get(&id).map(|receipts| put_receipts(id, receipts)),

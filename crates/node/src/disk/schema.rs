@@ -69,6 +69,11 @@ pub enum Table {
     /// Telemetry history in order of arrival, in chunks: the start that saved each, and its entries.
     History = b'h',
     Inbox = b'I',
+    Memos = b'm',
+    /// The ids of those that are still being passed on.
+    OpenMemos = b'o',
+    /// Their ids in order of arrival.
+    MemoLog = b'n',
     /// One row: the commands whose entries may have been shown only after they had ended.
     LateEntries = b'i',
     /// By the hash of an idempotency key: the hash of its request, and the reply as JSON.
@@ -180,6 +185,7 @@ pub enum Row {
     Mayday(EventId),
     Clearing(EventId),
     MaydaysAdopted,
+    Memo(echelon_crdt::MemoId, super::MemoRow),
     Sweep(StreamId),
     Catalogue,
     Silences,
@@ -212,6 +218,7 @@ impl Row {
             Self::Track(id) => Table::Tracks.key(&track_bytes(id)),
             Self::Mayday(id) => Table::Maydays.key(&event_bytes(id)),
             Self::Clearing(id) => Table::Clearings.key(&event_bytes(id)),
+            Self::Memo(id, row) => row.key(id),
             Self::MaydaysAdopted => Table::MaydaysAdopted.key(&[]),
             Self::Catalogue => Table::Catalogue.key(&[]),
             Self::Silences => Table::Silences.key(&[]),

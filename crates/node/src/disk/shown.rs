@@ -23,6 +23,7 @@ pub enum Shown {
     /// One, or any.
     Commands(Option<CommandId>),
     Maydays,
+    Memos,
 }
 
 impl Shown {
@@ -31,12 +32,13 @@ impl Shown {
             (Self::Commands(only), Row::Command(command)) => only.is_none_or(|only| only == command),
             // Without its caller's enrolment, the next start would hold a mayday back.
             (Self::Maydays, Row::Mayday(_) | Row::Amendment(_)) => true,
+            (Self::Memos, Row::Memo(_, super::MemoRow::InLog)) => true,
             _ => false,
         }
     }
 
     pub(super) fn any_has(row: Row) -> bool {
-        Self::Commands(None).has(row) || Self::Maydays.has(row)
+        Self::Commands(None).has(row) || Self::Maydays.has(row) || Self::Memos.has(row)
     }
 }
 
@@ -57,6 +59,7 @@ impl HeldReply {
                 let ages = list.maydays.iter_mut().flat_map(|each| [&mut each.age_ms, &mut each.last_position_age_ms]);
                 ages.chain(list.cleared.iter_mut().map(|each| &mut each.learned_ms)).flatten().for_each(add);
             }
+            Reply::Messages(list) => list.messages.iter_mut().flat_map(|each| &mut each.age_ms).for_each(add),
             Reply::Tallies(list) => list.tallies.iter_mut().flat_map(|each| &mut each.age_ms).for_each(add),
             Reply::RollCall(call) => {
                 call.last_seen.iter_mut().flat_map(|seen| &mut seen.age_ms).flatten().for_each(add);

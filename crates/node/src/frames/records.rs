@@ -107,6 +107,13 @@ impl Records<'_> {
                 let said = replica.receipts.get(&id)?.said(device).filter(|said| !said.is_first())?;
                 Item::Answer { id, device, said: said.clone() }
             }
+            Key::Memo(id) => crate::sync::memo_item(replica, now, id)?,
+            Key::MemoReceipts(id) => {
+                crate::sync::memo_receipts_item(replica, (!self.is_upstream).then_some(&exchange.interest), id)?
+            }
+            Key::MemoClosed(id) => Item::MemoClosed(id),
+            Key::AskForMates => Item::AskForMates,
+            Key::Mates => crate::sync::mates_item(replica, now, &exchange.interest)?,
             Key::Confirmation(id) => Item::Confirmation(id),
             Key::MaydayAges(first, is_question) => mayday_ages_item(replica, now, first, is_question)?,
             Key::MaydayFix(device) => {

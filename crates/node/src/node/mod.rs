@@ -135,6 +135,9 @@ impl Node {
         let replies = if Own::takes(&request) {
             self.own.queue(id, request).err().map(|busy| (id, Err(busy))).into_iter().collect()
         } else {
+            if self.lookup().shows_mates(&request) {
+                self.replicator().ask_for_mates();
+            }
             let (views, sources) = self.views();
             views.read(sources, id, request)
         };

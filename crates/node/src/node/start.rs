@@ -158,6 +158,7 @@ fn read_replica(
     let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
     replica.maydays = read_maydays(disk, incident, clock)?;
+    replica.memos = crate::disk::read_memos(disk, tree)?;
     // Without them an issuer only keeps some cancellations for longer.
     let silences: Silences = get(disk, &Row::Silences.key()).ok().flatten().unwrap_or_default();
     replica.silences = silences.into_iter().filter(|&(at, _)| sound::time(at)).collect();

@@ -1,7 +1,7 @@
 //! Links queue the names of records, never their bytes. A record is read when the radio is free, so a value that
 //! changed while it waited costs nothing, and no outage makes a queue longer than the node's view.
 
-use echelon_crdt::{CommandId, EventId, StreamId, TrackId};
+use echelon_crdt::{CommandId, EventId, MemoId, StreamId, TrackId};
 use echelon_incident::{AmendmentId, NodeId, TreeChangeId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,12 +42,20 @@ pub enum Key {
     /// A device's last answer to a command, if that was not its first.
     Answer(CommandId, NodeId),
     Critical(EventId),
+    /// No flood of these holds up a critical event.
+    Memo(MemoId),
+    MemoReceipts(MemoId),
+    /// That a memo need be passed on no more.
+    MemoClosed(MemoId),
     /// An open one, with its event.
     Mayday(EventId),
     /// The ages of a block of a track's open maydays, and whether we ask for the peer's.
     MaydayAges(EventId, bool),
     /// Where a device that has one open is now.
     MaydayFix(NodeId),
+    AskForMates,
+    /// Where the rest of the peer's crew are now.
+    Mates,
     /// All of a device's clearings, or one share of them. It is never queued as such.
     Cleared(NodeId, Option<u8>),
     /// Which of a track's critical events we hold, and whether that is in answer to the peer's own list.
@@ -81,6 +89,7 @@ impl Key {
             }
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             Self::TreeChange(_) | Self::TreeSaved(_) => &[Class::Roster, Class::Repair],
+            Self::Memo(_) => &[Class::Urgent, Class::Roster, Class::Repair],
             Self::Mayday(_) => &[Class::Maydays],
             Self::Start(_) => &[Class::Archive],
             _ => &[Class::Roster],

@@ -10,6 +10,7 @@ mod issuer_notes;
 pub mod limits;
 mod mayday_text;
 mod maydays;
+mod memos;
 mod outsiders;
 mod past;
 pub(crate) mod repack;
@@ -38,6 +39,7 @@ pub use interest::{Guests, Interest};
 use issuer_notes::IssuerNotes;
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
 pub use maydays::{Call, Cleared, Maydays, is_sound_clearing};
+pub use memos::{Filed, LogPoint, Memos, OPEN_MEMOS_MAX};
 use outsiders::Outsiders;
 use past::Past;
 pub use past::{FEW_STARTS, Unfolding};
@@ -110,6 +112,7 @@ pub struct Replica {
     /// The visitors whose cards an earlier start had dropped, until they come again.
     pub past_visitors: IdSet,
     pub maydays: Maydays,
+    pub memos: Memos,
     pub watermarks: Watermarks,
     pub summaries: BTreeMap<NodeId, Published>,
     /// A read may have to work its extremes out again.
@@ -151,6 +154,7 @@ impl Replica {
             reach: IdSet::default(),
             reviewed_at: now,
             maydays: Maydays::default(),
+            memos: Memos::default(),
             watermarks: Watermarks::default(),
             present: IdSet::default(),
             silences: Silences::new(),

@@ -62,12 +62,15 @@ impl Replica {
         IdSet::union(self.outsiders.returned.iter().map(|(_, devices)| devices).chain([&absent]))
     }
 
-    /// Those of `said` whose word holds. Silence says nothing of an order that had expired when they were last heard.
-    pub fn still_outside(&self, entry: &Entry, said: &IdSet) -> IdSet {
-        let expired_at = entry.expires_at().filter(|_| entry.expired);
-        let absent = said.minus(&self.present);
-        let outlasted = |&device: &u32| self.heard_at(NodeId(device)) > expired_at;
-        let outlasted = if expired_at.is_some() { absent.iter().filter(outlasted).collect() } else { IdSet::default() };
-        said.minus(&self.doubted_outsiders().minus(&outlasted)).minus(&self.amendments.contested())
+    /// Whether it stands, or has expired so lately that the devices' last words may be on their way.
+    pub fn takes_first_word(&self, entry: &Entry) -> bool {
+        !entry.expired || entry.expires_at().is_some_and(|at| self.reviewed_at < at + RECEIPT_TAKES)
+    }
+
+    /// Those of `said` whose word holds. No receipt of an expired order will follow a return, so then only the word of those who
+    /// `stayed` outside to its end counts.
+    pub fn still_outside(&self, entry: &Entry, said: &IdSet, stayed: &IdSet) -> IdSet {
+        let doubted = if self.takes_first_word(entry) { self.doubted_outsiders() } else { said.clone() };
+        said.minus(&doubted.minus(stayed)).minus(&self.amendments.contested())
     }
 }

@@ -36,12 +36,12 @@ impl Replicating<'_> {
     }
 
     /// It is worked out again, as a lost disk's answer may have come during the fsync.
-    pub(crate) fn own_answer_was_saved(&mut self, id: CommandId, is_unable: bool) {
+    pub(crate) fn own_answer_was_saved(&mut self, id: CommandId, is_unable: bool, reason: &str) {
         // An entry that was shown unsaved has no receipt yet.
         self.merge_receipts(id, Receipts::APPLIED, &IdSet::of(self.me.0), None);
         let Some(receipts) = self.replica.receipts.get(&id) else { return };
         let said = receipts.say(self.me, is_unable, self.incarnation, &self.replica.earlier_starts(self.own_track));
-        self.put_own_answer(id, said);
+        self.put_own_answer(id, said.because(reason));
     }
 
     /// A lost disk's first answer may have come. An answer of an earlier start waits for a whole comparison, which may also bring
@@ -75,8 +75,12 @@ impl Replicating<'_> {
         let (key, class) = (Key::Answer(id, device), self.class_of_receipts_up(id).min(Class::Roster));
         self.changes.push_back(Change::Receipts { rung: Receipts::ACCEPTED });
         self.saver.mark(self.now, Row::Receipts(id));
-        if let Some(is_unable) = self.replica.receipts.get(&id).and_then(|all| all.answer(device)) {
-            self.saver.note(self.now, device, || Fact::Answer { id, is_unable, text: String::new() });
+        if let Some(said) = self.replica.receipts.get(&id).and_then(|all| all.said(device)) {
+            self.saver.note(self.now, device, || Fact::Answer {
+                id,
+                is_unable: said.is_unable,
+                text: said.reason.to_string(),
+            });
         }
         if source.is_none() || class == Class::Urgent {
             self.guard(key, source);

@@ -58,6 +58,7 @@ pub struct Replicator {
     // Events.
     pub(super) recent: Recent,
     pub(super) floods: Floods,
+    pub mates: super::mates::Mates,
     /// The devices that have had a keyed critical event since their later tries were counted.
     pub(super) tries_to_count: BTreeSet<NodeId>,
     pub(super) crowded: Crowded,
@@ -69,6 +70,7 @@ pub struct Replicator {
 
     pub(super) early_cards: EarlyCards,
     pub(super) custody: Custody,
+    pub(super) memos_review_at: Time,
     pub(super) compact_at: Time,
 }
 
@@ -89,6 +91,7 @@ impl Replicator {
             issued_on_disk: replica.own_commands().map(|(&id, _)| id).collect(),
             recent,
             floods: Floods::default(),
+            mates: Default::default(),
             tries_to_count: BTreeSet::new(),
             crowded: Crowded::default(),
             parked: Parked::default(),
@@ -97,6 +100,7 @@ impl Replicator {
             listed_clearings: None,
             early_cards: EarlyCards::default(),
             custody: Custody::default(),
+            memos_review_at: now,
             compact_at: now + random.random_range(compact::PERIOD / 2..compact::PERIOD),
         }
     }
@@ -179,6 +183,7 @@ impl Replicating<'_> {
         self.review_unconfirmed();
         self.review_criticals();
         self.review_maydays();
+        self.review_memos();
         self.review_clashes();
         self.review_forgeries();
         self.page_out_starts();
@@ -188,6 +193,7 @@ impl Replicating<'_> {
     }
 
     pub fn after_batch(&mut self) {
+        self.confirm_memos();
         self.confirm_tree_changes();
         self.page_out_starts();
         self.compact();

@@ -4,13 +4,13 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, EventId, IdSet, Receipts, Snapshot, StreamId, fingerprint};
+use echelon_crdt::{CommandId, Entry, EventId, IdSet, MemoId, Receipts, Snapshot, StreamId, fingerprint};
 use echelon_incident::{NodeId, Topology};
 
 use super::dates::lacks_date;
 use super::mayday_ages::block_of;
 use crate::peer::{Key, Part};
-use crate::replica::{Interest, Nearness, Replica};
+use crate::replica::{Filed, Interest, Nearness, Replica};
 use crate::telemetry::Carriage;
 use crate::wire::Section;
 
@@ -39,6 +39,8 @@ const MAYDAYS: u64 = 1 << 62;
 const UNDATED_MAYDAYS: u64 = 1 << 62;
 /// Past every amendment.
 const ENDED_BODIES: u64 = 1 << 61;
+/// Past every amendment, and before those.
+const MEMOS: u64 = 1 << 60;
 /// Past every command.
 const UNDATED: u64 = 1 << 62;
 const OWN_RECORDS: u64 = 1 << 63;
@@ -170,6 +172,7 @@ pub fn shared(
             listing.maydays();
         }
         Section::History => {
+            listing.memos();
             listing.ended_bodies();
             listing.tracks(true);
         }
@@ -213,6 +216,23 @@ impl Listing<'_> {
                 // A device has come from there, and the command's cancellation or expiry must follow it.
                 self.receipts(id, receipts);
                 replica.commands().get(&id).into_iter().for_each(|entry| self.command(id, entry));
+            }
+        }
+    }
+
+    /// Each open one, and its receipts.
+    fn memos(&mut self) {
+        let Self { replica, interest, .. } = *self;
+        let sender = |place: u64| MemoId::all_of(NodeId((place.saturating_sub(MEMOS) >> 32) as u32));
+        let ids = *sender(self.places.start).start()..=*sender(self.places.end.max(self.places.start)).end();
+        for (&id, Filed { memo, .. }) in replica.memos.open.range(ids) {
+            let place = MEMOS + (u64::from(id.from.0) << 32) + u64::from(id.number << 1);
+            if interest.wants_memo(replica, memo) {
+                self.add(place, Key::Memo(id), || Some(fingerprint(&id)));
+                self.add(place + 1, Key::MemoReceipts(id), || {
+                    let share = interest.share_of_memo(replica, memo, &memo.received);
+                    (!share.is_empty()).then(|| fingerprint(&(id, share)))
+                });
             }
         }
     }

@@ -47,7 +47,7 @@ impl HeldReads {
 fn wait_of(request: &Request) -> Option<f64> {
     match request {
         Request::Events(query) => query.wait,
-        Request::Inbox(query) | Request::Revisions(query) => query.wait,
+        Request::Inbox(query) | Request::Messages(query) | Request::Revisions(query) => query.wait,
         Request::RollCall { query, .. } => query.wait,
         Request::Maydays(query) => query.wait,
         _ => None,
@@ -55,14 +55,15 @@ fn wait_of(request: &Request) -> Option<f64> {
 }
 
 /// Whether any revision can wake this read. The others are looked at only when `status`, `roll_calls`, `events`,
-/// `maydays` or `inbox` has risen, whatever their triggers say, as readings change all the time.
+/// `maydays`, `messages` or `inbox` has risen, whatever their triggers say, as readings change all the time.
 fn watches_all(request: &Request) -> bool {
-    matches!(request, Request::Revisions(_))
+    matches!(request, Request::Revisions(_) | Request::Positions(_) | Request::Nearest(_))
 }
 
 impl Serving<'_> {
     pub(super) fn serve_or_hold(&mut self, id: RequestId, mut request: Request) {
-        let wait = wait_of(&request).unwrap_or(0.0);
+        let for_mates = self.view.awaits_mates(&request).map(|span| span as f64 / SECOND as f64);
+        let wait = wait_of(&request).or(for_mates).unwrap_or(0.0);
         if !(0.0..=WAIT_S_MAX).contains(&wait) {
             return self.reply(id, Err(bad_request(format!("wait is {wait}; give 0 to {WAIT_S_MAX} seconds"))));
         }
@@ -90,11 +91,11 @@ impl Serving<'_> {
 
     pub(super) fn poll(&mut self) {
         self.poll_listings();
-        let Revisions { status, roll_calls, events, inbox, maydays, .. } = *self.view.revisions;
+        let Revisions { status, roll_calls, events, inbox, maydays, messages, .. } = *self.view.revisions;
         let seen = if self.held_reads.has_watchers {
             self.view.revision()
         } else {
-            status + roll_calls + events + inbox + maydays
+            status + roll_calls + events + inbox + maydays + messages
         };
         if std::mem::replace(&mut self.held_reads.seen, seen) == seen
             && self.held_reads.due.is_none_or(|due| due > self.view.now)
@@ -117,8 +118,13 @@ impl Serving<'_> {
 
 impl View<'_> {
     fn revision(&self) -> u64 {
-        let Revisions { status, roster, readings, commands, roll_calls, events, inbox, maydays, .. } = *self.revisions;
-        status + roster + readings + commands + roll_calls + events + inbox + maydays
+        let Revisions { status, roster, readings, commands, roll_calls, events, inbox, maydays, messages, .. } =
+            *self.revisions;
+        status + roster + readings + commands + roll_calls + events + inbox + maydays + messages
+    }
+
+    fn awaits_mates(&self, request: &Request) -> Option<Time> {
+        self.replicator.mates.awaited_for(self.now).filter(|_| self.progress.ready && self.shows_mates(request))
     }
 
     /// Changes whenever the read may have something new. See also [`watches_all`].
@@ -129,6 +135,7 @@ impl View<'_> {
                 self.saver.criticals_shown() + self.revisions.commands
             }
             Request::Events(_) => self.revisions.events,
+            Request::Messages(_) => self.revisions.messages,
             Request::Inbox(_) => self.revisions.inbox,
             Request::RollCall { id, .. } => self.roll_call_trigger(id),
             Request::Maydays(_) => self.revisions.maydays,
@@ -138,7 +145,12 @@ impl View<'_> {
 
     /// With `may_wait`, gives `None` while there is nothing new, and moves the request's cursor up to the present.
     fn try_read(&self, request: &mut Request, may_wait: bool) -> Outcome<Option<Read>> {
+        if may_wait && self.awaits_mates(request).is_some() {
+            return Ok(None);
+        }
         let reply = match request {
+            Request::Positions(query) => return self.positions(query).map(Some),
+            Request::Nearest(query) => Some(Reply::Nearest(self.nearest(query)?)),
             Request::Events(query) => {
                 let page = self.events(query)?;
                 query.after = Some(page.next.clone());
@@ -148,6 +160,11 @@ impl View<'_> {
                 let page = self.inbox(query)?;
                 query.after = Some(page.next.clone());
                 (!may_wait || page.rewound || !page.entries.is_empty()).then_some(Reply::Inbox(page))
+            }
+            Request::Messages(query) => {
+                let page = self.messages(query)?;
+                query.after = Some(page.next.clone());
+                (!may_wait || page.more || page.rewound || !page.messages.is_empty()).then_some(Reply::Messages(page))
             }
             Request::RollCall { id, query } => return self.roll_call(id, query, may_wait),
             Request::Maydays(query) => self.maydays(query, may_wait)?.map(Reply::Maydays),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_api::{self as api, Feature, Positions, Reply, Roster, Sighting, UnitQuery};
-use echelon_crdt::{Fix, Member, Values};
+use echelon_crdt::{Fix, IdSet, Member, Values};
 use echelon_incident::{NodeId, Tier};
 
 use super::View;
@@ -67,7 +67,8 @@ impl Rows for RosterRows {
 impl Rows for Positions {
     fn add(&mut self, view: &View, device: NodeId) {
         let (_, latest) = view.replica.latest(device);
-        let Some(fix) = latest.fix else { return };
+        let is_mate = view.is_device && device != view.me;
+        let Some(fix) = (if is_mate { view.last_fix(device) } else { latest.fix }) else { return };
         let api::Position { lat, lon } = position(fix.point);
         let properties = Sighting {
             device: view.name(device),
@@ -122,8 +123,11 @@ impl View<'_> {
 
     pub(super) fn positions(&self, query: &UnitQuery) -> Outcome<Read> {
         self.require_ready(query.stale)?;
-        let node = self.own_or_below(query.unit.as_deref(), "positions")?;
-        let (devices, (stale, unheard)) = (self.replica.members(node), self.staleness(node));
+        let (node, mates) = match self.replica.parent().filter(|_| self.is_own_crew(query.unit.as_deref())) {
+            Some(crew) => (self.me, self.replica.members(crew)),
+            None => (self.own_or_below(query.unit.as_deref(), "positions")?, IdSet::default()),
+        };
+        let (devices, (stale, unheard)) = (IdSet::union([self.replica.members(node), mates]), self.staleness(node));
         Ok(Read::listing(Lane::Picture, devices, Positions { features: Vec::new(), stale, unheard }))
     }
 }

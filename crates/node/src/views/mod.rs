@@ -9,6 +9,8 @@ mod link_rates;
 mod listing;
 mod maydays;
 mod members;
+mod memos;
+mod nearest;
 mod nets;
 mod orders;
 mod overview;
@@ -149,16 +151,19 @@ impl Serving<'_> {
             Request::Record(query) => self.view.record(query).map(Reply::Record).map(Read::from),
             Request::Deeds { name, query } => self.view.deeds(name, query).map(Reply::Deeds).map(Read::from),
             Request::Roster(query) => self.view.roster(query),
-            Request::Positions(query) => self.view.positions(query),
             Request::Summary(query) => self.view.summary(query).map(Reply::Summary).map(Read::from),
             Request::Commands(query) => self.view.list_commands(query).map(Reply::Commands).map(Read::from),
             Request::Summaries(query) => self.view.summaries(query).map(Reply::Summaries).map(Read::from),
+            Request::Message { id } => self.view.message(id).map(Reply::Message).map(Read::from),
             Request::Preview(command) => self.view.preview(command),
             Request::Whereabouts(query) => self.view.whereabouts(query),
             Request::Tallies(query) => self.view.tallies(query).map(Reply::Tallies).map(Read::from),
             Request::Maydays(_)
             | Request::Events(_)
             | Request::Inbox(_)
+            | Request::Positions(_)
+            | Request::Nearest(_)
+            | Request::Messages(_)
             | Request::RollCall { .. }
             | Request::Revisions(_) => {
                 return self.serve_or_hold(id, request);

@@ -27,10 +27,12 @@ pub(super) struct Revising {
 impl Revising {
     /// Raises the revision of each view that the change may show in.
     pub fn note(&mut self, change: &Change) {
-        let Revisions { status, roster, readings, commands, roll_calls, events, inbox, maydays, .. } = &mut self.counts;
+        let Revisions { status, roster, readings, commands, roll_calls, events, inbox, maydays, messages, .. } =
+            &mut self.counts;
         let changed: &mut [&mut u64] = match *change {
             Change::Link | Change::Clashes | Change::Upstream(_) | Change::Side(_) => &mut [status],
             Change::Card | Change::Presence => &mut [roster, maydays],
+            Change::Memos => &mut [messages],
             Change::Readings => &mut [readings],
             // A team-mate's mayday is no event of a device's, and a client that knows no `maydays` part goes by `commands`.
             Change::Maydays => &mut [events, commands, maydays],
@@ -89,7 +91,9 @@ impl Revising {
         let withheld = sources.withheld_evacuations().map(|(id, ..)| fingerprint(&id)).fold(0, u64::wrapping_add);
         self.counts.status += u64::from(std::mem::replace(&mut self.withheld, withheld) != withheld);
         if replica.orders_to_areas().next().is_some() {
-            let outsiders = fingerprint(&(replica.doubted_outsiders(), sources.own.has_recent_fix(sources.now)));
+            let standing = replica.orders_to_areas().filter(|(_, entry, _)| replica.takes_first_word(entry)).count();
+            let outsiders =
+                fingerprint(&(replica.doubted_outsiders(), standing, sources.own.has_recent_fix(sources.now)));
             let has_changed = std::mem::replace(&mut self.outsiders, outsiders) != outsiders;
             self.counts.roll_calls += u64::from(has_changed);
             self.counts.commands += u64::from(has_changed && sources.is_device);

@@ -143,7 +143,7 @@ impl View<'_> {
             // Until it has a cancellation, it may still go in and be shown the order.
             roll.outside = match entry.cancel {
                 Some(_) => said.intersection(&rung(Receipts::ENDED)).minus(&replica.amendments.contested()),
-                None => replica.still_outside(entry, &said),
+                None => replica.still_outside(entry, &said, &rung(Receipts::STAYED_OUTSIDE)),
             };
             (bound, named) = (bound.minus(&roll.outside), named.minus(&roll.outside));
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_api::{Answer, LastSeen, Released, Reply, RollCall, RollCallQuery};
-use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
+use echelon_crdt::{CommandId, IdSet, Join, Receipts, fingerprint};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -110,6 +110,20 @@ impl View<'_> {
         released
     }
 
+    /// A reason goes with the answer that counts, which may be that of an earlier radio.
+    fn reasons(&self, id: CommandId, roll: &Roll) -> BTreeMap<String, String> {
+        let (Some(receipts), amendments) = (self.replica.receipts_of(id), &self.replica.amendments) else {
+            return BTreeMap::new();
+        };
+        let given = receipts.later_answers().filter(|(_, said)| !said.reason.is_empty());
+        let counts = |&(radio, _): &(NodeId, _)| {
+            let current = amendments.current_radio(radio);
+            let last = amendments.with_predecessors(current).filter(|&it| receipts.answer(it).is_some()).last();
+            last == Some(radio) && [&roll.accepted, &roll.unable].iter().any(|list| list.contains(current.0))
+        };
+        given.filter(counts).map(|(radio, said)| (self.name(radio), said.reason.to_string())).collect()
+    }
+
     /// Changes whenever the roll call may have, and costs far less.
     pub(super) fn roll_call_trigger(&self, name: &str) -> u64 {
         let id = self.parse_command_id(name);
@@ -117,13 +131,15 @@ impl View<'_> {
         let receipts = receipts.as_deref();
         let answers = receipts.into_iter().flat_map(Receipts::later_answers);
         // An answer can also lose to another of its own version.
-        let answers: u64 = answers.map(|(_, said)| 2 * u64::from(said.version) + u64::from(said.is_unable)).sum();
+        let answers: u64 =
+            answers.map(|(_, said)| fingerprint(&(said.version, said.is_unable, &said.reason)) >> 32).sum();
         let receipts = receipts.into_iter().flat_map(Receipts::rungs);
         let entry = id.and_then(|id| self.replica.commands().get(&id));
         let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
         let receipts: u64 = receipts.map(|(_, devices)| devices.len()).sum();
         let possible = id.and_then(|id| self.replicator.possible_targets(id));
-        let doubted = entry.and_then(Entry::area).map(|_| self.replica.doubted_outsiders());
+        let doubted = entry.filter(|entry| entry.area().is_some());
+        let doubted = doubted.map(|entry| (self.replica.doubted_outsiders(), self.replica.takes_first_word(entry)));
         let counts = (self.replica.moves, self.revisions.status, state, answers, receipts);
         fingerprint(&(counts, possible, doubted, self.horizon()))
     }
@@ -139,9 +155,18 @@ impl View<'_> {
         let earlier_radios = self.replica.amendments.predecessors_of(&roll.targets);
         command.doubts.extend(self.clash_doubts(&IdSet::union([&roll.targets, &earlier_radios])));
         let (stale, unheard) = self.staleness_of_order(id, entry);
-        let released = self.show_released(id, &roll);
+        let (released, reasons) = (self.show_released(id, &roll), self.reasons(id, &roll));
         let partial = self.sight_of_roll_call(id, entry);
-        let next = digest(fingerprint(&(&roll, &released, command.state, &command.doubts, stale, &unheard, &partial)));
+        let next = digest(fingerprint(&(
+            &roll,
+            &released,
+            &reasons,
+            command.state,
+            &command.doubts,
+            stale,
+            &unheard,
+            &partial,
+        )));
         if may_wait
             && (query.after.is_some() || !roll.pending.is_empty())
             && *query.after.get_or_insert(next.clone()) == next
@@ -155,6 +180,7 @@ impl View<'_> {
             applied: roll.applied.len(),
             accepted: roll.accepted.len(),
             unable: Vec::new(),
+            reasons,
             pending: Vec::new(),
             left: Vec::new(),
             outside: entry.area().map(|_| roll.outside.len()),

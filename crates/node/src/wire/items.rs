@@ -428,6 +428,18 @@ pub enum Item {
         rung: u8,
         devices: super::dense::DenseSet,
     },
+    Memo {
+        id: echelon_crdt::MemoId,
+        to: NodeId,
+        #[serde(with = "crate::coding::text::packed")]
+        text: String,
+        age: Option<Age>,
+    },
+    MemoReceipts(echelon_crdt::MemoId, IdSet),
+    MemoClosed(echelon_crdt::MemoId),
+    /// A device asks where the rest of its crew are.
+    AskForMates,
+    Mates(super::MateFixes),
 }
 
 /// On disk and under its signature, a command's text is plain.

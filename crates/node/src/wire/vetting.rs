@@ -1,6 +1,6 @@
 //! The checks that an item passes before anything acts on it. Signatures are checked later, by what takes it.
 
-use echelon_api::TEXT_BYTES_MAX;
+use echelon_api::{MESSAGE_BYTES_MAX, TEXT_BYTES_MAX};
 use echelon_crdt::{Body, Card, EventId, IdSet, Lineage, Receipts};
 use echelon_incident::{Incident, NodeId};
 
@@ -57,6 +57,7 @@ impl Item {
                 tree.is_unit(id.issuer())
                     && tree.is_device(*device)
                     && !said.is_first()
+                    && said.reason.len() <= MESSAGE_BYTES_MAX
                     && said.by.starts.len() <= Lineage::STARTS_MAX
             }
             Self::Critical { track, number: first, .. } | Self::Backfill { track, first, .. } => {
@@ -71,6 +72,13 @@ impl Item {
             Self::Mayday { id, background, .. } => {
                 id.fits(tree) && background.maybe_cleared_by.is_none_or(|unit| tree.is_unit(unit))
             }
+            Self::Memo { id, to, text, .. } => {
+                tree.has(id.from) && tree.is_unit(*to) && text.len() <= MESSAGE_BYTES_MAX
+            }
+            Self::MemoReceipts(_, nodes) => tree.are_nodes(nodes),
+            Self::MemoClosed(_) => true,
+            Self::AskForMates => true,
+            Self::Mates(all) => all.fixes(0).all(|(device, _)| tree.is_device(device)),
             Self::Confirmation(id) => id.fits(tree),
             Self::MaydayAges { first, ages, .. } => {
                 tree.is_device(first.device()) && ages.len() <= Self::MAYDAY_AGES_MAX
@@ -138,6 +146,11 @@ impl Item {
             Self::Critical { track, .. } | Self::Holdings { track, .. } | Self::Backfill { track, .. } => {
                 track.device == sender
             }
+            Self::Memo { id, .. } => id.from == sender,
+            Self::MemoReceipts(_, nodes) => *nodes == IdSet::of(sender.0),
+            Self::MemoClosed(_) => false,
+            Self::AskForMates => true,
+            Self::Mates(_) => false,
             Self::Start { id, .. } => id.device == sender,
             Self::Answer { device, .. } | Self::Card { device, .. } | Self::MaydayFix { device, .. } => {
                 *device == sender

@@ -19,7 +19,10 @@ const FIRST_FIX_WITHIN: Time = 10 * SECOND;
 
 #[derive(Default)]
 struct Course {
+    /// The newest by its date.
     last: Option<(Point, Time)>,
+    /// One that was saved after it, with an earlier date or none. Others see this one, and it may be the truth.
+    doubtful: Option<Point>,
     /// The fix from which the next speed will be worked out.
     mark: Option<(Point, Time)>,
     metres_per_s: f64,
@@ -30,7 +33,10 @@ fn seconds(span: Time) -> f64 {
 }
 
 impl Course {
-    fn follow(&mut self, point: Point, at: Time) {
+    fn follow(&mut self, point: Point, at: Option<Time>) {
+        let at = at.filter(|&at| self.last.is_none_or(|(_, newest)| at >= newest));
+        self.doubtful = at.is_none().then_some(point);
+        let Some(at) = at else { return };
         let (from, since) = *self.mark.get_or_insert((point, at));
         if at - since >= BASELINE_MIN {
             self.metres_per_s = SPEED_MAX.min(Haversine.distance(from.into(), point.into()) / seconds(at - since));
@@ -41,8 +47,9 @@ impl Course {
 
     fn is_outside(&self, area: &Area, now: Time) -> bool {
         self.last.is_some_and(|(point, at)| {
+            let (ground, reach) = (area.on_ground(), Area::MARGIN_M + self.metres_per_s * seconds(now - at));
             now - at <= Area::FIX_LASTS
-                && area.on_ground().distance_m(point) > Area::MARGIN_M + self.metres_per_s * seconds(now - at)
+                && self.doubtful.into_iter().chain([point]).all(|it| ground.distance_m(it) > reach)
         })
     }
 }
@@ -67,7 +74,7 @@ impl Own {
 
 impl Writing<'_> {
     pub(super) fn own_fix_was_saved(&mut self, fix: Option<Fix>) {
-        if let Some(Fix { point, at: Some(at) }) = fix {
+        if let Some(Fix { point, at }) = fix {
             self.own.areas.course.follow(point, at);
             self.judge_areas();
         }
@@ -79,6 +86,9 @@ impl Writing<'_> {
         let (before, mut outside) = (std::mem::take(&mut self.own.areas.verdicts), Vec::new());
         let Areas { course, verdicts } = &mut self.own.areas;
         for (id, entry, area) in replica.orders_to_areas() {
+            if entry.expired && before.get(&id) == Some(&false) && course.is_outside(area, now) {
+                outside.push((id, Receipts::STAYED_OUTSIDE));
+            }
             if !self.sync.is_device || entry.is_dead() || !replica.binds(id, entry, me) {
                 continue;
             }
@@ -94,11 +104,13 @@ impl Writing<'_> {
                 || !(awaits_fix || course.is_outside(area, now));
             self.own.inbox_may_grow |= is_bound && !was_bound;
             verdicts.insert(id, is_bound);
-            outside.extend((!is_bound && !replica.has_receipt(id, Receipts::OUTSIDE, me)).then_some(id));
+            outside.extend(
+                (!is_bound && !replica.has_receipt(id, Receipts::OUTSIDE, me)).then_some((id, Receipts::OUTSIDE)),
+            );
         }
         // That promises nothing of the disk, so it goes out at once. It is saved for the next start's sake.
-        for id in outside {
-            self.sync.merge_receipts(id, Receipts::OUTSIDE, &IdSet::of(me.0), None);
+        for (id, rung) in outside {
+            self.sync.merge_receipts(id, rung, &IdSet::of(me.0), None);
             self.sync.saver.save_soon(now);
         }
     }

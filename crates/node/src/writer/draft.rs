@@ -51,6 +51,7 @@ fn key_of(request: &Request) -> Option<&str> {
         | Request::ChangeUnit { key, .. }
         | Request::RetireUnit { key, .. }
         | Request::ClearMayday { key, .. }
+        | Request::Say { key, .. }
         | Request::Answer { key, .. } => key.as_deref(),
         _ => None,
     }

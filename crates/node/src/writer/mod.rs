@@ -12,6 +12,7 @@ mod enrol;
 mod inbox;
 mod late_entries;
 mod limits;
+mod memos;
 mod own;
 mod own_card;
 mod patience;
@@ -86,6 +87,8 @@ impl Writing<'_> {
             Effect::Command(id, entry) => self.sync.own_command_was_saved(id, &entry),
             Effect::Listed(id, devices) => self.sync.list_as_saved(id, &devices),
             Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
+            Effect::Answer(id, is_unable, reason) => self.sync.own_answer_was_saved(id, is_unable, &reason),
+            Effect::Memo(memo) => self.sync.own_memo_was_saved(memo),
             Effect::Amendment(amendment) => self.sync.merge_amendment(&amendment, None),
             Effect::TreeChange(change) => self.sync.merge_tree_change(&change, Some(self.sync.now), None),
             Effect::Inbox(line) => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use echelon_api::{ApiError, ErrorCode, Request};
-use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Receipts, Time};
+use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Time};
 
 use crate::client::Outcome;
 
@@ -114,6 +114,7 @@ impl Own {
             | Ban(_)
             | Warrant(_)
             | ClearMayday { .. }
+            | Say { .. }
             | Answer { .. } => true,
             Status
             | Bans
@@ -132,6 +133,9 @@ impl Own {
             | Whereabouts(_)
             | Record(_)
             | Preview(_)
+            | Nearest(_)
+            | Messages(_)
+            | Message { .. }
             | Tallies(_) => false,
         }
     }
@@ -140,9 +144,6 @@ impl Own {
 impl Writing<'_> {
     pub(super) fn own_receipt_was_saved(&mut self, id: CommandId, rung: u8) {
         self.own.owed_outcomes.remove(&(id, rung));
-        match Receipts::answer_on(rung) {
-            Some(is_unable) => self.sync.own_answer_was_saved(id, is_unable),
-            None => self.sync.merge_receipts(id, rung, &IdSet::of(self.sync.me.0), None),
-        }
+        self.sync.merge_receipts(id, rung, &IdSet::of(self.sync.me.0), None);
     }
 }

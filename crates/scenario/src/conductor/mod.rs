@@ -353,8 +353,12 @@ impl Conductor {
         self.agenda.insert((due, order), task);
     }
 
-    fn read(&mut self, desk: impl Into<Desk>, request: Request, purpose: Purpose) {
+    fn read(&mut self, desk: impl Into<Desk>, mut request: Request, purpose: Purpose) {
         let (id, desk) = (CallId(self.next_id()), desk.into());
+        // A device would ask its crew where its mates are, and an observer must put nothing on the air.
+        if let (Request::Positions(query), true) = (&mut request, self.tree().is_device(desk.node)) {
+            query.unit = Some(self.name(desk.node));
+        }
         let errand = Errand::Read { sent_us: self.now, request: Box::new(request.clone()), purpose };
         self.errands.insert(id, (desk.node, errand));
         self.actions.push_back(desk.call(id, request));

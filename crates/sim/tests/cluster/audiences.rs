@@ -158,6 +158,24 @@ fn silence_after_the_expiry_changes_no_roll_call() {
 }
 
 #[test]
+fn one_that_was_off_at_the_expiry_stays_pending_and_one_that_was_only_cut_off_does_not() {
+    for was_off in [true, false] {
+        let (mut cluster, id) = spared(NewCommand { expires_s: Some(40), ..drainage("ic") });
+        if was_off {
+            cluster.kill(DEVICE)
+        } else {
+            _ = cluster.cut(DEVICE)
+        }
+        stay(&mut cluster, if was_off { MATE } else { DEVICE }, FAR, 2 * MINUTE);
+        cluster.heal();
+        cluster.restart(DEVICE, StartDisk::Kept);
+        stay(&mut cluster, DEVICE, INSIDE, 3 * MINUTE);
+        let roll_call = cluster.at("ic").roll_call(&id);
+        assert_eq!(if was_off { &roll_call.pending } else { outside(&roll_call) }, [DEVICE], "{roll_call:?}");
+    }
+}
+
+#[test]
 fn a_cancellation_is_awaited_from_one_that_is_outside_and_is_not_shown_to_it() {
     let (mut cluster, id) = spared(drainage("ic"));
     cluster.cut(DEVICE);

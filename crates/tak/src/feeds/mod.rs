@@ -3,6 +3,7 @@
 mod book;
 mod markers;
 mod maydays;
+mod messages;
 mod orders;
 
 use std::collections::BTreeMap;
@@ -51,6 +52,9 @@ pub struct Feeds {
     pub orders: Sender<Book>,
     pub maydays: Sender<Board>,
     pub markers: Sender<Markers>,
+    pub talk: Sender<messages::Talk>,
+    /// The units above the node, from its parent.
+    pub chain: Sender<Vec<String>>,
 }
 
 impl Feeds {
@@ -61,6 +65,7 @@ impl Feeds {
             follow_reach(gateway),
             orders::follow(gateway, status),
             maydays::follow(gateway),
+            messages::follow(gateway),
             markers::follow(node, unit, &self.markers),
         );
     }
@@ -89,6 +94,7 @@ async fn follow_reach(gateway: &Gateway) {
         }
         if let Ok(status) = &status {
             gateway.feeds.set_doubts(Doubter::Status, &status.doubts);
+            publish(&gateway.feeds.chain, status.chain.iter().map(|above| above.unit.clone()).collect());
         }
         let was_lost = *out.borrow() == Some(Reach::NoNode);
         match status {

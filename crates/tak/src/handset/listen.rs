@@ -330,9 +330,13 @@ impl<'a> Listener<'a> {
 
     fn chat(&self, room: &str, text: &str, mark: Mark, now: Timestamp) {
         if room != self.gateway.contact().uid {
-            return self.handset.notes.say("NOT PASSED ON: Echelon carries no chat.");
+            return match super::chat::unit_of_room(self.gateway, room) {
+                Some(to) => self.send(Errand::Say(echelon_api::NewMessage { to, text: text.to_owned() })),
+                None => self.handset.notes.say(words::NO_SUCH_ROOM),
+            };
         }
         let orders = self.gateway.feeds.orders.borrow();
+        let (text, reason) = words::split_reason(text);
         match words::answer(text, &orders) {
             Ok((order, reply)) => {
                 let subject = format!("{:?} {}", self.handset.uid(), order.id);
@@ -342,7 +346,7 @@ impl<'a> Listener<'a> {
                         .post(format!("NOT PASSED ON: an answer to order {number} came late. Your newer one stands."));
                 }
                 self.gateway.marks.send_modify(|marks| marks.note(&subject, mark, now));
-                self.send(Errand::Answer(order.clone(), reply));
+                self.send(Errand::Answer(order.clone(), reply, reason.map(str::to_owned)));
             }
             Err(refusal) => self.handset.notes.say(refusal),
         }

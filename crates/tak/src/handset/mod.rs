@@ -1,5 +1,6 @@
 //! One TAK app's connection. Reading never waits for writing, nor for the node, so a handset can always call for help.
 
+mod chat;
 mod clock;
 mod doubts;
 mod history;

@@ -10,6 +10,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::Handset;
+use super::chat::{self, Heard};
 use super::doubts::Voiced;
 use super::post::{Letter, Owed};
 use crate::cot::write::{self, Contact};
@@ -39,7 +40,7 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
     let (mut reach, mut markers) = (feeds.reach.subscribe(), feeds.markers.subscribe());
     let (mut sender, mut role) = (handset.sender.subscribe(), gateway.role.subscribe());
     let (mut unsaid, mut post) = (handset.notes.subscribe(), gateway.post.0.subscribe());
-    let mut doubts = feeds.doubts.subscribe();
+    let (mut doubts, mut talk, mut chain) = (feeds.doubts.subscribe(), feeds.talk.subscribe(), feeds.chain.subscribe());
     sender.mark_changed();
     unsaid.mark_changed();
     let [mut alerts_due, mut markers_due] = [ALERTS_EVERY, ALL_MARKERS_EVERY].map(|period| {
@@ -60,6 +61,8 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
             _ = maydays.changed() => [told.maydays(false), told.doubts()].concat(),
             _ = doubts.changed() => told.doubts(),
             _ = unsaid.changed() => handset.notes.take().iter().map(|note| told.note(note)).collect(),
+            _ = chain.changed() => chat::contacts(gateway, handset),
+            _ = talk.changed() => told.heard.news(gateway, handset),
             _ = reach.changed() => told.reach(),
             _ = post.changed() => told.letters(),
             _ = alerts_due.tick() => {
@@ -69,7 +72,7 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
             () = std::future::ready(()), if told.pass.is_some() => told.some_markers(),
             _ = markers_due.tick() => {
                 told.begin_pass(0);
-                [vec![write::contact(&gateway.contact(), handset.now())], told.standing_areas()].concat()
+                [vec![write::contact(&gateway.contact(), handset.now())], chat::contacts(gateway, handset), told.standing_areas()].concat()
             }
             _ = markers.changed() => {
                 told.begin_pass(told.generation);
@@ -102,6 +105,7 @@ struct Told<'a> {
     /// Those of them that it has been sent.
     shown: HashSet<String>,
     doubts: Voiced,
+    heard: Heard,
     /// The open maydays, each with where it was drawn.
     raised: HashMap<String, Option<Position>>,
     ended: HashMap<String, End>,
@@ -133,6 +137,7 @@ impl<'a> Told<'a> {
             sending,
             sent,
             reach,
+            heard: Heard::default(),
             generation: 0,
             pass: None,
         }
@@ -170,7 +175,9 @@ impl<'a> Told<'a> {
         let contact = vec![write::contact(&self.gateway.contact(), self.handset.now())];
         let is_due = self.gateway.is_device() && self.handset.uid().is_some();
         let greeting = Vec::from_iter(is_due.then(|| self.note(words::GREETING)));
-        [contact, greeting, self.letters(), self.maydays(true), self.reach(), self.orders(), self.doubts()].concat()
+        let talk = [chat::contacts(self.gateway, self.handset), self.heard.news(self.gateway, self.handset)].concat();
+        [contact, greeting, self.letters(), self.maydays(true), self.reach(), self.orders(), self.doubts(), talk]
+            .concat()
     }
 
     fn chat(&self, subject: &str, text: &str) -> String {
@@ -294,11 +301,13 @@ impl<'a> Told<'a> {
     }
 
     fn some_markers(&mut self) -> Vec<String> {
-        // A device holds only its own position, which its carrier's map shows already.
+        // Its carrier's map shows a device's own position already.
         let is_carrier = self.handset.uid().is_some_and(|uid| self.gateway.uplink.positions.is_carrier(&uid));
-        let Some(Pass { newer_than, after }) = self.pass.take().filter(|_| !is_carrier) else { return Vec::new() };
+        let Some(Pass { newer_than, after }) = self.pass.take() else { return Vec::new() };
+        let own = is_carrier.then(|| self.gateway.node_name());
         let (markers, now) = (self.gateway.feeds.markers.borrow(), self.handset.now());
-        let rest = markers.by_device.range((after, Bound::Unbounded));
+        let rest =
+            markers.by_device.range((after, Bound::Unbounded)).filter(|&(device, _)| Some(device) != own.as_ref());
         let some: Vec<_> = rest.filter(|(_, marker)| marker.generation > newer_than).take(MARKERS_AT_ONCE).collect();
         self.pass = some.last().map(|&(device, _)| Pass { newer_than, after: Bound::Excluded(device.clone()) });
         let events = some.iter().map(|(device, at)| write::marker(device, at.position, at.age(), at.battery_pct, now));

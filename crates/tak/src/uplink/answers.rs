@@ -68,7 +68,12 @@ impl Accepted {
     }
 }
 
-pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<(), CallError> {
+pub async fn save(
+    order: &Command,
+    reply: Answer,
+    reason: Option<String>,
+    attempt: &Attempt<'_>,
+) -> Result<(), CallError> {
     let (gateway, waiting, number) = (attempt.gateway, attempt.waiting, words::number(order));
     let (own, other) = if reply == Answer::Accepted { ("ACCEPT", "UNABLE") } else { ("UNABLE", "ACCEPTED") };
     let refuse = || {
@@ -95,7 +100,8 @@ pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Resu
         }
     }
     let (id, key) = (order.id.clone(), Some(waiting.key.clone()));
-    gateway.node.call(Request::Answer { id, answer: NewAnswer { reply }, key }).await?;
+    let (text, loss) = reason.map(super::shortened).unzip();
+    gateway.node.call(Request::Answer { id, answer: NewAnswer { reply, text }, key }).await?;
     // Its key saves nothing if it was saved before, and has been replaced.
     if waiting.is_from_disk && differs_at_node(order, reply, attempt).await?.0 {
         return refuse();
@@ -107,7 +113,7 @@ pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Resu
     // An UNABLE may follow at once, and needs this answer's version. If the read fails, it goes without.
     _ = gateway.uplink.accepted.read(gateway).await;
     let word = if reply == Answer::Accepted { "ACCEPTED" } else { "UNABLE" };
-    attempt.say(format!("Saved on the radio: {word} for order {number}."));
+    attempt.say(format!("Saved on the radio: {word} for order {number}.{}", loss.unwrap_or_default()));
     Ok(())
 }
 

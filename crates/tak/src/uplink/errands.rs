@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use echelon_api::{Answer, ApiError, Command, ErrorCode};
+use echelon_api::{Answer, ApiError, Command, ErrorCode, NewMessage, Request};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
@@ -26,7 +26,9 @@ pub enum Errand {
     Raise(Emergency),
     /// With the uids that may be its alert's.
     Cancel(Vec<String>),
-    Answer(Command, Answer),
+    /// With its reason.
+    Answer(Command, Answer, #[serde(default)] Option<String>),
+    Say(NewMessage),
     /// With the call sign of its sender.
     Report(Item, Option<String>),
 }
@@ -38,7 +40,8 @@ impl Errand {
             Self::Raise(_) | Self::Cancel(_) => 0,
             Self::Report(item, _) if item.class == ItemClass::Casevac => 1,
             Self::Answer(..) => 2,
-            Self::Report(..) => 3,
+            Self::Say(_) => 3,
+            Self::Report(..) => 4,
         }
     }
 
@@ -46,7 +49,8 @@ impl Errand {
         std::slice::from_ref(match self {
             Self::Cancel(uids) => return uids,
             Self::Raise(emergency) => &emergency.alert.uid,
-            Self::Answer(order, _) => &order.id,
+            Self::Answer(order, ..) => &order.id,
+            Self::Say(message) => &message.to,
             Self::Report(item, _) => &item.uid,
         })
     }
@@ -70,7 +74,8 @@ impl Errand {
         match self {
             Self::Raise(_) => "your emergency".into(),
             Self::Cancel(_) => "the cancelling of your emergency".into(),
-            Self::Answer(order, _) => format!("your answer to order {}", words::number(order)),
+            Self::Say(message) => format!("your message to {}", message.to),
+            Self::Answer(order, ..) => format!("your answer to order {}", words::number(order)),
             Self::Report(item, _) => reports::label(item),
         }
     }
@@ -210,10 +215,10 @@ impl Errands {
         let heard_at = earlier.unwrap_or_else(Moment::now);
         self.0.send_modify(|Queue { waiting: queue, count }| {
             let (mut follows_accept, mut follows_version) = (false, None);
-            if let Errand::Answer(order, _) = &errand {
+            if let Errand::Answer(order, ..) = &errand {
                 follows_accept = gateway.uplink.accepted.0.borrow().contains(&order.id)
                     || queue.iter().filter(|earlier| earlier.errand.is_related(&errand)).any(|earlier| {
-                        earlier.follows_accept || matches!(earlier.errand, Errand::Answer(_, Answer::Accepted))
+                        earlier.follows_accept || matches!(earlier.errand, Errand::Answer(_, Answer::Accepted, _))
                     });
                 if !queue.iter().any(|earlier| earlier.errand.is_related(&errand)) {
                     follows_version = gateway.uplink.accepted.version(&order.id);
@@ -380,7 +385,7 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
     let role = gateway.role.borrow().clone();
     let device = role.ok_or_else(|| CallError::Unreachable("it has not answered yet".into()))?.name;
     let attempt = Attempt { gateway, waiting, device };
-    if matches!(waiting.errand, Errand::Cancel(_) | Errand::Answer(..)) {
+    if matches!(waiting.errand, Errand::Cancel(_) | Errand::Answer(..) | Errand::Say(_)) {
         let refuse = |code, why| Err(CallError::Refused(ApiError::new(code, why)));
         match gateway.standing(waiting.unchecked.as_ref()) {
             Standing::Unconfirmed if matches!(waiting.errand, Errand::Cancel(_)) => {
@@ -395,6 +400,13 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
         Errand::Raise(emergency) => emergency.raise(&attempt).await,
         Errand::Cancel(uids) => emergencies::cancel(uids, &attempt).await,
         Errand::Report(item, from) => gateway.uplink.reports.save(item, from.as_deref(), &attempt).await,
-        Errand::Answer(order, reply) => answers::save(order, *reply, &attempt).await,
+        Errand::Answer(order, reply, reason) => answers::save(order, *reply, reason.clone(), &attempt).await,
+        Errand::Say(NewMessage { to, text }) => {
+            let (text, loss) = super::shortened(text.clone());
+            let (message, key) = (NewMessage { to: to.clone(), text }, Some(waiting.key.clone()));
+            gateway.node.call(Request::Say { message, key }).await?;
+            attempt.say(format!("Saved on the radio: your message to {to}.{loss}"));
+            Ok(())
+        }
     }
 }

@@ -140,6 +140,11 @@ fn fitted(mut text: String, spare: usize, is_damaged: bool) -> (String, &'static
     }
 }
 
+/// For a message or a reason.
+fn shortened(text: String) -> (String, &'static str) {
+    fitted(text, TEXT_BYTES_MAX - echelon_api::MESSAGE_BYTES_MAX, false)
+}
+
 fn coordinates(Position { lat, lon }: Position) -> String {
     format!("{lat:.5}, {lon:.5}")
 }

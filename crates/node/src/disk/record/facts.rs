@@ -58,6 +58,12 @@ pub enum Fact {
         order: Arc<Wording>,
         is_cancelled: bool,
     },
+    /// An order's polygon, as well-known text.
+    Area(CommandId, String),
+    Message {
+        to: NodeId,
+        text: String,
+    },
     Mayday(EventId, String),
     Cleared {
         id: EventId,
@@ -137,6 +143,8 @@ layouts! { Stored:
         17 = Contact { 0: bool },
         18 = Clock { 0: i64 },
         19 = Gap { cause: GapCause, since: i64 },
+        20 = Area { 0: CommandId, 1: String },
+        21 = Message { to: NodeId, text: String },
     }
     enum GapCause {
         0 = EmptyDisk, 1 = Upgrade, 2 = Restart, 3 = OldDisk, 4 = FullDisk, 5 = Damage, 6 = Undated, 7 = Archived,
@@ -236,7 +244,9 @@ impl Fact {
 
     pub fn subject(&self) -> Option<Subject> {
         match *self {
-            Self::Receipt(id, _) | Self::Answer { id, .. } | Self::Cancelled { id, .. } => Some(Subject::Order(id)),
+            Self::Receipt(id, _) | Self::Area(id, _) | Self::Answer { id, .. } | Self::Cancelled { id, .. } => {
+                Some(Subject::Order(id))
+            }
             Self::Mayday(id, _) | Self::Cleared { id, .. } => Some(Subject::Mayday(id)),
             _ => Some(Subject::Order(self.wording()?.id)),
         }
@@ -246,6 +256,7 @@ impl Fact {
         match self {
             Self::Answer { text, .. } | Self::Mayday(_, text) | Self::Cleared { text, .. } => Some(text),
             Self::UnitAddress { address, .. } => Some(address),
+            Self::Area(_, text) | Self::Message { text, .. } => Some(text),
             _ => Some(&self.wording()?.text),
         }
     }
@@ -266,6 +277,7 @@ impl Fact {
 
     pub fn to(&self) -> Option<NodeId> {
         match *self {
+            Self::Message { to, .. } => Some(to),
             Self::Moved { to } | Self::UnitAdded { to, .. } | Self::UnitMoved { to, .. } => Some(to),
             _ => self.wording()?.to,
         }

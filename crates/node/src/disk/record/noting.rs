@@ -43,6 +43,7 @@ impl Recorder {
             let list = if after.area().is_some() { &mut unsure } else { &mut sure };
             list.insert_all(&IdSet::union([bound(), rung(Receipts::LISTED)]));
             facts.push((Fact::Order(order.clone()), named()));
+            facts.extend(after.area().map(|area| (Fact::Area(id, area.to_string()), named())));
             facts.extend(self.target(id, Some(after), &sure));
             facts.push((Fact::Listed(order, Receipts::MAYBE), unsure));
         }

@@ -1,0 +1,62 @@
+//! `nearest`
+
+use anyhow::{Context, Result};
+use echelon_api::{NEAREST_DEFAULT, Nearby, NearestQuery, Position, Request, Stale, UnitQuery};
+
+use super::StaleArg;
+use super::caveats::warn_if_stale;
+use crate::output::{age, line, table, yes_or_no};
+use crate::parse;
+use crate::session::{Session, SessionArgs, call};
+
+#[derive(clap::Args)]
+pub struct NearestArgs {
+    /// Such as medic [default: anyone]
+    capability: Option<String>,
+    /// The point to measure from
+    #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true, value_parser = |text: &str| parse::position(text, false))]
+    #[arg(required_unless_present = "to")]
+    position: Option<Position>,
+    /// Measure from where this device last was
+    #[arg(long, value_name = "DEVICE", conflicts_with = "position")]
+    to: Option<String>,
+    /// How many to list
+    #[arg(long, default_value_t = NEAREST_DEFAULT)]
+    limit: u32,
+    #[command(flatten)]
+    stale: StaleArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+fn locate(session: &Session, device: &str) -> Result<Position> {
+    let all = call!(session, Request::Positions(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Positions)?;
+    let named = all.features.iter().map(|feature| (feature, feature.properties.device.as_str()));
+    let found = echelon_incident::name::matching(device, named).pop();
+    let found =
+        found.with_context(|| format!("this node has no position of a device named {device:?}; give --position"))?;
+    if !session.json {
+        line(format_args!("From the last position of {device}, whose age is {}.", age(found.properties.age_ms)))?;
+    }
+    let [lon, lat] = found.geometry.coordinates;
+    Ok(Position { lat, lon })
+}
+
+fn row(it: &Nearby) -> [String; 7] {
+    let (distance, bearing) = (format!("{} m", it.distance_m), format!("{:03}°", it.bearing_deg));
+    let amount = it.amount.map(|amount| amount.to_string()).unwrap_or_default();
+    [it.device.clone(), it.crew.clone(), distance, bearing, age(it.age_ms), yes_or_no(it.present), amount]
+}
+
+pub fn nearest(args: NearestArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let Position { lat, lon } = args.position.map_or_else(|| locate(&session, &args.to.unwrap_or_default()), Ok)?;
+    let query =
+        NearestQuery { capability: args.capability, lat, lon, limit: Some(args.limit), stale: args.stale.query() };
+    session.show(&call!(session, Request::Nearest(query) => Nearest)?, |found| {
+        let head = ["DEVICE", "CREW", "DISTANCE", "BEARING", "POSITION'S AGE", "PRESENT", "AMOUNT"];
+        table(head, found.devices.iter().map(row))?;
+        line(format_args!("That is within {}, where {} more have no known position.", found.unit, found.unlocated))?;
+        warn_if_stale(found.stale, &found.unheard)
+    })
+}

@@ -1,0 +1,43 @@
+//! What clients call a message: a few words from one node to a unit above it.
+
+use std::ops::RangeInclusive;
+
+use echelon_incident::{NodeId, Tier, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::{IdSet, Incarnation, Time};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MemoId {
+    pub from: NodeId,
+    pub start: Incarnation,
+    pub number: u32,
+}
+
+impl MemoId {
+    pub fn all_of(from: NodeId) -> RangeInclusive<Self> {
+        Self { from, start: [0; 4], number: 0 }..=Self { from, start: [u8::MAX; 4], number: u32::MAX }
+    }
+}
+
+/// Its words never change, and its receipts only grow.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Memo {
+    pub id: MemoId,
+    pub to: NodeId,
+    pub text: String,
+    pub at: Option<Time>,
+    /// Of `to` and its devices, those that have saved it.
+    pub received: IdSet,
+}
+
+impl Memo {
+    /// Whether each device of its unit gets it.
+    pub fn is_for_devices(&self, tree: &Topology) -> bool {
+        tree.is_device(self.id.from) && tree.tier(self.to) >= Tier::Strike
+    }
+
+    pub fn fits(&self, tree: &Topology) -> bool {
+        tree.has(self.id.from) && tree.is_unit(self.to) && tree.are_nodes(&self.received)
+    }
+}

@@ -1,0 +1,36 @@
+//! A memo as clients see it.
+
+use echelon_api::Message;
+use echelon_crdt::{Memo, MemoId};
+
+use super::Lookup;
+use crate::coding::{hex, parse_hex};
+
+impl Lookup<'_> {
+    pub fn parse_memo_id(&self, text: &str) -> Option<MemoId> {
+        let (log, number) = text.rsplit_once(".m.")?;
+        let (from, start) = log.rsplit_once('.')?;
+        Some(MemoId {
+            from: self.incident.tree.find_code(from)?,
+            start: parse_hex(start)?,
+            number: number.parse().ok()?,
+        })
+    }
+
+    pub fn show_memo(&self, memo: &Memo) -> Message {
+        let (tree, MemoId { from, start, number }) = (&self.incident.tree, memo.id);
+        let is_above = |unit| !self.is_device && tree.contains(self.me, unit);
+        let has_receipts = from == self.me || is_above(memo.to) || is_above(self.replica.unit_of(from));
+        let pending = self.replica.yet_to_receive(memo).filter(|_| has_receipts).map(|all| self.sorted_names(&all));
+        Message {
+            id: format!("{}.{}.m.{number}", tree.code(from), hex(start)),
+            from: self.name(from),
+            to: self.name(memo.to),
+            text: memo.text.clone(),
+            age_ms: self.age_ms(memo.at),
+            received: has_receipts.then(|| memo.received.contains(memo.to.0)),
+            stale: pending.is_some() && self.staleness(memo.to).0,
+            pending,
+        }
+    }
+}

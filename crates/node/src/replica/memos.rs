@@ -1,0 +1,104 @@
+//! The memos that are still being passed on, and who needs each. All others are on disk alone.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{IdSet, Incarnation, Memo, MemoId, Time, fingerprint};
+use echelon_incident::NodeId;
+
+use super::{Interest, Replica};
+
+/// A sender is refused past this. Others take twice as many of it, as a lost disk may have sent some.
+pub const OPEN_MEMOS_MAX: usize = 256;
+
+/// A point in this node's log of memos.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct LogPoint {
+    pub count: u32,
+    /// Covers all that came before, so that no other disk's log has it.
+    pub chain: u64,
+}
+
+/// A memo as one node keeps it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Filed {
+    pub memo: Memo,
+    /// The log just after it. It has a count of 0 until it is in the log.
+    pub point: LogPoint,
+    /// The start that dated it.
+    pub start: Incarnation,
+    /// When this node got it.
+    pub since: Time,
+    /// Whether clients read it here. Otherwise this node only passes it on.
+    pub is_shown: bool,
+    /// Whether a post has said that it need be passed on no more.
+    pub is_closed: bool,
+}
+
+#[derive(Default)]
+pub struct Memos {
+    pub open: BTreeMap<MemoId, Filed>,
+    /// Those that are no longer open, until that is saved.
+    pub leaving: BTreeMap<MemoId, Filed>,
+    /// By their counts in the log, those that may not be on disk yet.
+    pub unsaved: BTreeMap<u32, MemoId>,
+    pub end: LogPoint,
+    /// How many this start has sent.
+    pub sent: u32,
+}
+
+impl Memos {
+    pub fn get(&self, id: MemoId) -> Option<&Filed> {
+        self.open.get(&id).or_else(|| self.leaving.get(&id))
+    }
+
+    pub fn open_of(&self, from: NodeId) -> impl DoubleEndedIterator<Item = &Filed> {
+        self.open.range(MemoId::all_of(from)).map(|(_, filed)| filed)
+    }
+
+    /// Puts an open one at the end of the log, unless it is in it. Returns its count if so.
+    pub fn log(&mut self, id: MemoId) -> Option<u32> {
+        let filed = self.open.get_mut(&id).filter(|filed| filed.point.count == 0)?;
+        self.end = LogPoint { count: self.end.count.saturating_add(1), chain: fingerprint(&(self.end.chain, id)) };
+        filed.point = self.end;
+        self.unsaved.insert(self.end.count, id);
+        Some(self.end.count)
+    }
+}
+
+impl Interest {
+    /// The sender and the units above it do, wherever it has gone, and so do the unit that it is for and those above that.
+    pub fn holds_receipts_of(&self, replica: &Replica, memo: &Memo) -> bool {
+        let (tree, from) = (replica.tree(), memo.id.from);
+        self.has_over(tree, memo.to) || if tree.is_device(from) { self.serves(from) } else { self.has_over(tree, from) }
+    }
+
+    /// A crew may serve any device of its strike team.
+    pub fn wants_memo(&self, replica: &Replica, memo: &Memo) -> bool {
+        let tree = replica.tree();
+        let reach = if self.is_device() { memo.to } else { tree.team_of(memo.to) };
+        self.holds_receipts_of(replica, memo) || (memo.is_for_devices(tree) && self.touches(tree, reach))
+    }
+
+    /// Any other side keeps only its own devices' receipts.
+    pub fn share_of_memo(&self, replica: &Replica, memo: &Memo, nodes: &IdSet) -> IdSet {
+        match self.holds_receipts_of(replica, memo) {
+            true => nodes.clone(),
+            false => IdSet::union(self.served().map(|served| nodes.intersection(served))),
+        }
+    }
+}
+
+impl Replica {
+    /// The devices that a memo is for, and that have no receipt.
+    pub fn yet_to_receive(&self, memo: &Memo) -> Option<IdSet> {
+        let sender = IdSet::of(self.amendments.current_radio(memo.id.from).0);
+        memo.is_for_devices(self.tree()).then(|| self.members(memo.to).minus(&memo.received).minus(&sender))
+    }
+
+    /// Under which id this node gives a memo its receipt, if it is for this node.
+    pub fn receives_as(&self, memo: &Memo) -> Option<NodeId> {
+        let (tree, me) = (self.tree(), self.tree().place(self.me));
+        let is_mate = self.is_of_device() && me != memo.id.from && memo.is_for_devices(tree);
+        (me == memo.to || is_mate).then_some(me)
+    }
+}

@@ -1,0 +1,200 @@
+//! Spreads memos: up to `ic` as critical events go, and from a device to the rest of its crew or strike team.
+//!
+//! A memo is *open* while nodes hold it in memory and compare it, so it reaches whoever returns, joins or has lost a disk. A post
+//! closes it once all whom it is for have long had it. It then stays on disk alone.
+
+use echelon_crdt::{IdSet, Memo, MemoId, SECOND, Time};
+
+use super::Replicating;
+use crate::change::Change;
+use crate::disk::record::Fact;
+use crate::disk::{MemoRow, Row};
+use crate::peer::{Class, Key, Source};
+use crate::replica::{Filed, Interest, LogPoint, OPEN_MEMOS_MAX, Replica};
+use crate::wire::{Age, Item};
+
+const HOUR: Time = 3_600 * SECOND;
+/// How long a post keeps a memo open that has reached everyone, and one that has not.
+const OPEN_FOR: [Time; 2] = [HOUR, 24 * HOUR];
+const REVIEW_PERIOD: Time = 60 * SECOND;
+/// An older memo is part of a backlog, and so is one past so many of its sender's in that time.
+const URGENT_FOR: Time = 15 * SECOND;
+const URGENT_MAX: usize = 4;
+
+/// A device speaks only for itself.
+pub fn memo_item(replica: &Replica, now: Time, id: MemoId) -> Option<Item> {
+    let Memo { to, text, at, .. } = &replica.memos.open.get(&id)?.memo;
+    (!replica.is_of_device() || replica.speaks_for(id.from)).then(|| Item::Memo {
+        id,
+        to: *to,
+        text: text.clone(),
+        age: at.map(|at| Age::at_least(now - at)),
+    })
+}
+
+/// `side` is that of a link down.
+pub fn memo_receipts_item(replica: &Replica, side: Option<&Interest>, id: MemoId) -> Option<Item> {
+    let memo = &replica.memos.open.get(&id)?.memo;
+    let nodes = match side {
+        Some(side) => side.share_of_memo(replica, memo, &memo.received),
+        None if replica.is_of_device() => memo.received.intersection(&IdSet::of(replica.receives_as(memo)?.0)),
+        None => memo.received.clone(),
+    };
+    (!nodes.is_empty()).then_some(Item::MemoReceipts(id, nodes))
+}
+
+impl Replicating<'_> {
+    pub(crate) fn own_memo_was_saved(&mut self, memo: Memo) {
+        self.replica.memos.sent = memo.id.number;
+        self.merge_memo(memo, None);
+    }
+
+    pub(super) fn merge_memo(&mut self, memo: Memo, source: Source) {
+        let (id, memos) = (memo.id, &self.replica.memos);
+        // A running start knows all of its own.
+        if source.is_some() && (id.from, id.start) == (self.me, self.incarnation) && id.number > memos.sent {
+            return self.counters.items_unauthorised += 1;
+        }
+        let is_open = memos.open.contains_key(&id);
+        // What is not taken now comes again with a comparison.
+        let filed = match self.saver.memo(memos, &self.incident.tree, id) {
+            Err(_) => return self.counters.disk_errors += 1,
+            Ok(Some(filed)) if filed.is_closed => {
+                return self.answer_source(source, Key::MemoClosed(id), !self.is_device);
+            }
+            _ if is_open => return self.answer_source(source, Key::Memo(id), false),
+            _ if memos.open_of(id.from).count() >= 2 * OPEN_MEMOS_MAX => return self.counters.records_over_limit += 1,
+            Ok(earlier) => self.file(memo, earlier),
+        };
+        let (memo, recent) = (filed.memo.clone(), self.now - URGENT_FOR);
+        let is_in_flood = memos.open_of(id.from).filter(|other| other.since > recent).count() >= URGENT_MAX;
+        let class = if memo.at > Some(recent) && !is_in_flood { Class::Urgent } else { Class::Repair };
+        self.replica.memos.leaving.remove(&id);
+        self.replica.memos.open.insert(id, filed);
+        self.log_memo(id);
+        self.ask_name(id.from, source);
+        self.answer_source(source, Key::Memo(id), false);
+        if class == Class::Urgent {
+            self.guard(Key::Memo(id), source);
+        }
+        self.spread(
+            source,
+            |replica, side| side.wants_memo(replica, &memo),
+            |outbox| outbox.mark(class, Key::Memo(id)),
+        );
+    }
+
+    /// One that this node has held `earlier` keeps its place in the log.
+    fn file(&self, mut memo: Memo, earlier: Option<Filed>) -> Filed {
+        let (tree, me) = (&self.incident.tree, self.me);
+        let is_shown = self.is_device
+            || [memo.to, self.replica.unit_of(memo.id.from)].iter().any(|&unit| tree.contains(me, unit))
+            || (memo.is_for_devices(tree) && tree.contains(memo.to, me));
+        let (point, was_shown) = earlier.as_ref().map_or((LogPoint::default(), false), |it| (it.point, it.is_shown));
+        memo.received = earlier.map(|it| it.memo.received).unwrap_or_default();
+        Filed {
+            memo,
+            point,
+            start: self.incarnation,
+            since: self.now,
+            is_shown: is_shown || was_shown,
+            is_closed: false,
+        }
+    }
+
+    fn log_memo(&mut self, id: MemoId) {
+        if self.replica.memos.log(id).is_some() {
+            let Memo { to, text, .. } = &self.replica.memos.open[&id].memo;
+            self.saver.note(self.now, id.from, || Fact::Message { to: *to, text: text.clone() });
+            self.saver.mark(self.now, Row::Memo(id, MemoRow::InLog));
+            self.changes.push_back(Change::Memos);
+        }
+        [MemoRow::Whole, MemoRow::Open].into_iter().for_each(|row| self.saver.mark(self.now, Row::Memo(id, row)));
+        self.saver.save_soon(self.now);
+    }
+
+    pub(super) fn merge_memo_receipts(&mut self, id: MemoId, nodes: &IdSet, source: Source) {
+        let Some(Filed { memo, .. }) = self.replica.memos.open.get_mut(&id) else { return };
+        let new = nodes.minus(&memo.received);
+        if !memo.received.insert_all(&new) {
+            return;
+        }
+        let memo = memo.clone();
+        self.saver.mark(self.now, Row::Memo(id, MemoRow::Whole));
+        self.changes.push_back(Change::Memos);
+        self.spread(
+            source,
+            |replica, side| side.wants_memo(replica, &memo) && !side.share_of_memo(replica, &memo, &new).is_empty(),
+            |outbox| outbox.mark(Class::Roster, Key::MemoReceipts(id)),
+        );
+    }
+
+    /// After every batch.
+    pub(super) fn confirm_memos(&mut self) {
+        let (memos, saver) = (&mut self.replica.memos, &self.saver);
+        let is_saved = |id, row| saver.has_saved_row(Row::Memo(id, row));
+        let saved = Vec::from_iter(memos.unsaved.extract_if(.., |_, id| is_saved(*id, MemoRow::InLog)));
+        memos.leaving.retain(|&id, _| !is_saved(id, MemoRow::Open));
+        saved.into_iter().for_each(|(_, id)| self.confirm_memo(id));
+    }
+
+    fn confirm_memo(&mut self, id: MemoId) {
+        if let Some(node) = self.replica.memos.open.get(&id).and_then(|filed| self.replica.receives_as(&filed.memo)) {
+            self.merge_memo_receipts(id, &IdSet::of(node.0), None);
+        }
+    }
+
+    pub(super) fn close_memo(&mut self, id: MemoId, source: Source) {
+        let Some(memo) = self.put_away(id, true).filter(|_| !self.is_device) else { return };
+        self.spread(
+            source,
+            |replica, side| side.wants_memo(replica, &memo),
+            |outbox| outbox.mark(Class::Roster, Key::MemoClosed(id)),
+        );
+    }
+
+    fn put_away(&mut self, id: MemoId, is_closed: bool) -> Option<Memo> {
+        let filed = self.replica.memos.open.remove(&id)?;
+        self.replica.memos.leaving.insert(id, Filed { is_closed, ..filed.clone() });
+        [MemoRow::Whole, MemoRow::Open].into_iter().for_each(|row| self.saver.mark(self.now, Row::Memo(id, row)));
+        Some(filed.memo)
+    }
+
+    /// At every tick.
+    pub(super) fn review_memos(&mut self) {
+        if self.now < self.state.memos_review_at {
+            return;
+        }
+        self.state.memos_review_at = self.now + REVIEW_PERIOD;
+        for id in Vec::from_iter(self.replica.memos.open.keys().copied()) {
+            let Filed { memo, since, point, .. } = &self.replica.memos.open[&id];
+            let [is_old, is_overdue] = OPEN_FOR.map(|span| self.now - since >= span);
+            let has_reached_all = || {
+                memo.received.contains(memo.to.0) && self.replica.yet_to_receive(memo).is_none_or(|it| it.is_empty())
+            };
+            // The last start may have stopped between any two of its fsyncs.
+            if point.count == 0 {
+                self.log_memo(id);
+            } else if self.is_acting_post() && (is_overdue || (is_old && has_reached_all())) {
+                self.close_memo(id, None);
+            } else if is_old
+                && self.peers.is_level_with_upstream()
+                && !self.route.interest.wants_memo(self.replica, memo)
+            {
+                self.hand_up_stray_memo(id, is_overdue);
+            } else if !self.replica.memos.unsaved.contains_key(&point.count) {
+                self.confirm_memo(id);
+            }
+        }
+    }
+
+    /// No comparison covers a memo whose sender has gone elsewhere, and ours may be its last copy. So it goes up once an hour,
+    /// until a closing answers it or a day has passed.
+    fn hand_up_stray_memo(&mut self, id: MemoId, is_overdue: bool) {
+        if self.is_device || is_overdue {
+            self.put_away(id, false);
+        } else if (self.now - self.replica.memos.open[&id].since) % HOUR <= REVIEW_PERIOD {
+            self.spread(None, |_, _| false, |outbox| outbox.mark(Class::Repair, Key::Memo(id)));
+        }
+    }
+}

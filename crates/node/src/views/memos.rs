@@ -1,0 +1,53 @@
+//! Clients' messages, in the order in which this node learned them.
+
+use echelon_api::{ApiError, CursorQuery, ErrorCode, Message, Messages};
+
+use super::View;
+use crate::client::{Outcome, bad_request};
+use crate::replica::LogPoint;
+
+const PAGE_MAX: u32 = 100;
+
+impl View<'_> {
+    /// The point from which to read, and whether that is earlier than was asked for.
+    fn parse_memo_cursor(&self, after: &str) -> Outcome<(LogPoint, bool)> {
+        let (memos, unknown) = (&self.replica.memos, || {
+            bad_request(format!(
+                "after is {after:?}; give the `next` of an earlier reply, `now`, `recent` or `recent:N`"
+            ))
+        });
+        let before_end = |count: u32| (LogPoint { count: memos.end.count.saturating_sub(count), ..memos.end }, false);
+        Ok(match after.split_once([':', '.']).unwrap_or((after, "")) {
+            ("now", "") => before_end(0),
+            ("recent", "") => before_end(PAGE_MAX),
+            ("recent", count) => before_end(count.parse().map_err(|_| unknown())?),
+            (count, chain) => {
+                let (count, chain) = count.parse().ok().zip(u64::from_str_radix(chain, 16).ok()).ok_or_else(unknown)?;
+                let held = self.saver.memo_in_log(memos, count)?.map(|(point, _)| point).unwrap_or_default();
+                if held == (LogPoint { count, chain }) { (held, false) } else { (LogPoint::default(), true) }
+            }
+        })
+    }
+
+    pub(super) fn messages(&self, query: &CursorQuery) -> Outcome<Messages> {
+        let (memos, mut messages) = (&self.replica.memos, Vec::new());
+        let cursor = query.after.as_deref().map(|after| self.parse_memo_cursor(after));
+        let (mut next, rewound) = cursor.transpose()?.unwrap_or_default();
+        let counts = (next.count..memos.end.count).map(|before| before + 1);
+        let mut entries = counts.filter_map(|count| self.saver.memo_in_log(memos, count).transpose());
+        for entry in entries.by_ref().take(PAGE_MAX as usize) {
+            let (point, id) = entry?;
+            let filed = self.saver.memo(memos, &self.incident.tree, id)?.filter(|filed| filed.is_shown);
+            messages.extend(filed.map(|filed| self.show_memo(&filed.memo)));
+            next = point;
+        }
+        let (next, more) = (format!("{}.{:x}", next.count, next.chain), entries.next().is_some());
+        Ok(Messages { messages, next, more, rewound, doubts: self.doubts_of_store() })
+    }
+
+    pub(super) fn message(&self, name: &str) -> Outcome<Message> {
+        let filed = self.parse_memo_id(name).map(|id| self.saver.memo(&self.replica.memos, &self.incident.tree, id));
+        let unknown = || ApiError::new(ErrorCode::NotFound, format!("this node holds no message {name:?}"));
+        Ok(self.show_memo(&filed.transpose()?.flatten().filter(|filed| filed.is_shown).ok_or_else(unknown)?.memo))
+    }
+}

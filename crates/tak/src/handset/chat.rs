@@ -1,0 +1,83 @@
+//! Chat, as messages. Each unit above a radio is a contact of its handset's, and a chat with one is what is said to that unit.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use echelon_api::Message;
+
+use super::Handset;
+use crate::cot::write::{self, Contact};
+use crate::fingerprint;
+use crate::server::Gateway;
+
+/// A handset that connects is not sent older ones.
+const OLD_AFTER: Duration = Duration::from_secs(3_600);
+/// An app dates a chat by its arrival, so one that is older than this says so.
+const FRESH_FOR: Duration = Duration::from_secs(30);
+
+pub fn contact_of(unit: &str) -> Contact {
+    Contact { uid: format!("Echelon-{}", fingerprint(&format!("unit {unit}"))), callsign: unit.to_owned() }
+}
+
+/// The unit that a chat in this room is for. What is said to everyone is for the crew.
+pub fn unit_of_room(gateway: &Gateway, room: &str) -> Option<String> {
+    let is_it = |unit: &&String| room == Contact::everyone().uid || room == contact_of(unit).uid;
+    gateway.feeds.chain.borrow().iter().find(is_it).cloned()
+}
+
+pub fn contacts(gateway: &Gateway, handset: &Handset) -> Vec<String> {
+    let chain = gateway.feeds.chain.borrow();
+    chain.iter().filter(|_| gateway.is_device()).map(|unit| write::contact(&contact_of(unit), handset.now())).collect()
+}
+
+fn words(message: &Message, age: Option<Duration>) -> String {
+    let when = match age {
+        Some(age) if age <= FRESH_FOR => String::new(),
+        Some(age) => format!(", {} min ago", age.as_secs().div_ceil(60)),
+        None => ", at an unknown time".to_owned(),
+    };
+    format!("{} to {}{when}: {}", message.from, message.to, message.text)
+}
+
+/// For one of the radio's own. `None` while it is too soon to say.
+fn receipt(message: &Message, age: Option<Duration>) -> Option<String> {
+    let unit = (message.received != Some(true)).then(|| message.to.clone());
+    let missing = Vec::from_iter(unit.into_iter().chain(message.pending.iter().flatten().cloned()));
+    if message.is_delivered() {
+        return Some(format!("DELIVERED to {}: \"{}\"", message.to, message.text));
+    }
+    (age.is_none_or(|age| age > FRESH_FOR) && !missing.is_empty())
+        .then(|| format!("NOT YET RECEIVED by {}: \"{}\". Still trying. Use voice.", missing.join(", "), message.text))
+}
+
+/// The messages that a connection has been told of, each with whether it was then delivered.
+#[derive(Default)]
+pub struct Heard(HashMap<String, bool>);
+
+impl Heard {
+    /// They are direct chats, so they wait until the handset has named itself.
+    pub fn news(&mut self, gateway: &Gateway, handset: &Handset) -> Vec<String> {
+        let (talk, me, mut chats) = (gateway.feeds.talk.borrow(), gateway.node_name(), Vec::new());
+        let Some(holder) = handset.contact() else { return chats };
+        self.0.retain(|id, _| talk.messages.iter().any(|message| message.id == *id));
+        for message in talk.messages.iter().filter(|it| gateway.is_device() || it.to == me || it.received.is_none()) {
+            let (age, is_own) = (talk.age(message), message.from == me);
+            let is_delivered = is_own && message.is_delivered();
+            let text = if is_own { receipt(message, age) } else { Some(words(message, age)) };
+            if let Some(text) = text.filter(|_| age < Some(OLD_AFTER))
+                && self.0.insert(message.id.clone(), is_delivered) != Some(is_delivered)
+            {
+                let from = if gateway.is_device() { contact_of(&message.to) } else { gateway.contact() };
+                chats.push(write::contact(&from, handset.now()));
+                chats.push(write::chat(
+                    &from,
+                    &holder,
+                    &format!("{} {is_delivered}", message.id),
+                    &text,
+                    handset.now(),
+                ));
+            }
+        }
+        chats
+    }
+}

@@ -1,0 +1,36 @@
+"""Chat goes from one radio's handset to another's, and an answer takes its reason to command."""
+
+from interop.gateway import GatewayCase, number
+from interop.handset import attributes
+from interop.rig import CREW, DEVICE, eventually
+
+MATE = "d1-s1-c1-u2"
+
+
+class ChatTest(GatewayCase):
+    shape = "1x1x1x2"
+
+    def test_a_handset_has_its_crew_mate_on_its_map_and_not_itself(self) -> None:
+        handset = self.in_contact()
+        handset.send(handset.position())
+        self.run_verb("emit", "--node", MATE, "--position", "39.2,-120.8")
+        marker = handset.expect("a-f-G-U-C")
+        self.assertEqual(attributes(marker, "detail/contact")["callsign"], MATE)
+        self.assertEqual(attributes(marker, "point")["lat"], "39.2")
+
+    def test_a_warning_reaches_a_crew_mate_who_answers_it(self) -> None:
+        lookout = self.in_contact()
+        self.gateway(MATE, 8088)
+        mate = self.handset("ANDROID-2", 8088)
+        detail = f'<__chat id="All Chat Rooms"/><link uid="{lookout.uid}"/><remarks>Spot fire</remarks>'
+        lookout.send(lookout.event("b-t-f", f"GeoChat.{lookout.uid}.All Chat Rooms.1", detail))
+        lookout.expect_chat(f'DELIVERED to {CREW}: "Spot fire"')
+        chat = mate.expect_chat(f"{DEVICE} to {CREW}: Spot fire")
+        self.assertEqual(attributes(chat, "detail/__chat")["senderCallsign"], CREW)
+        mate.send(mate.answer(chat, "Moving <now>"))
+        lookout.expect_chat(f"{MATE} to {CREW}: Moving <now>")
+
+        order = self.order("evacuate", "ic", "South road")
+        chat = mate.expect_chat("South road")
+        mate.send(mate.answer(chat, f"unable {number(chat)} the road is cut"))
+        eventually(lambda: self.read("orders", order)["reasons"] == {MATE: "the road is cut"})
