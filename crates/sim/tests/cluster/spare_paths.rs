@@ -66,12 +66,13 @@ fn a_link_comes_back_although_its_last_packet_came_by_way_of_a_stranger() {
 #[test]
 fn an_order_passes_a_relay_that_is_starting_before_that_has_caught_up() {
     for seed in 1..=10 {
-        let mut cluster = Cluster::ready("1x1x1x2", seed);
-        cluster.kill("d1");
+        let mut cluster = Cluster::ready("1x2x1x2", seed);
+        // With every child in reach, the relay can catch up in the second that the order takes.
+        ["d1", "d1-s2"].into_iter().for_each(|unit| cluster.kill(unit));
         cluster.run_for(20 * SECOND);
         let order = cluster.at("ic").evacuate("ic");
         cluster.start("d1", StartDisk::Empty);
-        assert!(cluster.run_until(MINUTE, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()));
+        assert!(cluster.run_until(3 * SECOND, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()));
         assert_eq!(cluster.at("d1").status().state, NodeState::CatchingUp, "seed {seed}");
     }
 }
