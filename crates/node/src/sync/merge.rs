@@ -51,7 +51,6 @@ impl Replicating<'_> {
         }
         self.changes.push_back(Change::Card);
         self.saver.mark(self.now, Row::Card(device));
-        self.state.stamps.stamp(self.now, Key::Card(device));
         let stays = visits.iter().rev().map(|visit| visit.crew).chain([self.replica.crew_of(device)]);
         stays.skip_while(|&crew| crew == from).for_each(|to| self.saver.note(self.now, device, || Fact::Moved { to }));
         self.list_visits(device, &visits);
@@ -200,7 +199,6 @@ impl Replicating<'_> {
     pub(super) fn command_changed(&mut self, id: CommandId) {
         self.changes.push_back(Change::Command);
         self.saver.mark(self.now, Row::Command(id));
-        self.state.stamps.stamp(self.now, Key::Command(id, Part::Header));
     }
 
     pub(crate) fn expire_commands(&mut self) {
@@ -248,7 +246,6 @@ impl Replicating<'_> {
         self.changes.push_back(Change::Receipts { rung });
         self.saver.note_receipts(self.now, self.replica, id, rung, &new);
         self.saver.mark(self.now, Row::Receipts(id));
-        self.state.stamps.stamp(self.now, Key::Receipts(id, rung));
         self.spread_receipts(id, rung, &new, source);
         if Receipts::is_of_crews(rung) {
             return;

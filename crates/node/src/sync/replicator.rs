@@ -40,7 +40,6 @@ pub struct Replicator {
     pub forgeries: super::thefts::Forgeries,
     /// Whether the clearings that it holds have been checked against every theft that it knows of.
     pub(super) has_weighed_thefts: bool,
-    pub(super) stamps: super::resync::Stamps,
     // Commands.
     pub(super) recent_commands: RecentCommands,
     pub(super) unfounded: UnfoundedReceipts,
@@ -78,7 +77,6 @@ pub struct Replicator {
 impl Replicator {
     pub fn new(replica: &Replica, recent: Recent, random: &mut ChaCha8Rng, now: Time) -> Self {
         Self {
-            stamps: Default::default(),
             recent_commands: RecentCommands::default(),
             unfounded: UnfoundedReceipts::recount(replica),
             missing: Missing::default(),
@@ -168,7 +166,6 @@ impl Replicating<'_> {
 
     pub fn tick(&mut self) {
         self.state.recent.drop_old(self.now);
-        self.state.stamps.drop_old(self.now);
         self.state.recent_commands.drop_old(self.now, self.replica.path_period);
         self.state.listed_clearings = None;
         self.expire_commands();
@@ -204,9 +201,6 @@ impl Replicating<'_> {
 
     /// `last` is the exchange of the session that this one replaces.
     pub fn begin_session(&mut self, id: NodeId, last: Option<&Exchange>) {
-        if let Some((new, last)) = self.peers.exchange_mut(id).zip(last) {
-            new.resync.cursors = last.resync.cursors;
-        }
         if self.peers[&id].is_upstream { self.turn_to(id) } else { self.pass_on_recent_commands(id, last) }
     }
 

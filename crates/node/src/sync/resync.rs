@@ -7,7 +7,6 @@
 //! what it finds.
 
 mod answering;
-mod cursor;
 mod early;
 mod gifts;
 mod machine;
@@ -17,7 +16,6 @@ mod stall;
 
 use std::ops::Range;
 
-pub use cursor::Stamps;
 use echelon_crdt::{StreamId, Time};
 use echelon_incident::NodeId;
 pub use machine::Resync;
@@ -85,7 +83,6 @@ impl Replicating<'_> {
         self.announce_arrival(id);
         self.queue_owed_starts(id);
         self.withdraw_standby_copies(id);
-        self.advance_cursors(id);
         self.answer_probes(id);
         self.send_marks(id);
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
@@ -136,30 +133,10 @@ impl Replicating<'_> {
                 Step::Began => {
                     self.counters.resync_rounds += 1;
                     self.ask_for_dates_at_once(id);
-                    self.resume_upward(id);
                 }
                 Step::Informed | Step::Level | Step::Current => self.changes.push_back(Change::Level),
                 Step::Compared(section) => self.changes.push_back(Change::Compared(section, id)),
             }
-        }
-    }
-
-    fn advance_cursors(&mut self, id: NodeId) {
-        let Some((peer, session)) = self.peers.get_mut(&id).zip(self.endpoint.session(id)) else { return };
-        let (has_given_all, is_upstream) = (peer.has_given_all(), peer.is_upstream);
-        if let Some(with) =
-            peer.exchange.as_mut().filter(|with| has_given_all || (is_upstream && with.resync.is_level()))
-        {
-            with.resync.cursors = [Some(session.confirmed_at()); 2];
-        }
-    }
-
-    fn resume_upward(&mut self, id: NodeId) {
-        for section in Section::PICTURE {
-            let with = self.peers.exchange_mut(id).filter(|with| !with.resync.is_level());
-            let Some(cursor) = with.and_then(|with| with.resync.cursors[section as usize].take()) else { continue };
-            let keys = self.resume(id, cursor, &shared(self.replica, &self.route.interest, None, section, 0..u64::MAX));
-            self.peers.exchange_mut(id).into_iter().for_each(|with| with.resync.await_resumed(section, keys.clone()));
         }
     }
 

@@ -56,12 +56,6 @@ impl Replicating<'_> {
         if probe.span().is_empty() || (is_of_many_cards && cards().nth(MANY_CARDS).is_some()) {
             awaited.extend(cards());
         }
-        let peer = self.peers.get_mut(&id).filter(|peer| !peer.has_given_all());
-        let cursor =
-            peer.and_then(|peer| peer.exchange.as_mut()?.resync.cursors.get_mut(probe.section as usize)?.take());
-        if let Some(cursor) = cursor.filter(|_| !(probe.leaf || verdict.is_early) && verdict.differs != 0) {
-            awaited.extend(self.resume(id, cursor, &records));
-        }
         for record in owed {
             let keys = self.spell_out(id, record.key);
             keys.iter().for_each(|&key| self.repair(id, key));

@@ -128,8 +128,6 @@ pub struct Resync {
     answers: Vec<(Section, Message, Vec<Key>)>,
 
     // On both.
-    /// For each section of the picture, when the peer last had all that we had. A new role or session uses it up.
-    pub cursors: [Option<Time>; 2],
     /// The devices whose clearings the peer may lack, and the disk has failed to list.
     unlisted: BTreeSet<NodeId>,
 }
@@ -243,7 +241,7 @@ impl Resync {
     }
 
     fn begin(&mut self, now: Time, upstream: &impl Upstream) {
-        let split = std::mem::take(&mut self.urgent) && !self.is_level && self.cursors == [None; 2];
+        let split = std::mem::take(&mut self.urgent) && !self.is_level;
         (self.due, self.is_wider, self.owes_tracks) = (None, false, upstream.is_being_introduced());
         let sections = sections_where(|rules| !(self.owes_tracks && rules.waits_for_introductions));
         self.round = Some(Round::new(now, sections, split));
@@ -286,11 +284,6 @@ impl Resync {
         let difference = self.round.as_mut()?.take_verdict(verdict, shared)?;
         self.stall.end();
         Some(difference)
-    }
-
-    /// The section is not split further until these have crossed.
-    pub fn await_resumed(&mut self, section: Section, keys: Vec<Key>) {
-        self.round.iter_mut().for_each(|round| round.resumed[section as usize].extend(&keys));
     }
 
     pub fn take_mark(&mut self, section: Section, mark: [u8; 8]) {

@@ -47,7 +47,6 @@ pub(super) struct Round {
     pub awaits_cards: bool,
     /// Those that it has pushed.
     pub tree_changes: BTreeSet<Key>,
-    pub resumed: [Vec<Key>; 2],
     finished: Vec<Section>,
     /// Those that are to be compared again once what is out has been answered, as the two ends may have had different trees.
     outdated: Vec<Section>,
@@ -136,7 +135,6 @@ impl Round {
     pub fn advance(&mut self, conditions: &Conditions, upstream: &mut impl Upstream) -> Vec<Section> {
         upstream.drop_delivered(&mut self.pushed);
         upstream.drop_delivered(&mut self.gifts);
-        self.resumed.iter_mut().for_each(|keys| upstream.drop_delivered(keys));
         self.ask_for_later_cards();
         self.unvouched.retain(|&stream| upstream.owes_stock(stream));
         self.ask_again_if_outdated();
@@ -187,10 +185,8 @@ impl Round {
             // The roster has a window of its own, so that it never waits for a backlog of commands.
             let of_roster = self.asked.values().filter(|probe| probe.section == Section::Roster).count();
             let out = |section| if section == Section::Roster { of_roster } else { self.asked.len() };
-            let has_room = |&Unasked { section, split, .. }: &Unasked| {
-                self.resumed.get(section as usize).is_none_or(|keys| keys.is_empty() || !split)
-                    && out(section) < probes_max(trip)
-                    && !(conditions.is_gathering && section == Section::Roster)
+            let has_room = |&Unasked { section, .. }: &Unasked| {
+                out(section) < probes_max(trip) && !(conditions.is_gathering && section == Section::Roster)
             };
             let Some(Unasked { section, start, end, split, is_dense }) = self.unasked.extract_if(.., has_room).next()
             else {
