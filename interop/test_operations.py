@@ -77,6 +77,17 @@ class OperationsTest(IncidentTest):
         with self.assertRaises(jsonschema.ValidationError):
             check({"features": []}, document["paths"]["/v1/positions"]["get"]["responses"]["200"])
 
+    def test_the_read_token_opens_every_read_and_no_write(self) -> None:
+        self.start_all()
+        (self.home / "incident/nodes/ic/read.token").unlink()
+        self.run_verb("console", "--read-only")
+        for path, operations in json.loads(self.http("ic", "GET", "/openapi.json")[1])["paths"].items():
+            for method in operations if path != "/v1/stream" else []:
+                call = ("ic", method.upper(), path.replace("{id}", "d1"))
+                is_read = method == "get" or path.endswith("/preview")
+                status = self.http(*call, token_file="read.token")[0]
+                self.assertEqual(status, self.http(*call)[0] if is_read else 403, call)
+
     def test_metrics_and_logs_tell_of_a_lost_link(self):
         def metrics():
             families = list(text_string_to_metric_families(self.http(CREW, "GET", "/metrics")[1]))

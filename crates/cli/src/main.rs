@@ -71,7 +71,7 @@ enum Command {
     Node(node::NodeArgs),
     /// Print the link that opens a node's web console. It holds the node's token, so keep it private
     #[command(after_help = examples!("console", "console d1-s1-c1-u1"))]
-    Console(NamedNode),
+    Console(picture::ConsoleArgs),
     /// Show a node's state, links and counters
     #[command(after_help = examples!("status", "status d1-s2"))]
     Status(NamedNode),
@@ -243,7 +243,7 @@ impl Command {
             Self::Tak(args) => tak::serve(args),
             Self::TakCert(args) => tak::cert(args),
             Self::Completions { shell } => completions(shell),
-            Self::Console(args) => picture::console(args.into()),
+            Self::Console(args) => picture::console(args),
             Self::Mayday(args) => maydays::mayday(args),
             Self::Maydays(args) => maydays::maydays(args),
             Self::Clear(args) => maydays::clear(args),

@@ -61,3 +61,15 @@ test("only a command post offers to change the tree", async () => {
   await see(division, /of \d present/);
   assert.equal(await button(division, /Add a unit|Retire it/).count(), 0);
 });
+
+test("a wall map shows the incident, and can change nothing", async () => {
+  const wall = await rig.open(rig.run("console", "--read-only"));
+  await see(wall, /of \d present/);
+  await see(wall, "view only");
+  assert.equal(await button(wall, /^Evacuate/).count(), 0);
+  await button(wall, "Add a unit").click();
+  await wall.getByLabel("Name").fill("Bravo");
+  await button(wall, "Add the unit").click();
+  await see(wall, "this token only reads");
+  assert.equal(parentOf("Bravo"), undefined);
+});

@@ -31,6 +31,8 @@ export const keepToken = (token) => inBrowser.keep(TOKEN, token.replace(/[^!-~]/
 
 export const hasToken = () => inBrowser.recall(TOKEN) !== null;
 
+export const onlyReads = () => inBrowser.recall(TOKEN)?.startsWith("read-") === true;
+
 export function signOut() {
   inBrowser.keep(TOKEN, null);
   location.reload();

@@ -1,5 +1,6 @@
 // The console that a node serves: a device's page or a unit's, whichever the node is.
 
+import { onlyReads } from "./api.js";
 import { Contact } from "./contact.js";
 import { devicePage } from "./device/page.js";
 import { h, show } from "./dom.js";
@@ -14,4 +15,5 @@ const status = await signIn("/v1/status", [
   h("code", {}, "api.token"),
   " from this node's folder.",
 ]);
+document.body.classList.toggle("only-reads", onlyReads());
 show((status.tier === "device" ? devicePage : unitPage)(new Contact(status)));

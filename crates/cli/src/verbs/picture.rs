@@ -50,10 +50,26 @@ pub fn status(args: SessionArgs) -> Result<()> {
     })
 }
 
+#[derive(clap::Args)]
+pub struct ConsoleArgs {
+    /// A link that shows everything and can change nothing, as for a wall map
+    #[arg(long)]
+    read_only: bool,
+    #[command(flatten)]
+    node: crate::session::NamedNode,
+}
+
 /// The node is called first, so that a link that is printed works.
-pub fn console(args: SessionArgs) -> Result<()> {
-    let ((api, token), session) = (args.target.access()?, args.open()?);
+pub fn console(ConsoleArgs { node, read_only }: ConsoleArgs) -> Result<()> {
+    let args = SessionArgs::from(node);
+    let ((api, mut token), folder) = (args.target.access()?, args.target.folder());
+    let session = args.open()?;
     session.status()?;
+    if read_only && !token.starts_with("read-") {
+        token = echelon_daemon::folder::read_token(&token);
+        // The link works without the file.
+        folder.iter().for_each(|folder| _ = folder.write_read_token());
+    }
     let link = echelon_console::link(api, &token);
     session.show(&serde_json::json!({ "link": link }), |_| line(&link))
 }

@@ -1,6 +1,6 @@
 // A unit's page: its tree, its map, and its orders.
 
-import { get } from "../api.js";
+import { get, onlyReads } from "../api.js";
 import { dialog } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtsOf } from "../doubt.js";
@@ -37,7 +37,7 @@ export function unitPage(contact) {
           "header.bar",
           {},
           h("img", { src: "icon.svg", alt: "" }),
-          h("div.who", {}, h("h1", {}, quoted(contact.status.node)), h("small", {}, tier(contact.status.tier))),
+          h("div.who", {}, h("h1", {}, quoted(contact.status.node)), h("small", {}, tier(contact.status.tier), onlyReads() && " · view only")),
           contact.badge(),
           reminder(desk),
           h(

@@ -15,6 +15,7 @@ use crate::driver::ModemAddresses;
 const BOUND: &str = "bound.toml";
 const BOUND_DRAFT: &str = "bound.new";
 const METRICS_TOKEN: &str = "metrics.token";
+const READ_TOKEN: &str = "read.token";
 const CONFIG_COMMENT: &str =
     "# Where this node listens: `listen` is UDP for the radios, `api` is HTTP. Port 0 is any free one.";
 
@@ -68,6 +69,20 @@ pub fn metrics_token(token: &str) -> String {
     blake3::Hash::from_bytes(blake3::derive_key("echelon 1 metrics token", token.as_bytes())).to_hex().to_string()
 }
 
+/// Opens every read and no write. The console knows it by its first word.
+pub fn read_token(token: &str) -> String {
+    format!("read-{}", blake3::Hash::from_bytes(blake3::derive_key("echelon 1 read token", token.as_bytes())).to_hex())
+}
+
+fn keep_token(path: &Path, token: String) -> Result<(), FolderError> {
+    if fs::read_to_string(path).is_ok_and(|held| held == token) {
+        return Ok(());
+    }
+    // There may be none, and `write_new` reports one that stays.
+    let _ = fs::remove_file(path);
+    files::write_new(path, files::SECRET, token)
+}
+
 /// Makes a node's `data/`, unless it is there.
 pub fn make_data_folder(data: &Path) -> io::Result<()> {
     if !data.is_dir() {
@@ -115,7 +130,8 @@ impl NodeFolder {
         files::write_toml(&self.0.join(files::CONFIG), &format!("# {name}\n{CONFIG_COMMENT}"), &at.into())?;
         files::write_key(&self.0.join(files::KEY), credentials)?;
         let token = blake3::Hash::from_bytes(files::random_bytes()).to_hex();
-        files::write_new(&self.0.join(files::TOKEN), files::SECRET, token.as_bytes())
+        files::write_new(&self.0.join(files::TOKEN), files::SECRET, token.as_bytes())?;
+        self.write_read_token()
     }
 
     pub fn path(&self) -> &Path {
@@ -201,7 +217,8 @@ impl NodeFolder {
 
     /// Replaces `data/bound.toml` in one step, so that no reader sees half of it. Also leaves `data/metrics.token`.
     pub fn announce(&self, bound: &Bound) -> Result<(), FolderError> {
-        let written = self.write_metrics_token();
+        let written =
+            self.token().and_then(|token| keep_token(&self.data().join(METRICS_TOKEN), metrics_token(&token)));
         let (path, draft) = (self.data().join(BOUND), self.data().join(BOUND_DRAFT));
         let text = toml::to_string(bound).at(&path)?;
         // Written over in place, the draft that `withdraw` left needs no room on a full disk.
@@ -210,14 +227,9 @@ impl NodeFolder {
         fs::rename(&draft, &path).at(&path).and(written)
     }
 
-    fn write_metrics_token(&self) -> Result<(), FolderError> {
-        let (path, token) = (self.data().join(METRICS_TOKEN), metrics_token(&self.token()?));
-        if fs::read_to_string(&path).is_ok_and(|held| held == token) {
-            return Ok(());
-        }
-        // There may be none, and `write_new` reports one that stays.
-        let _ = fs::remove_file(&path);
-        files::write_new(&path, files::SECRET, token)
+    /// A folder of an earlier release lacks the file, and a new `api.token` outdates it.
+    pub fn write_read_token(&self) -> Result<(), FolderError> {
+        keep_token(&self.0.join(READ_TOKEN), read_token(&self.token()?))
     }
 
     pub fn withdraw(&self) {

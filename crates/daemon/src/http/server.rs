@@ -30,7 +30,7 @@ use super::handlers::{Api, Caller};
 use super::reply::ErrorBody;
 use super::routes;
 use super::socket::Socket;
-use crate::folder::metrics_token;
+use crate::folder::{metrics_token, read_token};
 use crate::handle::Handle;
 use crate::map::MapFiles;
 
@@ -124,6 +124,7 @@ impl Server {
         authorize(&head.headers, &self.token).or_else(|refusal| match (&method, uri.path()) {
             // It is the same on every node, and tools fetch it before they know how to authenticate.
             (&Method::GET | &Method::HEAD, routes::OPENAPI) => Ok(()),
+            _ if authorize(&head.headers, &read_token(&self.token)).is_ok() => allow_if_read(&method, uri.path()),
             (_, routes::METRICS) => authorize(&head.headers, &metrics_token(&self.token)),
             _ => Err(refusal),
         })?;
@@ -146,6 +147,16 @@ fn explain_wrong_method(response: Response, method: &Method, path: &str) -> Resp
     let methods: Vec<_> = allow.split(',').filter(|&method| method != "HEAD").collect();
     let message = format!("{path} takes {}, not {method}", methods.join(" or "));
     ([(header::ALLOW, allow.replace(',', ", "))], ErrorBody::new(ErrorCode::MethodNotAllowed, message)).into_response()
+}
+
+fn allow_if_read(method: &Method, path: &str) -> Result<(), ApiError> {
+    if matches!((method, path), (&Method::GET | &Method::HEAD, _) | (&Method::POST, "/v1/commands/preview")) {
+        return Ok(());
+    }
+    Err(ApiError::new(
+        ErrorCode::Forbidden,
+        "this token only reads, so nothing was done; a write needs the node's api.token",
+    ))
 }
 
 fn authorize(headers: &HeaderMap, expected: &str) -> Result<(), ApiError> {
