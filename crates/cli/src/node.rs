@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use echelon_daemon::folder::NodeFolder;
-use echelon_daemon::{MapFiles, ModemAddress, Overrides};
+use echelon_daemon::{GpsAddress, MapFiles, ModemAddress, Overrides};
 use echelon_incident::Role;
 
 use crate::logging::LogArgs;
@@ -32,6 +32,9 @@ pub struct NodeArgs {
     /// kiss:///dev/NAME?baud=N
     #[arg(long = "radio", value_name = "ROLE=ADDRESS", value_parser = radio)]
     radios: Vec<(Role, ModemAddress)>,
+    /// On a device, report its own fixes from this gpsd, once a second
+    #[arg(long, value_name = "gpsd://HOST:PORT")]
+    gps: Option<GpsAddress>,
     /// Terrain for the console's map: an MBTiles file of images
     #[arg(long, value_name = "FILE")]
     tiles: Option<PathBuf>,
@@ -49,14 +52,16 @@ fn radio(text: &str) -> Result<(Role, ModemAddress), String> {
     Ok((role, address.parse()?))
 }
 
-pub fn run(NodeArgs { folder, listen, api, peers, addresses, radios, tiles, overlay, log }: NodeArgs) -> Result<()> {
+pub fn run(
+    NodeArgs { folder, listen, api, peers, addresses, radios, gps, tiles, overlay, log }: NodeArgs,
+) -> Result<()> {
     for role in Role::ALL {
         ensure!(radios.iter().filter(|(given, _)| *given == role).count() < 2, "--radio {role}= is given twice");
     }
     let _log = log.start();
     Ok(echelon_daemon::run(
         &folder,
-        &Overrides { listen, api, addresses, peers, radios, map: MapFiles { tiles, overlay } },
+        &Overrides { listen, api, addresses, peers, radios, gps, map: MapFiles { tiles, overlay } },
     )?)
 }
 

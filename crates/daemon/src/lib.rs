@@ -7,6 +7,7 @@ mod boot;
 mod clock;
 mod driver;
 pub mod folder;
+mod gps;
 mod handle;
 mod http;
 mod map;
@@ -16,6 +17,7 @@ mod writer;
 
 pub use clock::now as uptime_micros;
 pub use driver::ModemAddress;
+pub use gps::GpsAddress;
 pub use http::client::{CallError, Client, Doubt};
 pub use map::MapFiles;
 pub use run::{Overrides, RunError, run};

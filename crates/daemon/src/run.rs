@@ -14,6 +14,7 @@ use tracing::{info, warn};
 use crate::boot::Boot;
 use crate::driver::{Driver, Hosting, ModemAddress, Modems, Radio, Room, Switch, is_not_up};
 use crate::folder::{AddressBook, Bound, FolderError, NodeFolder};
+use crate::gps::{self, GpsAddress};
 use crate::handle::Handle;
 use crate::http;
 use crate::map::{MapError, MapFiles};
@@ -29,6 +30,7 @@ pub struct Overrides {
     pub peers: Vec<(String, SocketAddr)>,
     pub radios: Vec<(Role, ModemAddress)>,
     pub map: MapFiles,
+    pub gps: Option<GpsAddress>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +41,8 @@ pub enum RunError {
     Setting(#[from] SettingError),
     #[error(transparent)]
     Map(#[from] MapError),
+    #[error("only a device has a position, and this node is a unit; give the GPS to one of its devices")]
+    GpsOnUnit,
     #[error("can't listen on {address}: {cause}; give another address with --{name}, or as `{name}` in node.toml")]
     Bind { name: &'static str, address: SocketAddr, cause: io::Error },
     #[error(transparent)]
@@ -86,6 +90,10 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     });
     config.radio.extend(overrides.radios.iter().cloned());
     let tier = incident.tree.tier(credentials.node);
+    let gps = overrides.gps.clone().or(config.gps);
+    if gps.is_some() && tier != Tier::Device {
+        return Err(RunError::GpsOnUnit);
+    }
     // One that works directly for a higher unit has a private link to it, and so needs no radio for a parent's net.
     let (mut settings, tree) =
         (incident.settings.clone(), incident.tree.with_changes(credentials.tree_changes.clone()));
@@ -119,6 +127,9 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     driver.hosting = (tier < Tier::Crew).then(|| Hosting::new(boot.clone(), handle.clone()));
     if let Some(address) = awaited {
         tokio::spawn(serve_once_up(address, handle.clone(), token.clone(), tier, map.clone()));
+    }
+    if let Some(address) = gps {
+        tokio::spawn(gps::follow(address, handle.clone()));
     }
     tokio::spawn(http::server::serve(listener, handle, token, tier, map));
     announce(bound.listen);

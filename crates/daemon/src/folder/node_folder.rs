@@ -34,6 +34,7 @@ pub struct Endpoints {
 pub(crate) struct Config {
     pub listen: SocketAddr,
     pub api: SocketAddr,
+    pub gps: Option<crate::GpsAddress>,
     /// The files of the console's map, from the node's folder.
     pub tiles: Option<std::path::PathBuf>,
     pub overlay: Option<std::path::PathBuf>,
@@ -43,7 +44,7 @@ pub(crate) struct Config {
 
 impl From<Endpoints> for Config {
     fn from(Endpoints { listen, api }: Endpoints) -> Self {
-        Self { listen, api, tiles: None, overlay: None, radio: ModemAddresses::new() }
+        Self { listen, api, gps: None, tiles: None, overlay: None, radio: ModemAddresses::new() }
     }
 }
 
