@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use echelon_tak::{Certificates, Find, Options, TCP_PORT, TLS_PORT};
+use echelon_tak::{Agency, Certificates, Find, Options, ServerAccess, ServerUrl, TCP_PORT, TLS_PORT};
 
 use crate::logging::LogArgs;
 use crate::output;
@@ -51,6 +51,15 @@ pub struct TakArgs {
     /// Ask for TLS and certificates on loopback too
     #[arg(long)]
     tls: bool,
+    /// Feed positions, maydays and orders to this TAK Server, in place of serving handsets: tcp://HOST:PORT or ssl://HOST:PORT
+    #[arg(long, value_name = "URL", conflicts_with_all = ["listen", "tls"])]
+    server: Option<ServerUrl>,
+    /// The .p12 that the server's keeper has issued for this feed. ECHELON_TAK_PASSWORD has its password, if that is not atakatak
+    #[arg(long, value_name = "FILE", requires = "server")]
+    server_cert: Option<PathBuf>,
+    /// The PEM file of the server's authority [default: the one in --server-cert]
+    #[arg(long, value_name = "FILE", requires = "server")]
+    server_ca: Option<PathBuf>,
     /// Put only this unit's devices on the map. Maydays are shown from everywhere
     #[arg(long, env = "ECHELON_TAK_UNIT")]
     unit: Option<String>,
@@ -60,12 +69,15 @@ pub struct TakArgs {
     log: LogArgs,
 }
 
-pub fn serve(TakArgs { listen, tls, unit, gateway, log }: TakArgs) -> Result<()> {
+pub fn serve(TakArgs { listen, tls, server, server_cert, server_ca, unit, gateway, log }: TakArgs) -> Result<()> {
     let _log = log.start();
     let listen = listen.unwrap_or((Ipv4Addr::LOCALHOST, if tls { TLS_PORT } else { TCP_PORT }).into());
     let certificates = (tls || !echelon_tak::is_local(listen)).then(|| gateway.certificates()).transpose()?;
+    let password = std::env::var("ECHELON_TAK_PASSWORD").unwrap_or_else(|_| "atakatak".to_owned());
+    let access = ServerAccess { identity: server_cert, password, authority: server_ca };
+    let agency = server.map(|url| Agency::new(url, access)).transpose()?;
     let (folder, find_node) = (gateway.folder().ok(), Box::new(gateway.target));
-    echelon_tak::run(Options { listen, certificates, folder, unit, find_node })
+    echelon_tak::run(Options { listen, certificates, folder, unit, find_node, agency })
 }
 
 #[derive(clap::Args)]

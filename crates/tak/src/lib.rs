@@ -4,6 +4,7 @@
 //! queues up behind a slow one. `uplink` carries the other direction. `sight` judges what the node's lists prove, and
 //! `memory` keeps on disk what is owed to either side.
 
+mod agency;
 mod cot;
 mod feeds;
 mod files;
@@ -20,6 +21,7 @@ mod tls;
 mod uplink;
 mod words;
 
+pub use agency::{Agency, ServerAccess, ServerUrl};
 pub use node::Find;
 pub use revocations::save_revocations;
 pub use server::{Options, is_local, run};

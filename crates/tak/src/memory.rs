@@ -64,8 +64,8 @@ pub struct Memory {
 
 impl Memory {
     /// Gateways that share a folder are told apart by their ports.
-    pub fn open(folder: Option<&Path>, port: u16) -> (Self, Kept) {
-        let file = folder.map(|folder| folder.join(format!("memory-{port}.json")));
+    pub fn open(folder: Option<&Path>, label: impl std::fmt::Display) -> (Self, Kept) {
+        let file = folder.map(|folder| folder.join(format!("memory-{label}.json")));
         let kept = match &file {
             Some(file) => read(file).unwrap_or_else(|error| {
                 let (aside, error) = (file.with_added_extension("damaged"), format!("{error:#}"));

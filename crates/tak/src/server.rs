@@ -22,7 +22,7 @@ use crate::node::{Finder, Node, RETRY, ask};
 use crate::places::Places;
 use crate::revocations::{Revocations, Standing};
 use crate::uplink::Uplink;
-use crate::{Certificates, fingerprint, handover, handset, tls};
+use crate::{Agency, Certificates, fingerprint, handover, handset, tls};
 
 const HANDSETS_MAX: usize = 128;
 /// Strangers wait in places of their own, so they can't take those of handsets.
@@ -31,7 +31,7 @@ const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a node that hangs keeps the port closed.
 const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 /// The kernel would otherwise queue megabytes of markers ahead of an order.
-const SEND_BUFFER_BYTES: u32 = 32 * 1024;
+pub(crate) const SEND_BUFFER_BYTES: u32 = 32 * 1024;
 
 pub struct Options {
     pub listen: SocketAddr,
@@ -42,6 +42,8 @@ pub struct Options {
     /// The unit whose markers are sent, if not all that the node holds.
     pub unit: Option<String>,
     pub find_node: Finder,
+    /// With this it feeds that server, and listens for no handsets.
+    pub agency: Option<Agency>,
 }
 
 /// What the node is.
@@ -56,6 +58,8 @@ pub(crate) struct Gateway {
     /// Unknown until the node has answered once.
     pub role: watch::Sender<Option<Role>>,
     pub feeds: Feeds,
+    /// Whether the orders to a unit's parts go out too, as those who get them are onlookers.
+    pub has_onlookers: bool,
     pub uplink: Uplink,
     pub histories: Histories,
     pub marks: watch::Sender<Marks>,
@@ -83,7 +87,7 @@ pub fn run(options: Options) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(options))
 }
 
-async fn serve(Options { listen, certificates, folder, unit, find_node }: Options) -> Result<()> {
+async fn serve(Options { listen, certificates, folder, unit, find_node, agency }: Options) -> Result<()> {
     let node = Node::new(find_node)?;
     let attempt = timeout(FIRST_ANSWER_WAIT, first_status(&node, &unit)).await;
     let attempt = attempt.unwrap_or_else(|_| Ok(Err(CallError::Unreachable("it has not answered yet".into()))))?;
@@ -92,18 +96,21 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
         _ = timeout(FIRST_ANSWER_WAIT, revocations.exchange(&node, certificates)).await;
     }
     // Even if the node is down: ATAK sends an emergency only once, and only if it is connected.
-    let listener =
-        bind(listen).with_context(|| format!("can't listen on {listen}; give another address with --listen"))?;
+    let listener = agency.is_none().then(|| bind(listen)).transpose();
+    let listener = listener.with_context(|| format!("can't listen on {listen}; give another address with --listen"))?;
     let name = attempt.as_ref().ok().map(|status| status.node.as_str());
-    info!(node = name, listen = %listener.local_addr()?, tls = certificates.is_some(), "running");
+    let address = listener.as_ref().map(TcpListener::local_addr).transpose()?.map(|address| address.to_string());
+    info!(node = name, listen = address, tls = certificates.is_some(), "running");
 
-    let (memory, mut kept) = Memory::open(folder.as_deref(), listen.port());
+    let label = agency.as_ref().map_or(listen.port().to_string(), |agency| fingerprint(agency.name()));
+    let (memory, mut kept) = Memory::open(folder.as_deref(), label);
     let uplink = Uplink::new(&mut kept);
     let Kept { orders, maydays, addressees, marks, receptions, .. } = kept;
     let gateway = Arc::new(Gateway {
         node,
         role: watch::Sender::new(None),
         feeds: Feeds { orders: watch::Sender::new(orders), maydays: watch::Sender::new(maydays), ..Feeds::default() },
+        has_onlookers: agency.is_some(),
         uplink,
         histories: Histories::new(receptions),
         marks: watch::Sender::new(marks),
@@ -115,10 +122,17 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
         handsets: Places::new(HANDSETS_MAX),
         handshakes: Places::new(HANDSHAKES_MAX),
     });
+    let converse = async {
+        if let Some(agency) = &agency {
+            agency.feed(&gateway).await;
+        } else if let Some(listener) = listener {
+            accept(&gateway, listener).await;
+        }
+    };
     tokio::select! {
         biased;
         result = gateway.follow_nodes(attempt, unit) => result,
-        _ = async { tokio::join!(gateway.memory.keep(&gateway), accept(&gateway, listener)) } => Ok(()),
+        _ = async { tokio::join!(gateway.memory.keep(&gateway), converse) } => Ok(()),
     }
 }
 

@@ -130,7 +130,7 @@ async fn read_unit(gateway: &Gateway, status: &Status, boot: &mut Option<String>
     // Once the orders are going out, a restart of the node holds up neither them nor the doubt that it casts on them.
     let states = States::read(&gateway.node, book.is_open.then_some(Stale::Ok)).await?;
     let arrived_in = boot.replace(states.sight.boot.clone()).filter(|boot| *boot == states.sight.boot);
-    let bound = states.listed.iter().filter(|order| binds(status, order));
+    let bound = states.listed.iter().filter(|order| gateway.has_onlookers || binds(status, order));
     let (standing, ended): (Vec<_>, Vec<_>) = bound.partition(|order| order.state == CommandState::Standing);
     ended.into_iter().for_each(|command| book.take(command.clone().into()));
     for (index, &command) in standing.iter().enumerate() {
@@ -139,7 +139,7 @@ async fn read_unit(gateway: &Gateway, status: &Status, boot: &mut Option<String>
         let order = Order { repeat, arrived_in: arrived_in.clone(), ..command.clone().into() };
         book.take_before(order, later, &states.unordered);
     }
-    (book.is_open, book.unit) = (true, Some(status.node.clone()));
+    (book.is_open, book.unit) = (true, (!gateway.has_onlookers).then(|| status.node.clone()));
     states.settle(book, gateway, status).await
 }
 

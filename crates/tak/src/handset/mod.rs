@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -86,5 +86,26 @@ pub async fn converse(
     tokio::select! {
         result = &mut listening => (result, timeout(LINGER, telling).await).0,
         result = &mut telling => (result, timeout(LINGER, listening).await).0,
+    }
+}
+
+/// Tells a TAK Server what a handset would be told, with the chats addressed to everyone.
+pub async fn broadcast(gateway: &Gateway, stream: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+    let (mut input, output) = tokio::io::split(stream);
+    let Contact { uid, callsign } = Contact::everyone();
+    let sender =
+        watch::Sender::new(Some(Sender { uid, callsign: Some(callsign), evidence: crate::cot::Evidence::App }));
+    let (clock, pinged, notes) = Default::default();
+    let handset = Handset { sender, clock, pinged, notes, place: gateway.handsets.take(Vec::new()), certificate: None };
+    let ignoring = async {
+        let mut bytes = [0; 4096];
+        while input.read(&mut bytes).await? > 0 {
+            handset.place.heard(handset.uid());
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = ignoring => result,
+        result = tell::tell(gateway, &handset, output) => result,
     }
 }

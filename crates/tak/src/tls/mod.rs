@@ -14,7 +14,7 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
@@ -33,6 +33,11 @@ const HANDSETS: &str = "handsets";
 /// The certificates that were revoked, each under its fingerprint.
 const REVOKED: &str = "revoked";
 const REVOCATIONS_EVERY: Duration = Duration::from_secs(2);
+
+#[expect(deprecated, reason = "ring lacks only post-quantum exchanges, and the other provider is far larger")]
+pub fn provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
 
 pub struct Certificates(PathBuf);
 
@@ -143,8 +148,7 @@ impl Certificates {
         );
         let mut roots = RootCertStore::empty();
         roots.add(read_pem(&self.0.join(AUTHORITY))?)?;
-        #[expect(deprecated, reason = "ring lacks only post-quantum exchanges, and the other provider is far larger")]
-        let provider = Arc::new(ring::default_provider());
+        let provider = provider();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
         let config = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
         let config = config.with_client_cert_verifier(verifier);

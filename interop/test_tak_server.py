@@ -1,0 +1,76 @@
+"""A feed to taky, a TAK server, as one of its users sees it."""
+
+import socket
+import subprocess
+import zipfile
+
+from interop.gateway import GatewayCase
+from interop.handset import attributes
+from interop.rig import CREW, DEVICE, eventually
+
+
+def is_open(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+class ServerTest(GatewayCase):
+    def takyctl(self, *words: str) -> None:
+        subprocess.run(["takyctl", *words], cwd=self.home, check=True, capture_output=True)
+
+    def set_up_server(self, *options: str) -> None:
+        here = ["--host", "localhost", "--bind-ip", "127.0.0.1", "--public-ip", "127.0.0.1"]
+        self.takyctl("setup", *here, *options, "agency")
+
+    def serve(self, port: int) -> None:
+        self.running["taky"] = subprocess.Popen(["taky", "-l", "error"], cwd=self.home / "agency")
+        eventually(lambda: is_open(port))
+
+    def test_its_users_see_positions_maydays_and_orders_and_again_after_its_restart(self) -> None:
+        self.start_all()
+        self.set_up_server("--no-ssl")
+        token = (self.home / "incident/nodes/ic/read.token").read_text()
+        self.start("feed", "tak", "--server", "tcp://127.0.0.1:8087", "--token", token)
+        self.logged("feed", "can't feed the TAK Server")
+        self.run_verb(
+            "emit", "--node", DEVICE, "--position", "39.5,-120.2", "--kind", "mayday", "--text", "trapped"
+        )
+        for text in ["Leave by the south road", "Leave by the ridge"]:
+            self.serve(8087)
+            user = self.nameless()
+            user.send(user.position(more='<takv platform="ATAK-CIV"/><__group name="Cyan" role="HQ"/>'))
+            marker = user.expect("a-f-G-U-C", lambda event: event.get("uid") == f"echelon-{DEVICE}")
+            self.assertEqual(attributes(marker, "point")["lat"], "39.5")
+            user.expect("b-a-o-tbl")
+            order = self.order("evacuate", CREW, text)
+            user.expect_chat(f"EVACUATE: {text}")
+            self.run_verb("cancel", order)
+            user.expect_chat("CANCELLED")
+            self.stop("taky")
+
+    def test_it_proves_itself_with_the_servers_own_package_and_checks_the_server(self) -> None:
+        self.start("ic")
+        self.set_up_server()
+        subprocess.run(["takyctl", "build_client", "echelon"], cwd=self.home / "agency", check=True)
+        with zipfile.ZipFile(self.home / "agency/echelon.zip") as package:
+            [name] = [name for name in package.namelist() if name.endswith("echelon.p12")]
+            (self.home / "feed.p12").write_bytes(package.read(name))
+        settings = self.home / "agency/taky.conf"
+        settings.write_text(settings.read_text().replace("log_cot\n", f"log_cot = {self.home}\n"))
+        self.serve(8089)
+        feed = ["tak", "--server", "ssl://localhost:8089", "--server-cert", "feed.p12"]
+
+        self.run_verb("tak-cert", "other", "--host", "localhost", "--certs", "stranger")
+        self.start("misled", *feed, "--server-ca", "stranger/authority.pem")
+        self.assertIn("UnknownIssuer", self.logged("misled", "can't feed the TAK Server")["error"])
+        self.stop("misled")
+        self.start("feed", *feed)
+        eventually(lambda: any("Echelon ic" in log.read_text() for log in self.home.glob("*.cot")))
+
+    def test_a_feed_that_cannot_work_is_refused(self) -> None:
+        for words, cause in [
+            (["127.0.0.1:8087"], "tcp://HOST:PORT"),
+            (["ssl://127.0.0.1:8089"], "--server-cert"),
+            (["ssl://127.0.0.1:8089", "--server-cert", "incident/nodes/ic/node.toml"], "not a .p12 file"),
+        ]:
+            self.assertIn(cause, self.attempt("tak", "--server", *words).stderr)
