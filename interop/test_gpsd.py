@@ -18,7 +18,7 @@ def sentence(body: str) -> str:
 def cycle(second: int, degrees: int | None) -> str:
     """A receiver that has lost its fix may go on giving a point."""
     clock, point = f"12{second // 60:02}{second % 60:02}.00", f"{degrees or 10}30.0000,N,12012.0000,W"
-    fix = sentence(f"GPGGA,{clock},{point},{1 if degrees else 0},08,0.9,545.4,M,46.9,M,,")
+    fix = sentence(f"GPGGA,{clock},{point},{'1,08' if degrees else '0,02'},0.9,545.4,M,46.9,M,,")
     return fix + sentence(f"GPRMC,{clock},{'A' if degrees else 'V'},{point},0.0,0.0,140826,,")
 
 

@@ -40,7 +40,7 @@ class ServerTest(GatewayCase):
             user = self.nameless()
             user.send(user.position(more='<takv platform="ATAK-CIV"/><__group name="Cyan" role="HQ"/>'))
             marker = user.expect("a-f-G-U-C", lambda event: event.get("uid") == f"echelon-{DEVICE}")
-            self.assertEqual(attributes(marker, "point")["lat"], "39.5")
+            self.assertEqual(float(attributes(marker, "point")["lat"]), 39.5)
             user.expect("b-a-o-tbl")
             order = self.order("evacuate", CREW, text)
             user.expect_chat(f"EVACUATE: {text}")
@@ -53,7 +53,7 @@ class ServerTest(GatewayCase):
         self.set_up_server()
         subprocess.run(["takyctl", "build_client", "echelon"], cwd=self.home / "agency", check=True)
         with zipfile.ZipFile(self.home / "agency/echelon.zip") as package:
-            [name] = [name for name in package.namelist() if name.endswith("echelon.p12")]
+            [name] = [name for name in package.namelist() if name.endswith(".p12") and "/server-" not in name]
             (self.home / "feed.p12").write_bytes(package.read(name))
         settings = self.home / "agency/taky.conf"
         settings.write_text(settings.read_text().replace("log_cot\n", f"log_cot = {self.home}\n"))

@@ -84,9 +84,11 @@ async fn poll(stream: &mut BufReader<TcpStream>) -> Result<Vec<Tpv>, Failure> {
 /// A receiver that the last poll lacked may be showing a fix of any age.
 fn new_fix(report: &Tpv, before: &[Tpv]) -> Option<Position> {
     let last = before.iter().find(|last| last.device == report.device)?;
-    let is_measured = !matches!(report.mode, Mode::NoFix) && !UNMEASURED.contains(&report.status.unwrap_or_default());
+    let is_measured =
+        |it: &Tpv| !matches!(it.mode, Mode::NoFix) && !UNMEASURED.contains(&it.status.unwrap_or_default());
     let position = Position { lat: report.lat?, lon: report.lon? };
-    (is_measured && report.time.is_some() && report.time != last.time).then_some(position)
+    // Between two sentences of a receiver that has no fix, gpsd can show one for a moment.
+    (is_measured(last) && is_measured(report) && report.time.is_some() && report.time != last.time).then_some(position)
 }
 
 struct Follower {
