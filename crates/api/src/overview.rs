@@ -31,6 +31,9 @@ pub struct DeviceColumns {
     pub lon: Vec<Option<f64>>,
     /// Of the position; null if there is none, or this node can't know.
     pub age_ms: Vec<Option<u64>>,
+    /// Empty if the roster gives it none.
+    #[serde(default)]
+    pub kind: Vec<String>,
 }
 
 /// A unit's tree, its roster and its positions.

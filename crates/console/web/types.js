@@ -67,6 +67,7 @@
  *
  * @typedef {object} Columns
  * @property {string[]} name
+ * @property {string[]} [kind]
  * @property {number[]} crew
  * @property {boolean[]} present
  * @property {(number | null)[]} lat
@@ -111,6 +112,7 @@
  * @property {string[]} [maybe_targets]
  * @property {string[]} [applied_names]
  * @property {string[]} [outside_names]
+ * @property {Record<string, string>} [reasons]
  * @property {string[]} [accepted_names]
  * @typedef {Command & Names & Caveats} RollCall
  *

@@ -1,5 +1,7 @@
 // One order on a phone, with its answers.
 
+import { commandPath } from "../api.js";
+import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted, warning } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { headline } from "../news.js";
@@ -87,8 +89,25 @@ export function orderCard(order, reason, { status, at, answers }) {
             answerButton(answers, id, "accepted", "Accepted", given),
             answerButton(answers, id, "unable", "Unable", given),
           )),
+    isStanding &&
+      given === "unable" &&
+      !status.revoked &&
+      !answers.unsaved(id) &&
+      button("", "Say why…", () => askWhy(id), { key: "why" }),
     problem && warning(problem),
   );
+}
+
+/**
+ * The answer itself takes one tap, and has gone already.
+ * @param {string} id
+ */
+function askWhy(id) {
+  ask({
+    body: () => [heading("Why can't you?"), textField("Your reason", { required: true, autofocus: true })],
+    yes: () => "Send the reason",
+    act: (writer, field) => writer.post(`${commandPath(id)}/reply`, { reply: "unable", text: field("text") }),
+  });
 }
 
 /**

@@ -4,16 +4,28 @@ import { put } from "../api.js";
 import { banner } from "../contact.js";
 import { ask, dialog, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { News } from "../news.js";
+import { Messages } from "../messages.js";
+import { headline, News } from "../news.js";
 import { askToSignOut } from "../sign-in.js";
+import { Mates } from "./mates.js";
 import { sendMayday, TeamMaydays } from "./maydays.js";
 import { Orders } from "./orders.js";
+
+/** Of the messages that have been read. */
+const MESSAGES_SHOWN = 5;
 
 /** @param {import("../contact.js").Contact} contact */
 export function devicePage(contact) {
   const orders = new Orders(contact);
   const maydays = new TeamMaydays(contact);
   const news = new News(contact.status);
+  const [messages, mates] = [new Messages(contact), new Mates(contact.status.node)];
+  const messageCard = (/** @type {import("../messages.js").Dated} */ message, /** @type {number} */ place) => {
+    const story = messages.storyOf(message);
+    if (place >= MESSAGES_SHOWN && !(story && news.isUnread(story))) return null;
+    const title = h("h2", story ? headline(story) : {}, messages.title(message));
+    return h("article.card.message", { key: message.id }, title, messages.lines(message));
+  };
   return () => {
     const { node, parent, revoked } = contact.status;
     const bar = h(
@@ -35,6 +47,9 @@ export function devicePage(contact) {
       "main",
       {},
       orders.view(),
+      messages.sendButton(""),
+      messages.all.map(messageCard),
+      mates.view(),
       h("details", {}, h("summary", {}, "Radio links"), contact.links(), button("small", "Sign out", askToSignOut)),
     );
     const calls = maydays.view((id) => orders.tellsOfClearing(id));

@@ -82,7 +82,6 @@ export class Desk {
     // In a flood the node would do nothing but list them.
     (list) => (list && list.total > 100 ? 1000 : 0),
   );
-  reports = new Reports(this);
 
   /** @param {Contact} contact */
   constructor(contact) {
@@ -90,6 +89,7 @@ export class Desk {
     /** The unit that this node answers for. That is the whole incident on either command post. */
     this.me = contact.status.tier === "ic" ? "ic" : contact.status.node;
     this.news = new News(contact.status);
+    this.reports = new Reports(this, contact);
     /** The unit that the reader has chosen. */
     this.unit = this.me;
     this.expanded = new Set([this.me]);

@@ -6,6 +6,7 @@ import { doubtNote, doubtsOf, isWhole } from "../doubt.js";
 import { callerHeadline, clear, countPlaces, countRadios, said, wordsOf } from "../maydays.js";
 import { count, lastSeen, number } from "../words.js";
 import { compose } from "./compose.js";
+import { showNearestHelp } from "./help.js";
 
 /** @import { Mayday } from "../types.js" */
 /** @import { Desk } from "./desk.js" */
@@ -104,6 +105,8 @@ function card(desk, calls) {
       "footer",
       {},
       button("small", "Locate", () => desk.chooseCaller(latest)),
+      desk.locateCaller(latest).position &&
+        button("small", "Nearest…", () => showNearestHelp(desk, latest), { "aria-label": "Nearest help" }),
       !revoked && button("small", "Reply…", () => compose(desk, name, "notice")),
       button("small", "Clear…", () => askToClear(name, calls)),
     ),

@@ -37,7 +37,12 @@ export function unitPage(contact) {
           "header.bar",
           {},
           h("img", { src: "icon.svg", alt: "" }),
-          h("div.who", {}, h("h1", {}, quoted(contact.status.node)), h("small", {}, tier(contact.status.tier), onlyReads() && " · view only")),
+          h(
+            "div.who",
+            {},
+            h("h1", {}, quoted(contact.status.node)),
+            h("small", {}, tier(contact.status.tier), onlyReads() && " · view only"),
+          ),
           contact.badge(),
           reminder(desk),
           h(

@@ -14,6 +14,8 @@ import { remembered } from "./remembered.js";
 /** @import { Picture } from "./picture.js" */
 
 const LABELS_MAX = 150;
+/** Devices are named once no more than these are in view. */
+const NAMED_MAX = 80;
 /** Above this, a latitude's label would run into those of the longitudes. */
 const LONGITUDES_HEIGHT = 30;
 
@@ -92,9 +94,30 @@ export class Painter {
   }
 
   /** @param {Scene} scene */
-  #labels({ labels }) {
+  #deviceLabels({ picture: { devices } }) {
+    const { camera } = this;
+    const [reachNorth, reachEast] = [camera.height / 2 / camera.scale, camera.width / 2 / camera.across];
+    /** @type {Scene["labels"]} */
+    const labels = [];
+    for (let place = 0; place < devices.name.length; place++) {
+      const lat = devices.lat[place];
+      const lon = devices.lon[place];
+      if (lat == null || lon == null) continue;
+      if (Math.abs(lat - camera.lat) > reachNorth || Math.abs(wrapped(lon - camera.lon)) > reachEast) continue;
+      const name = [devices.name[place], devices.kind?.[place]].filter(Boolean).join(" · ");
+      if (labels.push({ name, position: { lat, lon } }) > NAMED_MAX) return [];
+    }
+    return labels;
+  }
+
+  /** @param {Scene} scene */
+  #labels(scene) {
     const { pen, camera } = this;
-    const placed = labels
+    const placed = [
+      ...scene.labels.filter(({ mark }) => mark),
+      ...this.#deviceLabels(scene),
+      ...scene.labels.filter(({ mark }) => !mark),
+    ]
       .map((label) => ({ ...label, ...camera.toScreen(label.position) }))
       .filter(({ x, y }) => x > 0 && y > 0 && x < camera.width && y < camera.height);
     for (const mark of /** @type {const} */ (["chosen", "mayday"])) {

@@ -1,10 +1,11 @@
-// The latest critical events, each in full. Choosing one goes to its device.
+// The latest messages and critical events, each in full. Choosing one goes to its device.
 
 import { Alarm } from "../alarm.js";
 import { get } from "../api.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtsOf } from "../doubt.js";
 import { Feed, Moment } from "../feed.js";
+import { Messages } from "../messages.js";
 import { ago, callersWords, label, place, reading, reasonForClearing } from "../words.js";
 
 /** @import { Item, Story } from "../news.js" */
@@ -55,9 +56,13 @@ export class Reports {
     () => 1000,
   );
 
-  /** @param {Desk} desk */
-  constructor(desk) {
+  /**
+   * @param {Desk} desk
+   * @param {import("../contact.js").Contact} contact
+   */
+  constructor(desk, contact) {
     this.desk = desk;
+    this.messages = new Messages(contact);
     new Feed(
       () => this.#askFates(),
       () => 1000,
@@ -112,19 +117,51 @@ export class Reports {
   /** @returns {Item[]} */
   get unread() {
     const open = (/** @type {string} */ key) => () => this.desk.showTab("reports", key);
-    const stories = (this.#feed.value ?? []).flatMap(storyOf).filter((story) => this.desk.news.isUnread(story));
+    const said = this.messages.all.flatMap((message) => this.messages.storyOf(message) ?? []);
+    const stories = said
+      .concat((this.#feed.value ?? []).flatMap(storyOf))
+      .filter((story) => this.desk.news.isUnread(story));
     return stories.map((story) => ({ ...story, open: open(story.key) }));
   }
 
   view() {
     const all = this.#feed.value;
-    if (!all?.length)
-      return [
-        h("p.empty", { key: "quiet" }, all ? "No critical report has reached this node" : "Looking for reports…"),
-      ];
     const open = this.#openMaydays();
-    const cards = all.map((report) => this.#card(report, open.has(report.id)));
-    return [h("div.scroll", { key: "reports" }, cards)];
+    const reports = (all ?? []).map((it) => ({ it, card: this.#card(it, open.has(it.id)) }));
+    const said = this.messages.all.map((it) => ({ it, card: this.#messageCard(it) }));
+    // Each list keeps its own order, as an age may be unknown.
+    const cards = [];
+    /** @type {(entry?: {it: {at: Moment, age_ms: number | null}}) => number} */
+    const ageOf = (entry) => (entry ? (entry.it.at.aged(entry.it.age_ms) ?? Number.MAX_VALUE) : Infinity);
+    while (reports.length + said.length > 0)
+      cards.push((ageOf(said[0]) < ageOf(reports[0]) ? said : reports).shift()?.card);
+    const quiet = h(
+      "p.empty",
+      { key: "quiet" },
+      all ? "No critical report has reached this node" : "Looking for reports…",
+    );
+    return [h("div.scroll", { key: "reports" }, this.messages.sendButton("small"), cards.length > 0 ? cards : quiet)];
+  }
+
+  /** @param {import("../messages.js").Dated} message */
+  #messageCard(message) {
+    const { desk, messages } = this;
+    const unread = [messages.storyOf(message) ?? []].flat().filter((story) => desk.news.isUnread(story));
+    const title = h(
+      "span",
+      {},
+      h("b.kind", {}, messages.title(message)),
+      " ",
+      unread.length > 0 && h("b.new", {}, "New"),
+    );
+    const choose = () => {
+      desk.news.markRead(unread);
+      desk.choose(message.from);
+    };
+    return button("order report", [title, ...messages.lines(message)], choose, {
+      key: message.id,
+      id: `message ${message.id}`,
+    });
   }
 
   /**

@@ -16,6 +16,7 @@ import { remembered } from "./remembered.js";
 /** @import { Picture } from "./picture.js" */
 
 const people = new People("roll-call");
+const REASONS_MAX = 200;
 
 /** The lists that every roll call has. The silent have the order and have not answered. */
 const PARTS = {
@@ -141,9 +142,27 @@ export function rollCall(desk, picture) {
       doubtNote({ ...call, partial: isBlind ? sight : undefined }, "It may be for others too."),
       h("div.parts", { role: "group", "aria-label": "Whom to list" }, partButtons(desk, call)),
     ),
+    reasons(call, names),
     names?.length === 0 && h("p.empty", { key: "none" }, whyEmpty(call, desk.part, isSure)),
     names && names.length > 0 && people.view(desk, picture, wordsFor(call, desk.part).title, names, remarks),
   ];
+}
+
+/**
+ * In full, as a row of the list has no room for them.
+ * @param {RollCall} call
+ * @param {string[] | undefined} names
+ */
+function reasons(call, names = []) {
+  if (!call.reasons) return null;
+  const listed = new Set(names);
+  const given = Object.entries(call.reasons).filter(([name]) => listed.has(name));
+  const rows = given
+    .slice(0, REASONS_MAX)
+    .map(([name, text]) => h("li", { key: name }, h("b", {}, quoted(name)), ": ", quoted(text)));
+  const more =
+    given.length > rows.length && h("li", {}, `${count(given.length - rows.length, "more reason")} in the record`);
+  return rows.length > 0 && h("ul.reasons", { key: "reasons", tabindex: 0, "aria-label": "Reasons" }, rows, more);
 }
 
 /** @param {number | null} age */

@@ -44,6 +44,7 @@ impl Rows for WhereaboutsRows {
         devices.lat.push(point.map(|point| point.lat));
         devices.lon.push(point.map(|point| point.lon));
         devices.age_ms.push(age_ms);
+        devices.kind.push(view.replica.listing(id).map(|listing| listing.kind.to_owned()).unwrap_or_default());
     }
 
     fn finish(self: Box<Self>) -> Reply {

@@ -1,0 +1,37 @@
+// The devices that are nearest to a point, each with its distance and bearing.
+
+import { h, quoted } from "./dom.js";
+import { ago, number } from "./words.js";
+
+/**
+ * @typedef {{device: string, crew: string, present: boolean, distance_m: number, bearing_deg: number, age_ms: number | null, amount?: number | null}} Nearby
+ * @typedef {{unit: string, devices: Nearby[], unlocated: number} & import("./types.js").Caveats} Nearest
+ */
+
+const POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
+
+/**
+ * @param {Nearby} nearby
+ * @param {import("./feed.js").Moment} at When it was read.
+ */
+export function nearbyRow({ device, crew, present, distance_m, bearing_deg, age_ms, amount }, at) {
+  const distance = distance_m < 1000 ? `${distance_m} m` : `${(distance_m / 1000).toFixed(1)} km`;
+  return h(
+    "li",
+    { key: device },
+    h(
+      "p",
+      {},
+      h("b", {}, quoted(device)),
+      ` · ${distance} ${POINTS[Math.round(bearing_deg / 45) % 8]}, at ${bearing_deg}° true`,
+    ),
+    h(
+      "small",
+      {},
+      !present && h("b.bad", {}, "✕ No contact · "),
+      quoted(crew),
+      amount != null && amount !== 1 && ` · has ${number(amount)}`,
+      ` · seen there ${ago(at.aged(age_ms))}`,
+    ),
+  );
+}
