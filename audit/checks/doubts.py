@@ -58,13 +58,20 @@ def capability_doubts_have_cause(facts: Facts, verdict: Verdict) -> None:
 def maybe_left_has_cause(facts: Facts, verdict: Verdict) -> None:
     """It names devices that have been in the command's reach and out of it, and that are in no other list. Only `ic` and an
     issuer that has lost its disk give it, unless the issuer may have had no proof of a stay. No node gives it for one that
-    the issuer knew to be there at the issue."""
+    the issuer knew to be there at the issue. Any other holder of the roll call only repeats what one of those two gives."""
+    listed = {
+        (call.reply["id"], device)
+        for call in facts.reads("roll_call")
+        if call.node in ("ic", facts.commands[call.reply["id"]].issuer)
+        for device in call.reply.get("maybe_left", [])
+    }
     for call in facts.reads("roll_call"):
         roll, command = call.reply, facts.commands[call.reply["id"]]
         has_lost_it = call.node == command.issuer and not facts.disks.keeps(command.issue, call.end)
         for device in roll.get("maybe_left", []):
             lacks_proof = roll["state"] != "standing" or is_visitor(command, device)
-            may_doubt = call.node == "ic" or has_lost_it or lacks_proof
+            is_repeated = call.node != command.issuer and (roll["id"], device) in listed
+            may_doubt = call.node == "ic" or has_lost_it or lacks_proof or is_repeated
             has_cause = device in facts.tree.changes or (
                 may_doubt and not knew_it_there(facts, command, device)
             )

@@ -69,6 +69,14 @@ class Doubts(Staged):
         roll["left"] = [DEVICE]
         self.assert_wrong(maybe_left_has_cause)
 
+    def test_a_lower_unit_only_repeats_a_doubt(self) -> None:
+        command = self.issue("ic", CREW, -30)
+        self.roll_call("d1-s1", command, 0)["maybe_left"] = [DEVICE]
+        self.move(OTHER_CREW, -29)
+        self.assert_wrong(maybe_left_has_cause)
+        self.roll_call("ic", command, 0)["maybe_left"] = [DEVICE]
+        self.assert_holds(maybe_left_has_cause)
+
     def test_maybe_targets(self) -> None:
         roll = self.roll_call("ic", self.issue("ic", OTHER_CREW, -30, expires_s=5), 0, "expired")
         roll["maybe_targets"] = [DEVICE]
