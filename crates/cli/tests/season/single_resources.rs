@@ -75,3 +75,19 @@ fn an_incident_of_crews_alone_outlives_its_posts_disk_and_then_its_post() {
     let order = ground.json("order evacuate ic Leave --node ic2");
     ground.until(&format!("orders {} --node ic2", order["id"].as_str().unwrap()), |roll| roll["applied"] == 4);
 }
+
+#[test]
+fn a_post_that_loses_its_disk_still_awaits_a_silent_dozer_of_its_own() {
+    let mut ground = Ground::new(23_900);
+    ground.ok("enrol dozer --crew ic");
+    ground.start("dozer");
+    ground.assert_evacuates("ic", "a1 a2 b1 dozer");
+    // This follows the dozer's enrolment down the same link.
+    ground.ok("enrol a3 --crew Ash");
+    ground.start("a3");
+    ground.until("roster Alpha --node Birch", |roster| names(&roster["members"], "device").contains("a3"));
+    ["dozer", "ic"].into_iter().for_each(|node| _ = ground.stop(node, Signal::KILL));
+    fs::remove_dir_all(ground.folder("ic").data()).unwrap();
+    ground.start("ic");
+    ground.roll_call(&ground.evacuate("ic"), "a1 a2 a3 b1", "dozer");
+}

@@ -26,6 +26,8 @@ pub struct Heard {
     pub(super) nodes: IdSet,
     /// Those that have been moved under this node since its start. It has lost nothing of theirs, so an upstream's word will do.
     pub(super) arrived: IdSet,
+    /// Those that were added after this start, so that no lost disk can have known more of them.
+    pub added: IdSet,
     /// Whether an upstream has said whom it has heard.
     pub(super) is_told: bool,
     /// The unheard teams and divisions that have lately had devices, by a roster that had caught up. Each is with when it last had.
@@ -42,7 +44,14 @@ pub(super) fn view_of(tree: &Topology, unit: NodeId) -> IdSet {
 
 impl Heard {
     pub fn new(me: NodeId) -> Self {
-        Self { me, nodes: IdSet::of(me.0), arrived: IdSet::default(), is_told: false, manned: BTreeMap::new() }
+        Self {
+            me,
+            nodes: IdSet::of(me.0),
+            arrived: IdSet::default(),
+            added: IdSet::default(),
+            is_told: false,
+            manned: BTreeMap::new(),
+        }
     }
 
     pub fn has(&self, unit: NodeId) -> bool {
@@ -155,7 +164,9 @@ impl Recovering<'_> {
     pub(super) fn follow_tree(&mut self, Reshaping { before, change, is_fresh }: &Reshaping) {
         let (tree, own, heard) = (&self.incident.tree, self.replica.unit_of(self.me), &mut self.progress.heard);
         if change.name().is_some() {
-            heard.nodes.insert_all(&is_fresh.then_some(change.unit.0).into_iter().collect());
+            let fresh = is_fresh.then_some(change.unit.0).into_iter().collect();
+            heard.nodes.insert_all(&fresh);
+            heard.added.insert_all(&fresh);
         } else {
             let views: [fn(&Topology, NodeId) -> IdSet; 3] = [
                 view_of,

@@ -55,10 +55,10 @@ fn digest(replica: &Replica, side: &Interest, issuer: NodeId) -> [u8; 8] {
     let tree = replica.tree();
     let radios = radios_shared(replica, side);
     let moves = moved(replica, &radios).map(|(radio, card)| fingerprint(&(radio, card.crew_rank())));
-    let amendments =
-        replica.amendments.records().iter().filter(|(id, amendment)| {
-            amendment.retires().iter().chain([&id.device]).any(|radio| radios.contains(radio.0))
-        });
+    let amendments = replica.amendments.records().iter().filter(|(id, amendment)| {
+        amendment.retires().iter().chain([&id.device]).any(|radio| radios.contains(radio.0))
+            || side.is_witness_of(replica, amendment)
+    });
     let around = side.surroundings(tree).with_visitors(replica);
     let changes =
         tree.changes().iter().filter(|held| around.nearness(&held.change).is_some_and(|it| it != Nearness::Far));

@@ -235,7 +235,7 @@ impl Replica {
         }
         // A replaced radio's own enrolment may have been lost.
         let listing = self.listing(node).or_else(|| self.listing(self.amendments.current_radio(node)));
-        listing.map_or_else(|| self.tree().code(node), |listing| listing.name.to_owned())
+        listing.map_or_else(|| self.tree().code(self.tree().host_of(node)), |listing| listing.name.to_owned())
     }
 
     /// Every node that has had this name, from the first to the latest.

@@ -23,6 +23,14 @@ const ASK_PERIOD: Timer = Timer::new(2 * SECOND, 3);
 const QUEUED_MAX: usize = 128;
 
 impl Interest {
+    /// A division that a post hosts shares that post's disk, so the other divisions keep its enrolments too.
+    pub fn is_witness_of(&self, replica: &Replica, amendment: &Amendment) -> bool {
+        let tree = replica.tree();
+        let home = amendment.newcomer().and_then(|newcomer| tree.ancestor(newcomer.device, Tier::Division));
+        home.is_some_and(|division| tree.is_hosted(division))
+            && self.tops().iter().any(|&top| tree.tier(top) <= Tier::Division)
+    }
+
     /// The section in which that side compares an amendment, if it needs it. Other divisions' revocations change no
     /// roster there, so no one waits for them to be caught up.
     pub fn section_of(&self, replica: &Replica, amendment: &Amendment) -> Option<Section> {
@@ -30,7 +38,10 @@ impl Interest {
             return self.wants_ban(replica, ban).then_some(Section::Roster);
         }
         let is_near = |&device: &NodeId| self.is_near(replica.tree(), device, replica.crew_of(device));
-        if is_near(&amendment.id().device) || amendment.retires().iter().any(is_near) {
+        if is_near(&amendment.id().device)
+            || amendment.retires().iter().any(is_near)
+            || self.is_witness_of(replica, amendment)
+        {
             Some(Section::Roster)
         } else {
             (!self.is_device() && !amendment.retires().is_empty()).then_some(Section::History)

@@ -52,12 +52,16 @@ impl View<'_> {
 
     /// Those of them that may hide a radio. A unit that began empty, has no one on the roster, and has not been seen to run, can hold only
     /// those who have walked there. The whole incident has their names anyway, unless the other post has enrolled more.
+    /// So may a disk that this post has lost, and only the unit's division can rule that out.
     fn hiding_radios_within(&self, unit: NodeId) -> Vec<NodeId> {
         let (replica, tree, mut lost) = (self.replica, &self.incident.tree, self.lost_within(unit));
         if tree.is_post(unit) && !tree.posts().iter().any(|post| self.is_out_of_reach(NodeId(post))) {
             let is_unborn = |unit| tree.began_empty(unit) && replica.watermarks.of(unit).is_none();
             lost.retain(|&other| {
-                !(tree.units_in(other).iter().map(NodeId).all(is_unborn) && replica.placed_in(other).is_empty())
+                let has_witness = tree.tier(other) != Tier::Division || self.progress.heard.added.contains(other.0);
+                !(has_witness
+                    && tree.units_in(other).iter().map(NodeId).all(is_unborn)
+                    && replica.placed_in(other).is_empty())
             });
         }
         lost

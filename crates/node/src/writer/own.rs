@@ -21,6 +21,8 @@ const REQUESTS_MAX: usize = 1_024;
 
 #[derive(Default)]
 pub struct Own {
+    /// The uptime at which the newest position of this start was measured.
+    pub(super) fix_measured_ms: std::cell::Cell<u64>,
     /// Writes that wait for the next batch.
     pub(super) requests: VecDeque<(RequestId, Request)>,
 

@@ -97,7 +97,17 @@ impl Drafting<'_> {
         self.require_device("reports events")?;
         check_length("text", event.text.as_deref().unwrap_or_default(), TEXT_BYTES_MAX)?;
         check_length("kind", event.kind.as_deref().unwrap_or_default(), KIND_BYTES_MAX)?;
-        let Measured { point, readings, ignored } = self.parse_measured(event)?;
+        let Measured { mut point, readings, mut ignored } = self.parse_measured(event)?;
+        let is_telemetry = event.class == EventClass::Telemetry && !event.kind.as_deref().is_some_and(is_mayday_kind);
+        let measured_ms = event.uptime_ms.filter(|_| is_telemetry).unwrap_or(self.uptime_ms());
+        if point.is_some() && (1..=self.uptime_ms()).contains(&measured_ms) {
+            let latest = self.own.fix_measured_ms.replace(measured_ms.max(self.own.fix_measured_ms.get()));
+            ignored.extend(
+                point
+                    .take_if(|_| measured_ms < latest)
+                    .map(|_| "the position is older than one that is saved already".to_owned()),
+            );
+        }
         let id = self.own_track;
         let track = draft.track.get_or_insert_with(|| self.replica.tracks()[&id].clone());
         if event.kind.as_deref().is_some_and(is_mayday_kind) {
@@ -108,8 +118,7 @@ impl Drafting<'_> {
         let mut sample =
             Sample { at: Some(self.now), point, readings, note: (note != Note::default()).then(|| Box::new(note)) };
         let class = if is_mayday(&sample) { EventClass::Critical } else { event.class };
-        let is_new = |ms: u64| ms > 0 && ms.abs_diff(self.uptime_ms()) <= NEW_WITHIN_MS;
-        sample.at.take_if(|_| class == EventClass::Telemetry && !event.uptime_ms.is_none_or(is_new));
+        sample.at.take_if(|_| measured_ms == 0 || measured_ms.abs_diff(self.uptime_ms()) > NEW_WITHIN_MS);
         track.snapshot.observe(&sample);
         let mut delta = Update { id, track: Track { rank: track.rank, ..Track::default() }, samples: Vec::new() };
         let number = match class {

@@ -2,7 +2,7 @@
 
 mod lists;
 
-use echelon_api::{Area, EntryType, ErrorCode, NewCommand, Reply, Request, RollCall, RollCallQuery};
+use echelon_api::{Area, EntryType, ErrorCode, NewCommand, NewEvent, Reply, Request, RollCall, RollCallQuery};
 use echelon_scenario::StartDisk;
 use echelon_sim::{Cluster, Micros, SECOND};
 
@@ -223,4 +223,20 @@ fn a_bad_area_or_list_is_refused_with_its_cause() {
     assert_eq!(cluster.at("ic").standing(), [""; 0]);
     let id = cluster.at("ic").issue(circle(64));
     cluster.expect_delivery(DEVICE, &id);
+}
+
+#[test]
+fn a_fix_of_unknown_age_binds_and_an_older_fix_spares_no_one() {
+    let dated = |metres: f64, uptime_ms| NewEvent { uptime_ms: Some(uptime_ms), ..fix(EDGE + metres / 111_035.0) };
+    let (mut cluster, id) = spared(drainage("ic"));
+    cluster.at(DEVICE).emit(dated(INSIDE, 0));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Applied]);
+
+    let now = cluster.at(MATE).status().uptime_ms;
+    cluster.at(MATE).emit(dated(INSIDE, now));
+    cluster.at(MATE).emit(dated(FAR, now - 8_000));
+    let id = cluster.at("ic").issue(drainage("ic"));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.at(MATE).entries_for(&id), [EntryType::Applied]);
 }

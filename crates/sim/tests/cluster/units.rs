@@ -233,3 +233,17 @@ fn a_new_node_gets_the_present_tree_and_not_its_history() {
         assert_eq!([FAR, "d2-s1", "d2"].map(|node| cluster.at(node).counter("held_tree_changes")), [1, 1, 3]);
     }
 }
+
+#[test]
+fn a_post_on_an_old_disk_never_takes_a_cut_off_division_for_empty() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[("ic", "1x1x1")], 1);
+    let backup = cluster.snapshot("ic");
+    bring_in(&mut cluster, &["d3", "d3-s1", "d3-s1-c1", "d3-s1-c1-u1"]);
+    cluster.run_for(MINUTE);
+    cluster.cut("d3");
+    cluster.restart("ic", backup);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.run_for(3 * MINUTE);
+    let roll = cluster.at("ic").roll_call(&id);
+    assert_eq!(roll.partial.map(|partial| partial.out_of_reach).unwrap_or(roll.unheard), ["d3"]);
+}
