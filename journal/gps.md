@@ -15,3 +15,6 @@ A device had a position only if some other program posted one. A lost fix must a
 With `gpsfake` and Debian's gpsd, a poll between two sentences showed a full fix for a receiver that said it had none. Its `GGA` had quality 0, but also a point, an altitude and eight satellites. The `RMC` that followed put that right.
 So a fix now counts only if the poll before had one too. A real receiver's sentences come close together, so two polls in a row should seldom fall between them. If gpsd does say "fix" twice, we have nothing else to go by.
 The test's lost receiver reports two satellites, and so does not show this.
+
+A model that tested it from outside then stalled a mock receiver for 20 s, as a Bluetooth link may, and let its queued reports follow. Each differed from the last poll's, and so passed for new.
+The node now also keeps the least lag that it has seen between the receiver's clock and its own, and dates a fix by that. A lag that is there from the first report can't be seen.

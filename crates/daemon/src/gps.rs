@@ -3,6 +3,7 @@
 //! It polls, as a stream's reports could lie in the socket through a sleep and then pass for new. A fix that one poll has and the
 //! one before lacked is no older than that earlier poll, whatever any clock says.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::str::FromStr;
 use std::time::Duration;
@@ -91,6 +92,22 @@ fn new_fix(report: &Tpv, before: &[Tpv]) -> Option<Position> {
     (is_measured(last) && is_measured(report) && report.time.is_some() && report.time != last.time).then_some(position)
 }
 
+/// The least by which the node's uptime has been ahead of one receiver's clock. A fix that comes with more has waited in some buffer.
+#[derive(Default)]
+struct Lag(HashMap<Option<String>, (i64, i64)>);
+
+impl Lag {
+    /// The uptime by which the report had been made.
+    fn made_by(&mut self, report: &Tpv, now: u64) -> Option<u64> {
+        let time = report.time.as_ref()?.parse::<jiff::Timestamp>().ok()?.as_millisecond();
+        let ahead = now.cast_signed() - time;
+        let (last, least) = self.0.entry(report.device.clone()).or_insert((time, ahead));
+        // Clocks drift, and one that goes back has been set.
+        (*last, *least) = (time, if time < *last { ahead } else { ahead.min(*least + 1) });
+        Some((time + *least).try_into().unwrap_or(0))
+    }
+}
+
 struct Follower {
     node: Handle,
     /// What the log last said was wrong.
@@ -111,14 +128,14 @@ impl Follower {
         let mut stream = BufReader::new(timeout(PATIENCE, TcpStream::connect(place)).await??);
         // This wakes the receivers, and asks for no stream.
         stream.write_all(b"?WATCH={\"enable\":true};\n").await?;
-        let (mut before, mut asked_at, mut fixed_at) = (Vec::new(), 0, 0);
+        let (mut before, mut asked_at, mut fixed_at, mut lag) = (Vec::new(), 0, 0, Lag::default());
         loop {
             let now = self.node.call(Request::Status).await.map(body_of!(Status))?.uptime_ms;
             let reports = timeout(PATIENCE, poll(&mut stream)).await??;
             let is_recent = |at: u64| Duration::from_millis(now.abs_diff(at)) < PATIENCE;
-            let position = reports.iter().find_map(|report| new_fix(report, &before)).filter(|_| is_recent(asked_at));
-            if position.is_some() {
-                let (class, uptime_ms) = (EventClass::Telemetry, Some(asked_at));
+            let fix = reports.iter().find_map(|report| Some((new_fix(report, &before)?, lag.made_by(report, now)?)));
+            if let Some((point, made_by)) = fix.filter(|_| is_recent(asked_at)) {
+                let (class, position, uptime_ms) = (EventClass::Telemetry, Some(point), Some(asked_at.min(made_by)));
                 let event = NewEvent { class, position, uptime_ms, readings: [].into(), kind: None, text: None };
                 let saved = self.node.call(Request::Emit { event, key: None }).await;
                 self.note(saved.err().map(|refusal| refusal.message));
@@ -139,5 +156,21 @@ pub async fn follow(GpsAddress(place): GpsAddress, node: Handle) {
         let Err(error) = follower.converse(&place).await;
         follower.note(Some(format!("can't read gpsd at {place}: {error}")));
         sleep(POLL_GAP).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fixes_that_follow_a_stall_are_dated_by_the_receivers_clock() {
+        let mut lag = Lag::default();
+        for (second, now, made_by) in
+            [(10, 5_000, 5_000), (11, 26_000, 6_001), (33, 28_000, 28_000), (1, 29_000, 29_000)]
+        {
+            let report = serde_json::json!({"mode": 3, "time": format!("2026-08-14T12:00:{second:02}Z")});
+            assert_eq!(lag.made_by(&serde_json::from_value(report).unwrap(), now), Some(made_by));
+        }
     }
 }

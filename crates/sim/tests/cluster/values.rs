@@ -100,7 +100,7 @@ fn a_fix_that_was_measured_long_before_its_saving_has_no_age() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.run_for(MINUTE);
     for (lat, waited_ms, is_dated) in
-        [(40.0, 0, true), (40.1, 40_000, false), (40.2, 900, true), (40.3, u64::MAX, false)]
+        [(40.0, 0, true), (40.1, 20_000, false), (40.2, 900, true), (40.3, u64::MAX, false)]
     {
         let uptime_ms = Some(cluster.at(DEVICE).status().uptime_ms.saturating_sub(waited_ms));
         cluster.at(DEVICE).emit(NewEvent { uptime_ms, ..fix(lat) });
