@@ -26,7 +26,6 @@ test("a lookout warns the crew and learns that all have it, and word goes up to 
   await button(ic, "Show").first().click();
   await see(ic.getByRole("tabpanel"), "The road is cut");
   for (const page of [ortiz, baker, ic]) await assertAccessible(page);
-  if (process.env.SHOTS) await ic.screenshot({ path: `${process.env.SHOTS}/m-ic.png` });
 });
 
 test("one who is unable says why, and command reads it in the roll call", async () => {
@@ -57,10 +56,8 @@ test("one press on a mayday lists the nearest medics, and a radio shows its crew
     await list.getByLabel("Who has").selectOption("Anyone");
     await see(list, /Baker · 11\d m N/);
     await assertAccessible(ic);
-    if (process.env.SHOTS) await ic.screenshot({ path: `${process.env.SHOTS}/n-${screen.viewport.width}.png` });
   }
   const baker = await open("Baker", {}, PHONE);
   await baker.getByText("Where my crew is").click();
   await see(baker, /Ortiz · 11\d m S/);
-  if (process.env.SHOTS) await baker.screenshot({ path: `${process.env.SHOTS}/mates.png` });
 });

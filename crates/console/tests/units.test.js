@@ -69,6 +69,7 @@ test("a wall map shows the incident, and can change nothing", async () => {
   assert.equal(await button(wall, /^Evacuate/).count(), 0);
   await button(wall, "Add a unit").click();
   await wall.getByLabel("Name").fill("Bravo");
+  await wall.getByLabel("Address of its relay").fill("127.0.0.1:21901");
   await button(wall, "Add the unit").click();
   await see(wall, "this token only reads");
   assert.equal(parentOf("Bravo"), undefined);
