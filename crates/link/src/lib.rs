@@ -43,3 +43,8 @@ pub type Time = i64;
 
 const MILLISECOND: Time = 1_000;
 const SECOND: Time = 1_000_000;
+
+/// Only these go to a unit that has not dialled us, and that we do not dial.
+pub fn is_summons(bytes: &[u8]) -> bool {
+    matches!(packet::Packet::parse(bytes), Some(packet::Packet::Summons(_)))
+}

@@ -14,7 +14,7 @@ pub(crate) struct Packet {
     pub(crate) at: Micros,
     pub(crate) from: NodeId,
     pub(crate) to: NodeId,
-    /// Sent to a configured address, which only the lower end of a link has.
+    /// Sent to a configured address, which the upper end of a link may use for a summons alone.
     pub(crate) dialled: bool,
     pub(crate) bytes: Vec<u8>,
 }
@@ -81,8 +81,8 @@ impl Air {
         let Some(Channel { lower, state: Some(state), link }) = self.channels.get_mut(&pair(from, to)) else { return };
         let direction = match (from == *lower, dialled) {
             (true, _) => Direction::Up,
-            (false, false) => Direction::Down,
-            (false, true) => return,
+            (false, true) if !echelon_link::is_summons(&bytes) => return,
+            (false, _) => Direction::Down,
         };
         let arrivals = link.send(&state.conditions, direction, at, bytes).into_iter().flatten();
         self.arrivals.extend(arrivals.map(|Arrival { at, bytes }| Packet { at, from, to, dialled, bytes }));

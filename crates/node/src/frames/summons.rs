@@ -3,7 +3,7 @@
 //! No one knows where to dial a device, so a crew saves where it last heard each one that may need this.
 
 use echelon_crdt::{SECOND, Time};
-use echelon_incident::{NodeId, TreeChange};
+use echelon_incident::{NodeId, Role, TreeChange};
 use echelon_link::{Address, RadioId};
 
 use super::Framing;
@@ -21,6 +21,9 @@ impl Framing<'_> {
         }
         let (second, period) = (self.now / SECOND, SUMMONS_PERIOD.at(self.replica.path_period) / SECOND);
         let has_turn = |child: &u32| (second + Time::from(*child)) % period == 0;
+        for unit in Vec::from_iter(self.unseen_spares().filter(|unit| has_turn(&unit.0))) {
+            self.summon(unit, [].into_iter());
+        }
         if tree.is_crew(me) {
             let members = self.own_particulars().next().map(|_| self.replica.members(me)).unwrap_or_default();
             return members.iter().filter(has_turn).for_each(|device| _ = self.summon_from_disk(NodeId(device)));
@@ -35,6 +38,24 @@ impl Framing<'_> {
                 self.summon(child, moves.map(|change| &**change));
             }
         }
+    }
+
+    /// On an added unit, those that should have dialled it as a spare. It may be their only way to the news.
+    fn unseen_spares(&self) -> impl Iterator<Item = NodeId> {
+        let (tree, settings, me) = (&self.incident.tree, &self.incident.settings, self.me);
+        let parent = tree.parent(me).filter(|_| tree.is_added(me) && settings.neighbours);
+        let before = parent
+            .into_iter()
+            .flat_map(|parent| tree.children(parent))
+            .find(|&it| tree.ring_next(it) == Some(me) && !tree.is_retired(it));
+        let near = before.into_iter().flat_map(|unit| tree.children(unit).chain([unit]));
+        near.filter(move |&unit| {
+            tree.is_unit(unit)
+                && self.endpoint.session(unit).is_none()
+                && !tree.is_retired(unit)
+                && !settings.allows_radio(tree.tier(unit), Role::Child)
+                && tree.spare_neighbours(unit).any(|spare| spare == me)
+        })
     }
 
     /// One that this start has had a session with is summoned when it resets that. But a hosted crew's resets go to its host.

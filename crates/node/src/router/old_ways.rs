@@ -1,5 +1,6 @@
 //! A change to the tree gives a node other neighbours, but it may have no link to those yet. So it goes on dialling the old
 //! ones until it hears its parent or that parent's standby, and after that for as long as either end sends up by the link.
+//! A moved unit dials them again whenever it hears neither.
 
 use echelon_incident::{Act, NodeId, TreeChange};
 
@@ -55,23 +56,28 @@ impl Routing<'_> {
         let (is_whole, is_out) =
             (tree.has_whole_list(post, key, part.count), self.incident.keys.serving_link_keys(tree, post).is_empty());
         let may_be_false = |id| !tree.is_post(id) && (tree.is_unit(id) || tree.is_spare(id));
-        let ended = self
-            .peers
-            .iter()
-            .filter(|&(&id, peer)| (id == post && is_out) || (is_whole && !peer.is_dialled && may_be_false(id)));
+        let ended = self.peers.iter().filter(|&(&id, peer)| {
+            (tree.host_of(id) == post && is_out) || (is_whole && !peer.is_dialled && may_be_false(id))
+        });
         Vec::from_iter(ended.map(|(&id, _)| id)).into_iter().for_each(|id| self.shut_out(id));
     }
 
     /// At every tick.
     pub(super) fn review_old_ways(&mut self) {
-        let Some(parent) = self.replica.parent().filter(|_| !self.route.old_ways.is_empty()) else { return };
+        let has_moved = self.incident.tree.changes_of(self.me).any(|change| change.is_move());
+        let Some(parent) = self.replica.parent().filter(|_| has_moved || !self.route.old_ways.is_empty()) else {
+            return;
+        };
         let live = |id: NodeId| self.peers.get(&id).filter(|peer| peer.is_alive);
         let has_new_way = [parent].into_iter().chain(self.incident.tree.ring_next(parent)).any(|id| live(id).is_some());
         let count = self.route.old_ways.len();
         self.route
             .old_ways
             .retain(|&id| !has_new_way || live(id).is_some_and(|peer| peer.is_upstream || peer.is_attached()));
-        if self.route.old_ways.len() < count {
+        if count == 0 && !has_new_way {
+            self.recall_old_ways();
+        }
+        if self.route.old_ways.len() != count {
             self.choose_neighbours();
         }
     }

@@ -3,7 +3,7 @@
 use echelon_api::EntryType;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
-use super::{FAR, names_in};
+use super::{FAR, bring_in, names_in};
 use crate::support::*;
 
 fn two_divisions() -> Cluster {
@@ -162,6 +162,27 @@ fn a_moved_crew_keeps_its_old_way_until_it_hears_its_new_parent() {
         let id = cluster.at("d2-s1").evacuate("d2-s1");
         cluster.expect("both have confirmed", |cluster| cluster.at("d2-s1").roll_call(&id).applied == 2);
     }
+}
+
+#[test]
+fn a_moved_crew_that_loses_its_new_ways_turns_back_to_the_old() {
+    let mut cluster = two_divisions();
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    await_saved_move(&mut cluster, CREW, "d2-s1");
+    cluster.relink(CREW, "d2-s1");
+    cluster.run_for(30 * SECOND);
+    cluster.sever(|lower, upper| {
+        [lower, upper].iter().any(|it| it.starts_with(CREW)) && [lower, upper].iter().any(|it| it.starts_with("d2"))
+    });
+    cluster.expect_service(DEVICE);
+}
+
+#[test]
+fn an_added_team_is_found_by_the_crews_of_a_dead_one_that_it_stands_by_for() {
+    let mut cluster = Cluster::changing("1x1x1x1", false, &[("d1", "1x1")], 1);
+    cluster.kill(STRIKE);
+    bring_in(&mut cluster, &["d1-s2", "d1-s2-c1", "d1-s2-c1-u1"]);
+    cluster.expect_service(DEVICE);
 }
 
 #[test]
