@@ -124,7 +124,8 @@ pub struct Access {
     /// When our last burst has left the air, and when its round ends.
     burst_until: Time,
     round_until: Time,
-    /// When a round last had several doors.
+    /// When we last called, and when a round last had several doors.
+    called_at: Time,
     doors_at: Time,
     /// When we last had air to spare, and whether the last call said that this was long ago.
     rested_at: Time,
@@ -175,6 +176,7 @@ impl Access {
             floor: Floor::new(timing, now + timing.scaled(random.random_range(REST / 2..2 * REST))),
             burst_until: LONG_AGO,
             round_until: now,
+            called_at: now,
             doors_at: now,
             rested_at: now,
             is_crowded: false,
@@ -214,6 +216,11 @@ impl Access {
         self.is_crowded
     }
 
+    /// How many share the channel with their rounds, counting this one.
+    pub fn callers(&self) -> usize {
+        self.floor.callers() as usize
+    }
+
     pub fn set_need(&mut self, need: Need) {
         self.need = need;
     }
@@ -236,6 +243,10 @@ impl Access {
     /// Whether this child wants turns from the standby, as its head does not serve it.
     pub fn set_lost(&mut self, is_lost: bool) {
         self.is_lost = is_lost;
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_lost
     }
 
     /// Whether this standby has a fresh order that its head should be sending.
@@ -361,7 +372,7 @@ impl Access {
             Role::Standby if is_ours && frame.role == Role::Child && (frame.is_lost || self.stands_in(now)) => {
                 self.roll.hear(now, &frame, bytes.len())
             }
-            Role::Head if is_ours => {}
+            Role::Head => {}
             _ if frame.role == Role::Child => self.roll.remove(frame.from),
             _ => {}
         }

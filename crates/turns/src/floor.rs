@@ -12,7 +12,7 @@ use crate::{MILLISECOND, SECOND, Time};
 /// A caller that has not been heard for this long, and as long again for each of the others, has stopped.
 const RIVAL_FOR: Time = 3 * SECOND;
 /// A busy caller that does not know of us leaves no pause. So after this long for each caller, we cut in.
-const KEPT_OUT_FOR: Time = 2 * SECOND;
+const KEPT_OUT_FOR: Time = 3 * SECOND;
 const RIVALS_MAX: usize = 64;
 /// By then, two frames of the caller that was named would have been heard.
 const HANDED_OVER_WITHIN: Time = 300 * MILLISECOND;
@@ -36,13 +36,23 @@ pub(crate) struct Floor {
     /// The caller that the last call named, and who made that call.
     named: Option<(NodeId, NodeId)>,
     is_ours_next: bool,
+    /// Whether that is by more than presumption.
+    is_named: bool,
     /// From 0 to 1, drawn again for each round.
     luck: f64,
 }
 
 impl Floor {
     pub fn new(timing: Timing, taken_until: Time) -> Self {
-        Self { timing, rivals: BTreeMap::new(), taken_until, named: None, is_ours_next: true, luck: 0.0 }
+        Self {
+            timing,
+            rivals: BTreeMap::new(),
+            taken_until,
+            named: None,
+            is_ours_next: true,
+            is_named: false,
+            luck: 0.0,
+        }
     }
 
     pub fn callers(&self) -> Time {
@@ -73,7 +83,7 @@ impl Floor {
         if self.rivals.len() < RIVALS_MAX || self.rivals.contains_key(&from) {
             self.rivals.insert(from, now);
         }
-        (self.is_ours_next, self.luck) = (next == Some(me), luck);
+        (self.is_ours_next, self.is_named, self.luck) = (next == Some(me), next == Some(me), luck);
     }
 
     pub fn forget_head(&mut self, net: NodeId) {
@@ -81,7 +91,7 @@ impl Floor {
     }
 
     pub fn take_at(&mut self, at: Time) {
-        (self.taken_until, self.is_ours_next) = (at, true);
+        (self.taken_until, self.is_ours_next, self.is_named) = (at, true, true);
     }
 
     /// For a round of ours. Returns who is next.
@@ -92,7 +102,7 @@ impl Floor {
         self.pass_on(me, None);
         let next = self.rivals.range(me..).chain(&self.rivals).map(|(&id, _)| id).next();
         self.pass_on(me, next);
-        (self.is_ours_next, self.luck) = (next.is_none(), luck);
+        (self.is_ours_next, self.is_named, self.luck) = (next.is_none(), false, luck);
         next
     }
 
@@ -103,8 +113,19 @@ impl Floor {
 
     /// When we may begin a round, if our last ends at this time.
     pub fn free_at(&self, ours_until: Time) -> Time {
-        let wait = self.timing.scaled(HANDED_OVER_WITHIN) as f64 * (1.0 + self.luck * self.callers() as f64);
-        let in_turn = self.taken_until.max(ours_until) + if self.is_ours_next { 0 } else { wait as Time };
+        let (handing_over, callers) = (self.timing.scaled(HANDED_OVER_WITHIN), self.callers() as f64);
+        // One that had the last round waits for longer than any that has only missed being named.
+        let was_last = self.taken_until < ours_until + handing_over / 2;
+        let wait =
+            handing_over as f64 * if was_last { 1.5 + 2.0 * self.luck * callers } else { 1.0 + self.luck * callers };
+        let is_ours = self.is_ours_next || (!was_last && self.rivals.len() == 1);
+        let in_turn = self.taken_until.max(ours_until)
+            + match () {
+                () if !is_ours => wait as Time,
+                () if was_last || self.is_named => 0,
+                // Others that it does not know of may have heard the same round end.
+                () => 2 * self.jitter(),
+            };
         in_turn.min(ours_until + self.timing.scaled(KEPT_OUT_FOR) * self.callers() + wait as Time)
     }
 }

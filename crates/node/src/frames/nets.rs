@@ -21,6 +21,7 @@ use crate::peer::{Class, Key, Net, Peer, share_net};
 
 /// A child turns to the standby once its head has given it no letter for this long, and four periods more.
 const LOST_AFTER: Time = 8 * SECOND;
+const LOST_IN_CROWD_AFTER: Time = 25 * SECOND;
 /// A head that is back has the net to itself for this long, and two periods more, to win back the children that hear it.
 const RETURNING_FOR: Time = 8 * SECOND;
 /// How often a head looks for children that have dropped out of its rounds.
@@ -132,13 +133,23 @@ impl Framing<'_> {
             children.into_iter().for_each(|child| net.access.invite(child));
         }
         if net.role == Role::Child {
-            let standby = self.incident.tree.ring_next(net.access.net()).and_then(|id| self.peers.get(&id));
-            let is_unserved = self.now - net.served_at > LOST_AFTER + 4 * net.access.period();
-            let is_returning = self.now - net.access.head_back_at() < RETURNING_FOR + 2 * net.access.period();
-            net.access.set_lost(!is_returning && (is_unserved || standby.is_some_and(|peer| peer.is_upstream)));
+            net.access.set_lost(self.needs_standby(net));
         }
         let need = self.need_of_net(net, true);
         net.access.set_need(need);
+    }
+
+    /// The standby has the same channel as the head. If the trouble is only that this is crowded, turning to it would double the load.
+    fn needs_standby(&self, net: &Net) -> bool {
+        let (tree, head, period) = (&self.incident.tree, net.access.net(), net.access.period());
+        let is_only_crowded = net.access.is_crowded() && !net.access.is_head_silent();
+        let patience = (LOST_AFTER + 4 * period).max(if is_only_crowded { LOST_IN_CROWD_AFTER } else { 0 });
+        let root = |id| Some(tree.rank(self.peers.get(&id)?.exchange.as_ref()?.root()?));
+        let is_better = |id| self.replica.parent() == Some(id) || root(head).is_some_and(|it| root(id) < Some(it));
+        let is_chosen =
+            |id| self.peers.get(&id).is_some_and(|peer| peer.is_upstream) && (!is_only_crowded || is_better(id));
+        let is_returning = self.now - net.access.head_back_at() < RETURNING_FOR + 2 * period;
+        !is_returning && (self.now - net.served_at > patience || tree.ring_next(head).is_some_and(is_chosen))
     }
 
     /// The radio that reaches a neighbour, if any does.
@@ -158,6 +169,9 @@ impl Framing<'_> {
             .flatten();
         let is_there = |id: NodeId| match net.role {
             Role::Child if id == head && net.access.is_head_silent() => false,
+            Role::Child if Some(id) == standby && caller != standby && self.peers[&id].is_upstream => {
+                net.access.is_lost() || net.access.is_head_silent()
+            }
             Role::Child => [Some(head), standby, caller].contains(&Some(id)),
             Role::Head => net.access.misses(id).is_some(),
             Role::Standby => {

@@ -14,6 +14,8 @@ pub(super) const REST: Time = 400 * MILLISECOND;
 /// A crowd that knocks at one door is never heard, so even a busy caller opens a few this often.
 const DOORS_PERIOD: Time = 3 * SECOND;
 const DOORS_MAX: Time = 63;
+/// A busy caller has one door in every stretch that is so many times as long.
+const DOOR_SPACING: Time = 11;
 const FEW_DOORS: u8 = 4;
 const DOORS_FOR_NEWCOMERS: u8 = 8;
 /// After so many turns in a row with nothing heard, someone is likely to be talking, and the radio keeps all that it is given.
@@ -134,6 +136,9 @@ impl Access {
     }
 
     fn count_doors(&mut self, now: Time) -> u8 {
+        // The longer it is since the last doors, the more stations are waiting for these.
+        let since = now - std::mem::replace(&mut self.called_at, now);
+        let earned = (since / (DOOR_SPACING * self.timing.door())).clamp(1, FEW_DOORS.into()) as u8;
         let resting = (self.timing.scaled(REST) / (self.timing.door() + self.roll.gap())).clamp(1, DOORS_MAX) as u8;
         let doors = match () {
             () if self.roll.is_answering(now) && now - self.doors_at < 2 * self.timing.scaled(DOORS_PERIOD) => 1,
@@ -142,9 +147,9 @@ impl Access {
             }
             () if self.is_hushed() || !self.is_busy(now) => resting,
             () if now - self.doors_at >= self.timing.scaled(DOORS_PERIOD) * self.floor.callers() => FEW_DOORS,
-            () => 1,
+            () => earned,
         };
-        self.doors_at = if doors > 1 { now } else { self.doors_at };
+        self.doors_at = if doors >= FEW_DOORS.min(resting) { now } else { self.doors_at };
         doors
     }
 

@@ -6,7 +6,7 @@ use rand::Rng;
 use super::{Access, Grant, Need, PERIOD_STEP, Slot};
 use crate::frame::{Call, Frame};
 use crate::timing::Size;
-use crate::{MILLISECOND, SECOND, Time};
+use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
 /// A lost child that hears no call knocks about this often even so, for the standby may hear it.
 pub(super) const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
@@ -15,6 +15,8 @@ pub(super) const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
 const RIVALS: [u32; 8] = [1, 1, 2, 3, 6, 10, 4, 16];
 /// What someone waits for goes twice if it is this short, as its loss would cost a whole turn.
 const DOUBLED_BYTES_MAX: usize = 70;
+/// With turns so far apart, a few losses in a row would make a station seem absent.
+const LONG_PERIOD: Time = 5 * SECOND;
 /// With so many doors a knock is likely to be heard, and is in no mayday's way.
 const MANY_DOORS: u8 = 4;
 /// A head and its standby call in turn, with two or three copies each.
@@ -38,7 +40,11 @@ impl Access {
 
     /// Finds our turn in a call, or else its door.
     pub(super) fn follow(&mut self, now: Time, caller: NodeId, call: &Call) {
-        self.period = Time::from(call.period.max(1)) * PERIOD_STEP;
+        let period = Time::from(call.period.max(1)) * PERIOD_STEP;
+        if caller == self.net || self.is_head_silent() {
+            (self.period, self.is_crowded) = (period, call.is_crowded);
+        }
+        self.period = self.period.max(period);
         (self.caller, self.doors, self.is_roll_call) = (caller, call.doors.max(1), call.is_roll_call);
         self.calls_without_head = self.calls_without_head.saturating_add((caller != self.net).into());
         self.put_off_blind_knock(now);
@@ -46,7 +52,10 @@ impl Access {
             (call.turns.iter().position(|&(station, _)| station == self.me), Time::from(call.gap_ms) * MILLISECOND);
         let before = call.turns[..place.unwrap_or(call.turns.len())].iter();
         let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + gap).sum();
-        let is_eager = place.is_none() && self.need >= Need::Urgent && self.knocks == 0 && call.doors > 1;
+        let is_eager = place.is_none()
+            && (self.need >= Need::Urgent || self.turn_had_at == LONG_AGO)
+            && self.knocks == 0
+            && call.doors > 1;
         let door = if place.is_none() { self.random.random_range(0..self.doors - u8::from(is_eager)) } else { 0 };
         let at = now + Time::from(call.lead_ms) * MILLISECOND + wait + Time::from(door) * (self.timing.door() + gap);
         self.next_door = is_eager.then(|| at + self.timing.door() + gap);
@@ -85,9 +94,12 @@ impl Access {
         let likely_lost = if load.first_frames() > 1 { load.bytes() / 3 } else { 0 };
         let (bytes, header) = (self.backlog_bytes + likely_lost, self.frame().length());
         let bytes = bytes + header * bytes.div_ceil(self.timing.frame_bytes - header);
-        let wish = self
-            .timing
-            .size_for(bytes, self.need >= Need::Urgent || (self.need == Need::Soon && bytes <= DOUBLED_BYTES_MAX));
+        let wish = self.timing.size_for(
+            bytes,
+            self.need >= Need::Urgent
+                || (self.period > LONG_PERIOD && self.timing.air(bytes) < 2 * self.timing.key_up)
+                || (self.need == Need::Soon && bytes <= DOUBLED_BYTES_MAX),
+        );
         // The backlog is only an estimate, so a turn that was too small is followed by a longer one.
         let growth = if self.wish < Size::FRAME { Size::FRAME.0 } else { self.wish.0 + 2 };
         self.wish = match has_rest {

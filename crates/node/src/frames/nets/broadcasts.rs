@@ -32,7 +32,7 @@ const KEYS_MAX: usize = 320;
 /// More than most gaps take.
 const GAP_BYTES: usize = 60;
 const MAYDAYS_MAX: usize = 12;
-/// No station has a turn during a broadcast, so its payload is about this long at most.
+/// No station has a turn during a broadcast, so its payload is about this long at most, among all callers.
 const PAYLOAD_FOR: Time = 1_500 * MILLISECOND;
 /// A longer record goes to each station in pieces, which are acknowledged one by one.
 const RECORD_FRAMES_MAX: usize = 4;
@@ -219,7 +219,7 @@ impl Framing<'_> {
         let (part_bytes, item_bytes) = (sending.grant.load.part_bytes(), sending.net.item_bytes());
         let parts = if scope <= Scope::Orders { 0 } else { PAYLOAD_FOR / sending.net.access.air_time(part_bytes) };
         let overhead = broadcast_overhead_bytes(&listeners.iter().map(|id| id.0).collect::<IdSet>());
-        let room = ((parts as usize).max(RECORD_FRAMES_MAX + 2) * part_bytes)
+        let room = ((parts as usize / sending.net.access.callers()).max(RECORD_FRAMES_MAX + 2) * part_bytes)
             .min((PARTS_MAX * part_bytes).saturating_sub(overhead));
         // A flood of orders or maydays leaves some for the roster.
         let kept = if runs.iter().any(|run| run.keys[0].0 >= Class::Roster) { room / 5 } else { 0 };

@@ -45,7 +45,11 @@ impl Framing<'_> {
                 if !(is_tight || is_fresh) {
                     self.add_due_broadcast(sending);
                 }
-                sending.grant.load.make_room(if is_tight { 1 } else { LETTER_FRAMES });
+                sending.grant.load.make_room(if is_tight {
+                    1
+                } else {
+                    LETTER_FRAMES.div_ceil(sending.net.access.callers()).max(LETTER_FRAMES / 2)
+                });
                 let peers = sending.peers.clone();
                 while peers.iter().filter(|&&id| self.add_due_letter(sending, id)).count() > 0 {}
             }
