@@ -30,6 +30,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The model check of commands](model-check.md)
 - [Compaction](compaction.md)
 - [A roll call is evidence](roll-calls.md)
+- [Orders to a list or an area](areas.md)
 
 ## Maydays and events
 
@@ -39,15 +40,17 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Readings on a saturated uplink](readings.md)
 - [Values that can't be true, and readers that don't read](values.md)
 - [Summaries](summaries.md)
+- [Messages, reasons and crew-mates](messages.md)
 
 ## Routes and links
 
 - [Detours](detours.md)
-- [# Presence](presence.md)
+- [Presence](presence.md)
 - [Links that are slow, shared or nearly useless](links.md)
 - [One estimate of a link, and what a lossy link sends](link-estimate.md)
 - [Handshakes that can't be replayed away, and links that say why they fail](handshakes.md)
 - [The radio decides when, and the node decides what](radio-and-node.md)
+- [DNS names as addresses](dns-names.md)
 
 ## Restarts and disks
 
@@ -59,6 +62,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The store](store.md)
 - [Comparing a track that never holds still](tracks-in-comparisons.md)
 - [The comparison as a state machine](comparison-as-a-machine.md)
+- [A roll call that waits only for what it needs](muster.md)
+- [The record of who was told what](the-record.md)
 
 ## Rosters and clients
 
@@ -68,6 +73,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Keeping what is new in view](console-layout.md)
 - [The TAK gateway](tak.md)
 - [The TAK gateway's finer rules](tak-rules.md)
+- [Areas, terrain and wall maps in the console](console-areas.md)
+- [A device's own fixes, from gpsd](gps.md)
 
 ## Speed
 
@@ -86,6 +93,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A second command post](deputy.md)
 - [Replacing a relay](new-relays.md)
 - [The day's roster](the-days-roster.md)
+- [Single resources](single-resources.md)
+- [A stolen command post](stolen-posts.md)
 
 ## Shared channels
 
