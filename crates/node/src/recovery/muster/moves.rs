@@ -23,8 +23,9 @@ pub(super) fn radios_shared(replica: &Replica, side: &Interest) -> IdSet {
 }
 
 pub(super) fn moved(replica: &Replica, radios: &IdSet) -> impl Iterator<Item = (NodeId, Card)> {
-    let cards = radios.iter().map(NodeId).filter_map(|radio| Some((radio, replica.cards().get(&radio)?)));
-    cards.filter(|(_, card)| card.crew.version > 0)
+    // Between the posts, those are all the millions of ids that a device could ever have.
+    let cards = radios.runs().flat_map(|run| replica.cards().range(NodeId(run.start)..NodeId(run.end)));
+    cards.map(|card| (card.id, card.unpack())).filter(|(_, card)| card.crew.version > 0)
 }
 
 impl Recovering<'_> {
