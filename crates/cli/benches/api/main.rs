@@ -164,11 +164,12 @@ fn main() -> Result<()> {
         let delays = while_reading(ic, &path, || time_delays(ic, device))?;
         println!("| {name} | {http} | {table} | {json} | {delays} |");
     }
-    for limit in [1_000, 10_000] {
-        let path = format!("/v1/events?limit={limit}");
+    let events = [1_000, 10_000].map(|limit| (format!("{limit} events"), format!("/v1/events?limit={limit}")));
+    let nearest = ("nearest medics".to_owned(), "/v1/nearest?lat=40&lon=-120&capability=medic".to_owned());
+    for (name, path) in events.into_iter().chain([nearest]) {
         let (http, delays) =
             (time_get(ic, &path, READS, Duration::ZERO)?, while_reading(ic, &path, || time_delays(ic, device))?);
-        println!("| {limit} events | {http} | | | {delays} |");
+        println!("| {name} | {http} | | | {delays} |");
     }
     println!("\nic's peak memory is {}", ic.peak_memory()?);
     Ok(())

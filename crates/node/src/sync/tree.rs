@@ -215,7 +215,9 @@ impl Replicating<'_> {
             replica.binds(id, entry, radio)
                 && !replica.plainly_binds(id, entry, radio)
                 && !replica.has_outgrown(id, entry, radio)
-                && ![Receipts::APPLIED, Receipts::SHOWN].iter().any(|&rung| replica.has_receipt(id, rung, radio))
+                && ![Receipts::APPLIED, Receipts::SHOWN, Receipts::OUTSIDE]
+                    .iter()
+                    .any(|&rung| replica.has_receipt(id, rung, radio))
         };
         self.progress.ready
             && self.peers.is_level_with_upstream()

@@ -240,3 +240,18 @@ fn a_fix_of_unknown_age_binds_and_an_older_fix_spares_no_one() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.at(MATE).entries_for(&id), [EntryType::Applied]);
 }
+
+#[test]
+fn one_that_is_outside_does_not_keep_its_moved_crew_in_the_old_division() {
+    let mut cluster = Cluster::changing("2x2x2x1", false, &[], 1);
+    cluster.run_for(20 * SECOND);
+    report(&mut cluster, DEVICE, FAR);
+    let id = cluster.at("ic").issue(drainage("d1"));
+    stay(&mut cluster, DEVICE, FAR, 10 * SECOND);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    stay(&mut cluster, DEVICE, FAR, 10 * SECOND);
+    cluster.relink(STRIKE, "d2");
+    stay(&mut cluster, DEVICE, FAR, MINUTE);
+    stay(&mut cluster, DEVICE, INSIDE, 10 * SECOND);
+    assert_eq!((cluster.at(DEVICE).inbox(), cluster.at("ic").roll_call(&id).left), (vec![], vec![DEVICE.to_owned()]));
+}
