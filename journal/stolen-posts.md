@@ -27,7 +27,7 @@ Once a post has heard every unit, `post revoke` says what stays valid. The repla
 | The new post signs all that is valid again | It changes the id of every record, and each enrolled radio's key follows from its enrolment |
 | List what stays valid, by digests | **Chosen.** It is the rule for a stolen relay, in the same function |
 
-A person still names one last deed, from a list in the order of age, and the program lists all before it. A deputy knows those ages for a day. A post that has just started knows few, so `--void` names single deeds too.
+A person still names one last deed, and the program keeps all that surely came before it. It [asks about any that it can't place](bugs/1263-deeds-in-a-false-order.md). A deputy knows the ages for a day, and a post that has just started knows few.
 
 A post also certifies keys, which no record holds. Its thief could make one for any unit or enrolled radio. The authority can work out each true certificate, so the list keeps those, and each unit ends the sessions that a false one could have opened.
 

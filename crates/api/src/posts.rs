@@ -24,7 +24,7 @@ pub struct Deeds {
     pub post: String,
     /// The relay's. The first has 0.
     pub serial: u32,
-    /// Those of unknown age, and then the others from the oldest on.
+    /// Those of unknown age, and then the others by `age_ms` from the oldest on.
     pub deeds: Vec<Deed>,
     pub stale: bool,
     pub unheard: Vec<String>,
@@ -34,10 +34,18 @@ pub struct Deeds {
 pub struct Deed {
     pub id: String,
     pub what: String,
-    /// A cancellation has the age of its order.
+    /// The most that it can be.
     pub age_ms: Option<u64>,
+    /// The least. Two deeds whose ages overlap may have been made in either order.
+    pub min_age_ms: u64,
     /// For a move, the unit and the parent that it had.
     pub moved: Option<[String; 2]>,
     /// What a revocation needs to keep it valid.
     pub record: String,
+}
+
+impl Deed {
+    pub fn is_surely_before(&self, other: &Self) -> bool {
+        other.age_ms.is_some_and(|age| self.min_age_ms > age)
+    }
 }

@@ -284,7 +284,20 @@ impl<T> Endpoint<T> {
 
     /// Asks these crews whether they reach what we don't, in place of any that have yet to be asked.
     pub fn hail(&mut self, now: Time, crews: &[NodeId], reach: Reach) {
-        self.hails = Hails::new(now, crews, reach);
+        self.hails = Hails::new(now, crews, &Packet::Hail(reach));
+    }
+
+    /// Likewise asks whether they know this post's relay to be dead. Only with `wants_proof` can the answer be more than an invitation.
+    pub fn enquire(&mut self, now: Time, crews: &[NodeId], post: NodeId, wants_proof: bool) {
+        let key = self.identity.directory.keys_to_dial(post).first().map(|key| digest(key)).unwrap_or_default();
+        let padding = if wants_proof { &KEY_WANTED_PADDING[2 * size_of::<Digest>()..] } else { &[] };
+        self.hails = Hails::new(now, crews, &Packet::Enquiry(post, key, padding));
+    }
+
+    fn answer_enquiry(&self, to: Address, post: NodeId, key: Digest, sent: &[u8]) -> Option<Transmit> {
+        let warrant = self.identity.directory.warrant_against(post, key)?;
+        let invite = || self.hint(to, Packet::Invitation(self.identity.node), sent);
+        self.hint(to, Packet::NewKey(&warrant), sent).or_else(invite)
     }
 
     /// When [`Self::poll_retry`] next has something.
@@ -319,6 +332,9 @@ impl<T> Endpoint<T> {
             Packet::Summons(sealed) => self.receive_piece(sealed, Incoming::Summoned),
             Packet::NewKey(proof) => self.receive_new_key(now, proof),
             Packet::KeyWanted(_) => self.answer_with_key(from, bytes).map_or(Incoming::Ignored, Incoming::Answer),
+            Packet::Enquiry(post, key, _) => {
+                self.answer_enquiry(from, post, key, bytes).map_or(Incoming::Ignored, Incoming::Answer)
+            }
             Packet::Protest(sealed) => self.receive_piece(sealed, Incoming::Protest),
         };
         if matches!(incoming, Incoming::Frame { .. } | Incoming::Opened(_)) {

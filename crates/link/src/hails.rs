@@ -44,10 +44,10 @@ pub(crate) struct Hails {
 }
 
 impl Hails {
-    pub(crate) fn new(now: Time, crews: &[NodeId], reach: Reach) -> Self {
+    pub(crate) fn new(now: Time, crews: &[NodeId], packet: &Packet) -> Self {
         let at = |index: usize| now + (index / BUNCH) as Time * BUNCH_PERIOD;
         let waiting = crews.iter().enumerate().map(|(index, &crew)| (at(index), crew)).collect();
-        Self { waiting, packet: Packet::Hail(reach).to_bytes() }
+        Self { waiting, packet: packet.to_bytes() }
     }
 
     pub(crate) fn due(&self) -> Option<Time> {

@@ -26,6 +26,7 @@ const KEY_WANTED: u8 = 0xcc;
 const NEW_KEY: u8 = 0xcd;
 const PROTEST: u8 = 0xce;
 const SUMMONS: u8 = 0xcf;
+const ENQUIRY: u8 = 0xdf;
 
 /// A hosted unit is dialled at its host's address, so a packet to it begins with its id.
 pub struct Envelope;
@@ -102,6 +103,9 @@ pub enum Packet<'a> {
     NewKey(&'a [u8]),
     /// "I would dial you, but lack your key." It is padded, so that the answer is no longer.
     KeyWanted(&'a [u8]),
+    /// "Does this post still go by the key with this digest?" If not, the answer is the warrant that says so. That needs the padding
+    /// of a request for a key, without which the answer is an invitation to ask again.
+    Enquiry(NodeId, Digest, &'a [u8]),
 }
 
 impl<'a> Packet<'a> {
@@ -133,6 +137,12 @@ impl<'a> Packet<'a> {
             NEW_KEY => Self::NewKey(rest.split_first_chunk().filter(|(check, proof)| **check == digest(proof))?.1),
             KEY_WANTED => Self::KeyWanted(Some(rest).filter(|rest| rest.first_chunk() == Some(&[0; 4]))?),
             PROTEST => Self::Protest(rest),
+            ENQUIRY => {
+                let (&post, rest) = rest.split_first_chunk()?;
+                let (&key, padding) =
+                    rest.split_first_chunk().filter(|(_, rest)| rest.iter().all(|&byte| byte == 0))?;
+                Self::Enquiry(NodeId(u32::from_be_bytes(post)), key, padding)
+            }
             _ => return None,
         })
     }
@@ -161,6 +171,7 @@ impl<'a> Packet<'a> {
             Self::Summons(sealed) => join(&[SUMMONS], sealed),
             Self::NewKey(proof) => [&[NEW_KEY][..], &digest(proof), proof].concat(),
             Self::KeyWanted(padding) => join(&[KEY_WANTED], padding),
+            Self::Enquiry(post, key, padding) => [&[ENQUIRY][..], &post.0.to_be_bytes(), &key, padding].concat(),
             Self::Protest(sealed) => join(&[PROTEST], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
             Self::Hail(ref reach) => join(&[HAIL], &reach.to_bytes()),

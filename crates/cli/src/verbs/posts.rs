@@ -29,18 +29,70 @@ pub enum PostVerb {
     Deeds(RelayOfPost),
     /// Void what a post's replaced relay signed after its theft
     Revoke {
-        /// Its last valid deed, as `post deeds` lists it, or `none`
-        #[arg(long, value_name = "DEED")]
-        after: String,
-        /// Void this one too, wherever it is listed
-        #[arg(long, value_name = "DEED")]
-        void: Vec<String>,
+        #[command(flatten)]
+        ruling: Ruling,
         /// Go on though the called post has not heard every unit. Whatever only those hold is voided
         #[arg(long)]
         stale: bool,
         #[command(flatten)]
         relay: RelayOfPost,
     },
+}
+
+/// A person's word on which deeds are the thief's.
+#[derive(clap::Args)]
+pub struct Ruling {
+    /// Its last valid deed, as `post deeds` lists it, or `none`
+    #[arg(long, value_name = "DEED")]
+    after: String,
+    /// Void these, wherever they are listed
+    #[arg(long, value_name = "DEED", value_delimiter = ',')]
+    void: Vec<String>,
+    /// Keep these valid, wherever they are listed
+    #[arg(long, value_name = "DEED", value_delimiter = ',')]
+    keep: Vec<String>,
+    /// What to do with every other deed that may have come before or after the last valid one
+    #[arg(long, value_name = "FATE")]
+    unsure: Option<Fate>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Fate {
+    Keep,
+    Void,
+}
+
+impl Ruling {
+    /// One for each deed. None is guessed, as a wrong guess takes someone off the roster or keeps a thief's word.
+    fn fates(&self, deeds: &[Deed]) -> Result<Vec<Fate>> {
+        let place = |id: &str| {
+            let place = deeds.iter().position(|deed| deed.id.eq_ignore_ascii_case(id.trim()));
+            place.ok_or_else(|| {
+                anyhow!("that relay has no deed {id:?}; nothing was changed. Give one from `echelon post deeds`")
+            })
+        };
+        let places = |ids: &[String]| ids.iter().map(|id| place(id)).collect::<Result<Vec<_>>>();
+        let last = (self.after != "none").then(|| place(&self.after)).transpose()?;
+        let (void, keep) = (places(&self.void)?, places(&self.keep)?);
+        ensure!(!void.iter().any(|it| keep.contains(it)), "--keep and --void name the same deed; nothing was changed");
+        let fate = |(place, deed): (usize, &Deed)| match last.map(|last| &deeds[last]) {
+            _ if void.contains(&place) => Some(Fate::Void),
+            _ if keep.contains(&place) || last == Some(place) => Some(Fate::Keep),
+            Some(last) if deed.is_surely_before(last) => Some(Fate::Keep),
+            Some(last) if !last.is_surely_before(deed) => self.unsure,
+            _ => Some(Fate::Void),
+        };
+        let unsure = deeds.iter().enumerate().filter(|&it| fate(it).is_none());
+        let unsure = Vec::from_iter(unsure.map(|(_, deed)| format!("{} ({})", deed.id, deed.what)));
+        ensure!(
+            unsure.is_empty(),
+            "that post can't tell whether these came before {}: {}. Nothing was changed. \
+             Name each with --keep or --void, or settle the rest with --unsure keep or --unsure void",
+            self.after,
+            unsure.join(", ")
+        );
+        Ok(deeds.iter().enumerate().filter_map(fate).collect())
+    }
 }
 
 #[derive(clap::Args)]
@@ -64,7 +116,7 @@ pub fn post(verb: PostVerb) -> Result<()> {
                 if list.stale { line(format_args!("STALE: {}.", lack_of(list))) } else { Ok(()) }
             })
         }
-        PostVerb::Revoke { after, void, stale, relay } => revoke(&relay, &after, &void, stale),
+        PostVerb::Revoke { ruling, stale, relay } => revoke(&relay, &ruling, stale),
     }
 }
 
@@ -75,7 +127,8 @@ impl RelayOfPost {
 }
 
 fn show_deeds(deeds: &[Deed]) -> Result<()> {
-    table(["DEED", "AGE", "WHAT"], deeds.iter().map(|deed| [deed.id.clone(), age(deed.age_ms), deed.what.clone()]))
+    let row = |deed: &Deed| [deed.id.clone(), age(Some(deed.min_age_ms)), age(deed.age_ms), deed.what.clone()];
+    table(["DEED", "MIN AGE", "MAX AGE", "WHAT"], deeds.iter().map(row))
 }
 
 fn lack_of(list: &Deeds) -> String {
@@ -161,7 +214,7 @@ fn replace(name: &str, relay: RelayArgs, path: &Path) -> Result<()> {
     ))
 }
 
-fn revoke(relay: &RelayOfPost, after: &str, also: &[String], takes_stale: bool) -> Result<()> {
+fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()> {
     let (dir, session) = (open(&relay.session.target.dir)?, relay.session.open()?);
     let (post, list) = (find_post(&dir, &relay.name)?, relay.deeds(&session)?);
     ensure!(
@@ -169,17 +222,9 @@ fn revoke(relay: &RelayOfPost, after: &str, also: &[String], takes_stale: bool) 
         "{}; nothing was changed. Wait, or add --stale to void whatever it lacks",
         lack_of(&list)
     );
-    let place = |id: &str| {
-        let place = list.deeds.iter().position(|deed| deed.id.eq_ignore_ascii_case(id.trim()));
-        place.ok_or_else(|| {
-            anyhow!("that relay has no deed {id:?}; nothing was changed. Give one from `echelon post deeds`")
-        })
-    };
-    let end = if after == "none" { 0 } else { place(after)? + 1 };
-    let also = also.iter().map(|id| place(id)).collect::<Result<Vec<_>>>()?;
     let (mut valid, mut void) = (Vec::new(), Vec::new());
-    for (place, deed) in list.deeds.iter().enumerate() {
-        if place < end && !also.contains(&place) {
+    for (deed, fate) in list.deeds.iter().zip(ruling.fates(&list.deeds)?) {
+        if fate == Fate::Keep {
             valid.push(echelon_incident::Deed::from_text(&deed.record).context("that post runs another release")?);
         } else {
             void.push(deed.clone());

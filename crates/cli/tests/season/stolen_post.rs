@@ -6,6 +6,34 @@ use rustix::process::Signal;
 
 use crate::ground::{Ground, host, names};
 
+fn steal_ic(ground: &mut Ground) {
+    fs::rename(ground.folder("ic").path(), ground.folder("thief").path()).unwrap();
+    ground.stop("ic", Signal::KILL);
+    let thief = ground.command("node incident/nodes/thief --api 127.0.0.1:0");
+    ground.start_with("thief", thief);
+}
+
+/// The dozer works directly for the thief.
+fn with_a_dozer(port: u16) -> Ground {
+    let (rows, deputy) = ("-,-,Ash,a1,-,\n-,-,-,dozer,-,", format!("--deputy={}:{}", host(), port + 9));
+    let mut ground = Ground::made(port, &[",,", "-,-,Ash"], rows, &format!("{deputy} --confirm-rows"));
+    ground.start("ic ic2 Ash a1");
+    ground.until("summary --node ic2", |summary| summary["present"] == 1);
+    steal_ic(&mut ground);
+    ground.start("dozer");
+    ground.until("summary --node ic2", |summary| summary["present"] == 2 && summary["stale"] != true);
+    ground
+}
+
+#[test]
+fn a_single_resource_leaves_a_stolen_post_for_its_spare_at_another_address() {
+    let mut ground = with_a_dozer(21_820);
+    ground.ok(&format!("post replace ic --address {}:21828", host()));
+    ground.start("ic");
+    ground.until("summary", |summary| summary["present"] == 2 && summary["stale"] != true);
+    ground.assert_evacuates("ic", "a1 dozer");
+}
+
 #[test]
 fn the_authority_shuts_a_stolen_post_out_and_all_that_it_retired_or_revoked_comes_back() {
     let mut ground = Ground::new(21_800);
@@ -14,10 +42,7 @@ fn the_authority_shuts_a_stolen_post_out_and_all_that_it_retired_or_revoked_come
     ground.start("ic2 a3");
     ground.until("summary --node ic2", |summary| summary["present"] == 4 && summary["stale"] != true);
 
-    fs::rename(ground.folder("ic").path(), ground.folder("thief").path()).unwrap();
-    ground.stop("ic", Signal::KILL);
-    let thief = ground.command("node incident/nodes/thief --api 127.0.0.1:0");
-    ground.start_with("thief", thief);
+    steal_ic(&mut ground);
     for misdeed in ["revoke a1", "unit retire Birch --gone", "enrol spy --crew Ash", "unit move Ash --under T2"] {
         ground.until(&format!("{misdeed} --node thief"), |_| true);
     }
@@ -32,7 +57,9 @@ fn the_authority_shuts_a_stolen_post_out_and_all_that_it_retired_or_revoked_come
     let mut deeds = list["deeds"].as_array().unwrap().iter();
     let last = deeds.find(|deed| deed["what"] == "enrolled a3").unwrap()["id"].as_str().unwrap();
     ground.refused("post revoke ic --after 123 --node ic2", "no deed");
-    let void = ground.json(&format!("post revoke ic --after {last} --node ic2"));
+    // These were seconds apart, so any may have overtaken another.
+    ground.refused(&format!("post revoke ic --after {last} --node ic2"), "(revoked a1)");
+    let void = ground.json(&format!("post revoke ic --after {last} --unsure void --node ic2"));
     assert_eq!(names(&void["deeds"], "what"), "enrolled spy moved Ash under T2 retired Birch revoked a1");
 
     // A revoked radio asks again at each start, and otherwise only every five minutes.

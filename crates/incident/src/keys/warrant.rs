@@ -13,6 +13,8 @@ use crate::{Act, Amendment, DEPUTY_NAME, NodeId, Part, Topology, TreeChange, Ver
 
 /// About how many signatures one part of a revocation keeps. Its text then fits a request to the API.
 const KEPT_IN_A_PART: usize = 400;
+/// Any part shuts the relay out. This one speaks for next to no signatures, and so fits one packet.
+const SLIVER: Part = Part { index: 0, count: u32::MAX };
 
 /// Something that a post has signed.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -87,7 +89,8 @@ impl Authority {
             let kept = all.iter().copied().filter(|digest| part.covers(digest)).collect();
             Act::Distrust { key: old.public_key(), kept, part }
         };
-        (0..count).map(|index| self.warrant(post, act(Part { index, count }), 0)).collect()
+        let parts = (0..count).map(|index| Part { index, count }).chain([SLIVER]);
+        parts.map(|part| self.warrant(post, act(part), 0)).collect()
     }
 
     fn post_credentials(&self, post: NodeId, serial: u32) -> Credentials {

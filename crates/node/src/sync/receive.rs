@@ -208,7 +208,7 @@ impl Replicating<'_> {
         let (body, cancel) = (signed.body().cloned(), signed.cancel().cloned());
         let entry = Entry { body, cancel, expired, ..Entry::new(header, issued) };
         if signing::is_genuine(self.incident, id, &entry, self.replica.commands().get(&id))
-            && !self.is_by_suspect(id, &entry)
+            && !self.withholds(id, &entry)
         {
             if matches!(signed, Signed::Body(_) | Signed::Hearsay(_)) {
                 self.replica.drop_word_of_expiry(id);

@@ -10,7 +10,7 @@ mod rivals;
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{CommandId, Entry, EventId, SECOND, Time};
-use echelon_incident::{AmendmentId, NodeId, TreeChange};
+use echelon_incident::{NodeId, TreeChange};
 
 use super::Replicating;
 use crate::change::Change;
@@ -38,8 +38,10 @@ pub struct Forgeries {
     held: BTreeMap<Subject, (Time, Forgery)>,
     /// On a relay that has a rival, since when it has been the one that is served.
     served_since: Option<Time>,
-    /// On one of two posts, when each of the last day's amendments came.
-    amended: Vec<(Time, AmendmentId)>,
+    /// On a post, the orders and cancellations of a relay that it doubts.
+    withheld: BTreeMap<(CommandId, bool), Entry>,
+    /// On one of two posts.
+    arrivals: Option<Box<posts::Arrivals>>,
 }
 
 impl Forgeries {
@@ -106,11 +108,13 @@ impl Replicating<'_> {
         self.changes.extend(has_any_ended.then_some(Change::Link));
         self.state.forgeries.held = held;
         self.state.forgeries.served_since = self.review_rivals(self.state.forgeries.served_since);
+        self.watch_other_post();
         self.undo_stolen_clearings();
     }
 
     pub(super) fn note_theft(&mut self, change: &TreeChange) {
         self.follow_warrant(change);
+        self.release_withheld(change);
         if self.replica.tree().was_robbed(change.unit) {
             self.state.has_weighed_thefts = false;
             self.undo_stolen_clearings();

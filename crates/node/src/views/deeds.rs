@@ -1,7 +1,9 @@
 //! All that one relay of a command post has signed, so that a person can say where its thief took over.
 
+use std::cmp::Reverse;
+
 use echelon_api::{ApiError, Deeds, DeedsQuery, ErrorCode};
-use echelon_crdt::Time;
+use echelon_crdt::{SECOND, Time};
 use echelon_incident::{Act, Amendment, Deed, NodeId, TreeChange, signature_digest};
 use ed25519_dalek::Signature;
 
@@ -12,6 +14,22 @@ use crate::signing::Statement;
 
 type Key = [u8; 32];
 type Row = echelon_api::Deed;
+
+/// An age that has crossed links errs towards the old. This allows for the slowest of them.
+const AGE_SLACK: Time = 30 * SECOND;
+
+/// When a deed was made.
+#[derive(Default)]
+struct Made {
+    earliest: Option<Time>,
+    latest: Option<Time>,
+}
+
+impl Made {
+    fn by_age(at: Option<Time>) -> Self {
+        Self { earliest: at, latest: at.map(|at| at + AGE_SLACK) }
+    }
+}
 
 impl View<'_> {
     pub(super) fn deeds(&self, name: &str, query: &DeedsQuery) -> Outcome<Deeds> {
@@ -31,20 +49,21 @@ impl View<'_> {
         deeds.extend(
             self.changes_under(post, key).chain(self.amendments_under(key)).chain(self.commands_under(post, key)),
         );
-        deeds.sort_by_key(|deed| deed.age_ms.map(std::cmp::Reverse));
+        deeds.sort_by_key(|deed| (deed.age_ms.map(Reverse), Reverse(deed.min_age_ms)));
         let (stale, unheard) = self.staleness(self.me);
         Ok(Deeds { post: self.name(post), serial: *serial, deeds, stale, unheard })
     }
 
-    fn deed(&self, signature: &Signature, what: String, at: Option<Time>, record: Deed) -> Row {
+    fn deed(&self, signature: &Signature, what: String, made: Made, record: Deed) -> Row {
         let id = hex::encode(&signature_digest(signature)[..6]);
-        Row { id, what, age_ms: self.age_ms(at), moved: None, record: record.to_text() }
+        let min_age_ms = self.age_ms(made.latest.map(|at| at.min(self.now))).unwrap_or(0);
+        Row { id, what, age_ms: self.age_ms(made.earliest), min_age_ms, moved: None, record: record.to_text() }
     }
 
     fn changes_under(&self, post: NodeId, key: &Key) -> impl Iterator<Item = Row> {
         let changes = self.incident.tree.changes().iter().map(|held| &held.change);
         changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
-            let at = self.replica.tree_changed_at.get(&change.id()).copied();
+            let at = Made::by_age(self.replica.tree_changed_at.get(&change.id()).copied());
             let moved = change.parents().nth(1).map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
             Row { moved, ..self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone())) }
         })
@@ -53,6 +72,9 @@ impl View<'_> {
     fn describe_change(&self, change: &TreeChange) -> String {
         let unit = self.name(change.unit);
         match &change.act {
+            Act::Add { .. } if self.incident.tree.is_hosted(change.unit) => {
+                format!("let {unit} stand in for a {}", self.incident.tree.tier(change.unit).name())
+            }
             Act::Add { parent, .. } => format!("added {unit} under {}", self.name(*parent)),
             Act::Move { parent, .. } => format!("moved {unit} under {}", self.name(*parent)),
             Act::Address(address) => format!("gave {unit} the address {address}"),
@@ -70,7 +92,8 @@ impl View<'_> {
         };
         let all = self.replica.amendments.records().iter().filter(|(_, it)| it.ban().is_none() && it.is_under(key));
         all.map(move |(&id, it)| {
-            self.deed(&it.signature, describe(it), self.replicator.forgeries.amended_at(id), Deed::Roster(it.clone()))
+            let [earliest, latest] = self.replicator.forgeries.amended_between(id);
+            self.deed(&it.signature, describe(it), Made { earliest, latest }, Deed::Roster(it.clone()))
         })
     }
 
@@ -85,7 +108,12 @@ impl View<'_> {
             {
                 let clearing = clearing_in(id, entry).and_then(|(_, clearing)| clearing.unit_signature().copied());
                 let record = Deed::Other(clearing.into_iter().chain([body.signature]).collect());
-                deeds.push(self.deed(&body.signature, format!("gave {order}: {:?}", body.text), at, record));
+                deeds.push(self.deed(
+                    &body.signature,
+                    format!("gave {order}: {:?}", body.text),
+                    Made::by_age(at),
+                    record,
+                ));
             }
             if let Some(cancel) = entry.cancel.as_ref().filter(|cancel| cancel.by == post)
                 && Statement::Cancel(id, &entry.header).is_under(key, &cancel.signature)
@@ -93,7 +121,7 @@ impl View<'_> {
                 deeds.push(self.deed(
                     &cancel.signature,
                     format!("cancelled {order}"),
-                    at,
+                    Made { earliest: at, ..Made::default() },
                     Deed::Other(vec![cancel.signature]),
                 ));
             }
@@ -111,6 +139,6 @@ impl View<'_> {
         let sweeps = held.chain(self.saver.sweeps_by(post)?).map(|sweep| sweep.signature);
         let all = Vec::from_iter(clearings.values().filter_map(|it| it.unit_signature().copied()).chain(sweeps));
         let what = format!("cleared {} maydays long ago, and swept ended orders", clearings.len());
-        Ok(all.first().map(|first| self.deed(first, what, None, Deed::Other(all.clone()))))
+        Ok(all.first().map(|first| self.deed(first, what, Made::default(), Deed::Other(all.clone()))))
     }
 }

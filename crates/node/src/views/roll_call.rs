@@ -112,7 +112,7 @@ impl View<'_> {
         };
         // While it catches up, a device's old moves can reach the issuer before the latest, so it leaves no one out.
         let possible = self.replicator.possible_targets(id).map(|all| replica.on_roster(all)).unwrap_or_default();
-        if !possible.is_empty() && self.staleness_of_order(id, entry).0 {
+        if !possible.is_empty() && (entry.cancel.is_some() || self.staleness_of_order(id, entry).0) {
             bound.join(&possible.minus(&named));
         }
         // An earlier radio's receipt and answer stand for its call sign, unless the new one can give its own.

@@ -77,6 +77,14 @@ impl View<'_> {
         all.iter().map(NodeId).filter(is_nearest).map(|unit| self.name(unit)).collect()
     }
 
+    /// On a post, those whose orders and cancellations it withholds, as their running relay may be the stolen one.
+    fn doubted_units(&self) -> IdSet {
+        let tree = &self.incident.tree;
+        let thefts =
+            tree.changes().iter().map(|held| &held.change).filter(|it| it.by == self.me && it.tells_of_theft());
+        thefts.filter(|it| tree.suspects_of(self.me, it.unit).next().is_some()).map(|it| it.unit.0).collect()
+    }
+
     /// Any unit above `unit` or in it may have given an order. A device's own orders come only from above it.
     pub(super) fn sight_of_commands(&self, node: NodeId) -> Option<Partial> {
         let (tree, unit) = (&self.incident.tree, self.replica.unit_of(node));
@@ -91,7 +99,7 @@ impl View<'_> {
         Partial {
             whole_on: (!is_held).then(|| self.name(unit)),
             out_of_reach,
-            behind: self.behind(&issuers, &self.progress.caught_up),
+            behind: self.behind(&issuers, &self.progress.caught_up.minus(&self.doubted_units())),
             absent: 0,
         }
         .if_any()
@@ -214,6 +222,7 @@ impl View<'_> {
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         let mut behind = self.behind(&sources, self.progress.caught_up_for(self.replica, id));
+        awaited.extend(self.doubted_units().contains(issuer.0).then_some(issuer));
         awaited.extend(self.progress.late_copies.below.contains(issuer.0).then_some(issuer));
         for name in awaited.into_iter().map(|unit| self.name(unit)) {
             if !behind.contains(&name) {

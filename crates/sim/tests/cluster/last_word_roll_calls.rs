@@ -1,7 +1,7 @@
 //! A roll call names call signs, whatever becomes of their radios, and no one who was never a target.
 
 use crate::support::*;
-use echelon_api::{Answer, NewCommand, NewDevice};
+use echelon_api::{Answer, NewCommand, NewDevice, Reply, Request, RollCallQuery, Stale};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 const OTHER_TEAM: &str = "d1-s2-c1";
@@ -515,4 +515,22 @@ fn a_replacement_that_was_away_while_an_order_stood_is_not_pending_when_it_retur
         let roll = cluster.at(node).roll_call(&id);
         assert_eq!((roll.targets, roll.applied, roll.pending.len()), (1, 1, 0), "{node}");
     }
+}
+
+#[test]
+fn a_cancellation_awaits_one_whom_an_emptied_issuer_named_before_it_heard_of_a_move() {
+    let mut cluster = Cluster::ready("2x1x1x2", 1);
+    move_to(&mut cluster, DEVICE, "d2-s1-c1");
+    cluster.run_for(MINUTE);
+    cluster.cut(DEVICE);
+    cluster.restart("d1", StartDisk::Empty);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.at("d1").call(cancel(&id)).unwrap();
+    let query = RollCallQuery { names: Some(true), stale: Some(Stale::Ok), ..RollCallQuery::default() };
+    let first = cluster.call("d1", Request::RollCall { id: id.clone(), query });
+    assert!(matches!(first, Ok(Reply::RollCall(roll)) if roll.pending.iter().any(|name| name == DEVICE)));
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("d1").roll_call(&id).pending, [DEVICE]);
+    cluster.heal();
+    cluster.expect("it has confirmed", |cluster| cluster.at("d1").roll_call(&id).pending.is_empty());
 }

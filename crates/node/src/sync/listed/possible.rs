@@ -1,5 +1,6 @@
 //! An issuer on an old or empty disk names devices by where it last knew them. A card may then show that one had left before the
 //! issue, while a later card that brings it back is still on its way. So the name stays until that card has had its chance.
+//! A cancellation drops no name, so if one comes first, it follows that device like any other that may have been a target.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,11 @@ pub struct PossibleTargets {
 impl Replicating<'_> {
     /// At every tick. One that has gone to another unit can't be heard from here, so the target's own units must do.
     pub(in crate::sync) fn review_possible_targets(&mut self) {
+        let commands = self.replica.commands();
+        let is_cancelled = |id: &CommandId, _: &mut IdSet| commands.get(id).is_some_and(|entry| entry.cancel.is_some());
+        for (id, devices) in Vec::from_iter(self.state.possible_targets.by_command.extract_if(.., is_cancelled)) {
+            self.merge_receipts(id, Receipts::MAYBE, &devices, None);
+        }
         let PossibleTargets { by_command, contacts } = &mut self.state.possible_targets;
         if by_command.is_empty() {
             return;

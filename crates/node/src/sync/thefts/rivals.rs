@@ -7,10 +7,11 @@ use echelon_incident::TreeChange;
 
 use super::Replicating;
 use crate::period::Timer;
-use crate::signing::Statement;
+use crate::signing::{Statement, is_genuine};
 
 /// For how long its neighbours must have served a relay, and not its rival.
 const CLAIM_AFTER: Timer = Timer::new(20 * SECOND, 16);
+const WITHHELD_MAX: usize = 1_024;
 
 impl Replicating<'_> {
     /// At every tick. Takes and gives back since when this relay has been served while it had a rival.
@@ -34,8 +35,31 @@ impl Replicating<'_> {
         Some(since)
     }
 
-    /// Whether it is signed by a relay that may be the one which this post has called stolen. It comes again after the claim.
-    pub(in crate::sync) fn is_by_suspect(&self, id: CommandId, entry: &Entry) -> bool {
+    /// A post sets aside what may be by the relay that it has called stolen, until a claim says which is running.
+    pub(in crate::sync) fn withholds(&mut self, id: CommandId, entry: &Entry) -> bool {
+        let (is_by_suspect, key) = (self.is_by_suspect(id, entry), (id, entry.cancel.is_some()));
+        let withheld = &mut self.state.forgeries.withheld;
+        // Any more come again in the comparison after the claim.
+        if is_by_suspect && withheld.len() < WITHHELD_MAX {
+            withheld.insert(key, entry.clone());
+        }
+        is_by_suspect
+    }
+
+    /// At once, so that no list is whole without them. Only a claim will do, as a replacement can overtake its word of a theft.
+    pub(super) fn release_withheld(&mut self, change: &TreeChange) {
+        let is_settled = |&(id, _): &(CommandId, bool), entry: &mut Entry| {
+            let mut signers = entry.cancel.iter().map(|cancel| cancel.by).chain([id.issuer()]);
+            change.claimant().is_some() && signers.any(|unit| unit == change.unit)
+        };
+        for ((id, _), entry) in Vec::from_iter(self.state.forgeries.withheld.extract_if(.., is_settled)) {
+            if is_genuine(self.incident, id, &entry, self.replica.commands().get(&id)) && !self.withholds(id, &entry) {
+                self.merge_entry(id, &entry, None);
+            }
+        }
+    }
+
+    fn is_by_suspect(&self, id: CommandId, entry: &Entry) -> bool {
         let body =
             entry.body.iter().map(|it| (Statement::of_command(id, &entry.header, it), id.issuer(), it.signature));
         let cancel = entry.cancel.iter().map(|it| (Statement::Cancel(id, &entry.header), it.by, it.signature));

@@ -83,6 +83,29 @@ fn what_a_stolen_post_retired_revoked_or_replaced_comes_back_while_it_runs_on() 
 }
 
 #[test]
+fn a_deed_s_age_is_within_its_bounds_through_an_outage() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    for name in ["First", "Second", "Third", "Fourth"] {
+        cluster.run_for(MINUTE);
+        cluster.call("ic", enrolment(newcomer(name, CREW))).unwrap();
+        cluster.run_for(MINUTE);
+        match name {
+            "First" => _ = cluster.cut("ic2"),
+            "Third" => cluster.heal(),
+            _ => {}
+        }
+    }
+    let list = deeds(&mut cluster, "ic2", "ic", 0).deeds;
+    let made = [("First", 7), ("Second", 5), ("Third", 3), ("Fourth", 1)].map(|(name, minutes)| {
+        let deed = list.iter().find(|deed| deed.what.ends_with(name)).unwrap();
+        assert!((deed.min_age_ms..=deed.age_ms.unwrap()).contains(&(minutes * 60_000 + 500)), "{list:#?}");
+        deed
+    });
+    let is_sure = Vec::from_iter(made.windows(2).map(|pair| pair[0].is_surely_before(pair[1])));
+    assert_eq!(is_sure, [true, false, true], "{list:#?}");
+}
+
+#[test]
 fn a_revoked_post_is_shut_out_with_any_key_that_it_has_made_unseen() {
     let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
     let stolen = cluster.authority().credentials(cluster.id("ic2"));
@@ -96,7 +119,9 @@ fn a_revoked_post_is_shut_out_with_any_key_that_it_has_made_unseen() {
     revoke_post(&mut cluster, "ic", &list, |_| true);
     cluster.run_for(MINUTE);
     assert!(!gets_in(&mut cluster, impostor, "d1"));
-    assert!(cluster.at("ic2").status().links.iter().all(|link| !link.up));
+    // A spare link shows as up for longer than that.
+    let links = cluster.at("ic2").status().links;
+    assert!(links.iter().all(|link| link.silent_ms.is_none_or(|ms| ms > 55_000)), "{links:?}");
 
     cluster.start(STRIKE, StartDisk::Kept);
     cluster.start_new("ic2", &cluster.authority().replace_post(stolen.node, 7, None).to_text());

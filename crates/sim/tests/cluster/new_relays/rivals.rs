@@ -95,3 +95,24 @@ fn a_post_takes_no_order_from_a_rival_that_the_other_post_has_replaced_meanwhile
     cluster.run_for(MINUTE);
     assert_eq!(["ic", "ic2"].map(|post| cluster.at(post).standing().contains(&forged)), [false, true]);
 }
+
+#[test]
+fn a_post_s_list_is_partial_until_it_has_the_orders_of_a_relay_that_it_doubted() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    cluster.partition([&["ic"], &["ic2", "d1"]]);
+    let [key, _] = ["ic2", "ic"].map(|post| key_from(&mut cluster, post, new_relay(STRIKE, post == "ic", None)));
+    cluster.heal();
+    cluster.start_new(STRIKE, &key);
+    cluster.run_for(15 * SECOND);
+    let order = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.expect("its division has it", |cluster| cluster.at("d1").standing().contains(&order));
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.expect("the post has it", |cluster| {
+        let Ok(Reply::Commands(list)) = cluster.call("ic", Request::Commands(CommandsQuery::default())) else {
+            return false;
+        };
+        let has_it = list.commands.iter().any(|command| command.id == order);
+        assert!(has_it || list.stale || list.partial.is_some());
+        has_it
+    });
+}
