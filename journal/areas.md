@@ -24,6 +24,22 @@ those who have said `outside` out at the end.
 That word is a set which only grows, but it describes a moment. Three things end it at a reader: the device's receipt, its silence, and its return. The last was not in the first sketch. Presence is passed on at once, while a late receipt was
 gathered for some ticks at each unit, so a radio that had walked in behind a ridge could have shown as outside on its return. Receipts of areas are now never gathered, and one who returns stays pending until a later position shows it outside.
 
+After the expiry no receipt can follow a return, so that wait of 60 s cleared radios which had been inside and never had the order. A radio now says once more, as it sees the order expire, that it is still outside. Only that word counts from 60 s later.
+
+Any other code that waits for every bound radio's receipt must count `outside` too. A moved crew did not, and stayed in its old division for good. `--audiences` seed 498 found it.
+
+## Time
+One simulated division, `1x40x5x10`, with every device reporting. Figures are p99 in ms, of five orders of each kind before and two after. Other changes landed between the two runs.
+
+| Order | applied, before | confirmed, before | applied, after | confirmed, after |
+| --- | ---: | ---: | ---: | ---: |
+| everyone | 485 | 984 | 427 | 899 |
+| an area with 2% of the devices | 618 | 1,513 | 605 | 997 |
+| an area with 30% | 574 | 2,134 | 669 | 1,149 |
+| a list of 30 crews | 579 | 1,095 | 704 | 1,097 |
+
+An area's edge cuts through crews, so its receipts never join into long runs, and a frame held only 40 runs. `DenseReceipts` takes about a byte for each. No such order has been timed among 40,000 devices.
+
 ## What a radio does without a fix
 The rule binds any device with no fix from the last minute, and a start has none. So every restart would have evacuated its holder, however far away. One that had said `outside` now waits 10 s. The first version failed its own test, as that
 receipt was saved lazily and the restart lost it. It is now saved at once, but sent before that.

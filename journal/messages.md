@@ -29,3 +29,9 @@ A separate message would have let "Road is cut" stand beside a later "accepted".
 ## Crew-mates' positions
 Pushing them to every device would cost air on 40,000 links, most of which have no one looking, and would change the timing of every incident. So a device asks its crew when a client reads, at most every 8 s, and the read waits for the answer.
 A subscription was weighed. It saves a byte for each answer, and needs state and a timeout at the crew.
+
+Watching nine crew-mates all the time took a device's link from 227 B/s to 305 with a question every 5 s, and to 277 with one every 8 s.
+
+## Off shift is not built
+It can't be a capability, as a radio on an empty disk would then write over its real ones. Telemetry's newest values end with each start. The best sketch is a memo with no words, which stays open while its device is off shift and names the starts whose words it
+replaces. If two words are in no known order, on shift wins, so that the holder is looked for.
