@@ -42,5 +42,8 @@ Each has its own. These runs drew `deputy,add_unit,move_unit,retire`, and the la
 | 11001 to 11400 | with 1220 to 1225 | 5, of which 3 came with the fix of 1220 | 2 |
 | 12001 to 12500 | with 1226 to 1229 | 2 | 3 |
 
+With `replace_relay` too, about 240 seeds from 13001 gave three that the checker calls wrong ([1232](1232-checker-fails-three-right-runs.md)), and three that were late with no bad link.
+[1231](1231-unit-does-not-dial-its-only-way.md) has the late ones that were traced. Needless repeats (5385, 12253, 13085), a late mayday (13231), and 5292, 11004, 11353 and 12027 were not.
+
 ## Test
 Each bug names its own, and every third seed of the swarm now draws all five kinds.
