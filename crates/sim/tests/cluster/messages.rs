@@ -181,3 +181,54 @@ fn a_reason_goes_with_its_answer_and_outlives_a_lost_disk() {
     }
     assert_eq!(cluster.at(DEVICE).refusal(because(Answer::Unable, Some(&"x".repeat(201)))), ErrorCode::TooLarge);
 }
+
+fn set_duty(cluster: &mut Cluster, on: bool) {
+    cluster.call(DEVICE, Request::SetDuty(echelon_api::Duty { on })).unwrap();
+}
+
+#[track_caller]
+fn assert_off_shift_after(cluster: &mut Cluster, span: echelon_sim::Micros, is_off: bool) {
+    cluster.run_for(span);
+    let Ok(Reply::Roster(roster)) = cluster.call("ic", Request::Roster(Default::default())) else { panic!() };
+    let marked = Vec::from_iter(roster.members.iter().filter(|it| it.off_shift).map(|it| &*it.device));
+    assert_eq!((marked, cluster.at(DEVICE).status().off_shift), (Vec::from_iter(is_off.then_some(DEVICE)), is_off));
+}
+
+#[test]
+fn off_shift_is_awaited_and_marked_through_a_move_lost_disks_and_hours() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    [false, true, false].into_iter().for_each(|on| set_duty(&mut cluster, on));
+    assert_off_shift_after(&mut cluster, 10 * SECOND, true);
+    cluster.walk(DEVICE, "d1-s1-c2");
+    cluster.call(DEVICE, place("d1-s1-c2")).unwrap();
+    assert_off_shift_after(&mut cluster, HOUR + 5 * MINUTE, true);
+    [DEVICE, "ic"].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+    assert_off_shift_after(&mut cluster, 2 * MINUTE, true);
+
+    cluster.kill(DEVICE);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.run_for(20 * SECOND);
+    let roll_call = cluster.at("ic").roll_call(&id);
+    assert_eq!([roll_call.pending, roll_call.off_shift], [[DEVICE]; 2]);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &id);
+    set_duty(&mut cluster, true);
+    assert_off_shift_after(&mut cluster, 10 * SECOND, false);
+    assert_eq!(texts(&mut cluster, "ic").len(), 0);
+}
+
+#[test]
+fn on_shift_holds_over_an_earlier_word_that_a_lost_disk_never_knew() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    set_duty(&mut cluster, false);
+    assert_off_shift_after(&mut cluster, 10 * SECOND, true);
+    let old_disk = cluster.snapshot(DEVICE);
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    set_duty(&mut cluster, true);
+    cluster.heal();
+    assert_off_shift_after(&mut cluster, MINUTE, false);
+    assert_off_shift_after(&mut cluster, HOUR + 5 * MINUTE, false);
+    cluster.restart(DEVICE, old_disk);
+    assert_off_shift_after(&mut cluster, MINUTE, false);
+}
