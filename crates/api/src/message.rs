@@ -54,10 +54,3 @@ pub struct Messages {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<crate::Doubt>,
 }
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Duty {
-    /// False for off shift. Such a device still gets orders, and is awaited like any other.
-    pub on: bool,
-}

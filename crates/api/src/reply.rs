@@ -47,7 +47,6 @@ pub enum Reply {
     Deeds(crate::Deeds),
     Preview(crate::Preview),
     Nearest(crate::Nearest),
-    Duty(crate::Duty),
     Said(crate::Message),
     Messages(crate::Messages),
     Message(crate::Message),
@@ -116,8 +115,6 @@ pub struct Status {
     /// Likewise, the capabilities that it has not taken. Setting them settles it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maybe_capabilities: Option<Capabilities>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub off_shift: bool,
     /// What the node can't know of it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<Doubt>,
@@ -214,9 +211,6 @@ pub struct Member {
     pub device: String,
     pub crew: String,
     pub present: bool,
-    /// Only the device and the units above it know.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub off_shift: bool,
     /// For a radio that was enrolled, the code that the ids of its events start with. Its replacement has another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub radio: Option<String>,
@@ -414,9 +408,6 @@ pub struct RollCall {
     /// By name, the reason that came with each last answer that has one.
     #[serde(default)]
     pub reasons: BTreeMap<String, String>,
-    /// Those of `pending` and `left` that are off shift, or with `names` those of every list.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub off_shift: Vec<String>,
     pub pending: Vec<String>,
     pub left: Vec<String>,
     /// For an area: how many of the target's devices say that they are outside it, and are still heard. They are not in `targets`.

@@ -21,8 +21,6 @@ pub enum Request {
     Events(EventsQuery),
     /// `PUT /v1/capabilities`
     SetCapabilities(Capabilities),
-    /// `PUT /v1/duty`
-    SetDuty(crate::Duty),
     /// `PUT /v1/placement`
     Place(Placement),
     /// `GET /v1/roster`

@@ -29,31 +29,9 @@ pub struct Memo {
     pub at: Option<Time>,
     /// Of `to` and its devices, those that have saved it.
     pub received: IdSet,
-    /// If so it is no message: it has no words and no receipts, and stays open for as long as its device is off shift.
-    pub duty: Option<Duty>,
-}
-
-/// A device's word that it is on shift or off.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duty {
-    pub is_on: bool,
-    /// The other starts whose words it replaces. It also replaces its own start's earlier ones.
-    pub after: Vec<Incarnation>,
-}
-
-impl Duty {
-    pub const STARTS_MAX: usize = 32;
 }
 
 impl Memo {
-    /// Both are one device's words of its duty.
-    pub fn replaces(&self, other: &Self) -> bool {
-        match self.id.start == other.id.start {
-            true => self.id.number > other.id.number,
-            false => self.duty.as_ref().is_some_and(|duty| duty.after.contains(&other.id.start)),
-        }
-    }
-
     /// Whether each device of its unit gets it.
     pub fn is_for_devices(&self, tree: &Topology) -> bool {
         tree.is_device(self.id.from) && tree.tier(self.to) >= Tier::Strike

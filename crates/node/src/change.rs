@@ -40,8 +40,6 @@ pub enum Change {
     Maydays,
     /// A memo, or one of its receipts.
     Memos,
-    /// A device may have gone off shift, or come on.
-    Duty,
 
     // From the replicator, of commands.
     /// Any part of one is new here, or it has expired.

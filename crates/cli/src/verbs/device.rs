@@ -160,18 +160,3 @@ pub fn capabilities(args: CapabilitiesArgs) -> Result<()> {
         list => line(format_args!("Saved: {list}")),
     })
 }
-
-#[derive(clap::Args)]
-pub struct DutyArgs {
-    /// Whether its holder is on shift
-    #[arg(value_parser = ["on", "off"])]
-    shift: String,
-    #[command(flatten)]
-    node: NamedNode,
-}
-
-pub fn duty(args: DutyArgs) -> Result<()> {
-    let session = SessionArgs::from(args.node).open()?;
-    let saved = call!(session, Request::SetDuty(echelon_api::Duty { on: args.shift == "on" }) => Duty)?;
-    session.show(&saved, |_| line(format_args!("Saved: {} shift. Orders reach it either way.", args.shift)))
-}

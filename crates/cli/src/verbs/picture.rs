@@ -120,8 +120,7 @@ pub fn roster(args: UnitArgs) -> Result<()> {
         let roster = body_of!(Roster)(reply);
         let rows = roster.members.iter().map(|member| {
             let (kind, capabilities) = (member.kind.clone().unwrap_or_default(), pairs(&member.capabilities));
-            let present = yes_or_no(member.present) + if member.off_shift { ", off shift" } else { "" };
-[member.device.clone(), member.crew.clone(), present, kind, capabilities]
+            [member.device.clone(), member.crew.clone(), yes_or_no(member.present), kind, capabilities]
         });
         table(["DEVICE", "CREW", "PRESENT", "KIND", "CAPABILITIES"], rows)?;
         let present = roster.members.iter().filter(|member| member.present).count();

@@ -27,7 +27,7 @@ export function devicePage(contact) {
     return h("article.card.message", { key: message.id }, title, messages.lines(message));
   };
   return () => {
-    const { node, parent, revoked, off_shift } = contact.status;
+    const { node, parent, revoked } = contact.status;
     const bar = h(
       "header.bar",
       {},
@@ -40,7 +40,6 @@ export function devicePage(contact) {
       contact.warnings("Orders and cancellations may not be reaching you. What you send goes when contact returns."),
       !contact.isLost && strangeCrew(contact.status),
       !contact.isLost && whichCrew(contact.status),
-      off_shift && banner("warn", "You are off shift", "Orders still reach you. ", dutyButton(true)),
       contact.status.maybe_capabilities &&
         banner("warn", "Check your capabilities", "Your radio can't tell which were set last. Set them again."),
     );
@@ -51,7 +50,6 @@ export function devicePage(contact) {
       messages.sendButton(""),
       messages.all.map(messageCard),
       mates.view(),
-      !off_shift && !revoked && h("p", {}, dutyButton(false)),
       h("details", {}, h("summary", {}, "Radio links"), contact.links(), button("small", "Sign out", askToSignOut)),
     );
     const calls = maydays.view((id) => orders.tellsOfClearing(id));
@@ -93,13 +91,6 @@ function whichCrew({ parent, maybe_crew: other }) {
   const choices = [parent, other].flatMap((crew) => [" ", button("", [quoted(crew), "…"], () => askToJoin(crew))]);
   const doubt = "Your radio can't tell which of two moves came last. Ask your crew boss, then choose.";
   return banner("warn", "Which crew are you with?", doubt, ...choices);
-}
-
-/** @param {boolean} on */
-function dutyButton(on) {
-  const deed = on ? "Go on shift" : "Go off shift";
-  const body = () => [heading(`${deed}?`), h("p", {}, "Rosters and roll calls show it. You get orders either way.")];
-  return button("small", `${deed}…`, () => ask({ body, yes: () => deed, act: () => put("/v1/duty", { on }) }));
 }
 
 /** @param {string} crew */

@@ -29,7 +29,6 @@ const PARTS = {
 
 /** The lists that are shown only if someone is in them. */
 const RARE_PARTS = {
-  off_shift: "Of the missing, off shift",
   outside: "Outside the area, by their own fixes",
   released: "Radio revoked",
   shown_unsaved: "Shown on a radio whose disk failed, and not confirmed",
@@ -81,9 +80,6 @@ const sorted = remembered((/** @type {RollCall} */ call) => {
   const { released = [], shown_unsaved = [], maybe_left = [], maybe_targets = [] } = call;
   const remarks = new Map(shown_unsaved.map((name) => [name, "Shown, but its disk failed"]));
   for (const radio of released) remarks.set(radio.device, `Revoked: ${fate(call, radio)}`);
-  const offShift = new Set(call.off_shift);
-  const off_shift = call.pending.filter((name) => offShift.has(name));
-  for (const name of off_shift) remarks.set(name, remarks.get(name) ?? "Off shift");
   const answered = new Set(call.unable.concat(call.accepted_names ?? []));
   /** @type {Record<Part, string[] | undefined>} */
   const lists = {
@@ -92,7 +88,6 @@ const sorted = remembered((/** @type {RollCall} */ call) => {
     silent: call.applied_names?.filter((name) => !answered.has(name)),
     accepted: call.accepted_names,
     left: call.left.filter((name) => !remarks.has(name)),
-    off_shift,
     released: released.map(({ device }) => device),
     outside: call.outside_names,
     shown_unsaved,

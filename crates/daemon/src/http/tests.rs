@@ -111,7 +111,6 @@ async fn every_request_survives_the_trip() {
         {"say": {"message": {"to": "ic", "text": id}, "key": "k"}},
         {"messages": {"after": "7", "wait": 2.0}},
         {"message": {"id": id}},
-        {"set_duty": {"on": false}},
         {"revisions": {}},
         {"record": {"device": id, "from": "2027-08-14T08:30+02:00", "after": "7"}},
         {"enrol": {"device": {"device": id, "replace": true}, "key": "k"}},

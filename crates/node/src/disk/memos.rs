@@ -1,6 +1,6 @@
 //! The rows of memos: each one by its id, their log, and which are open. A start reads only those.
 
-use echelon_crdt::{Duty, IdSet, Memo, MemoId};
+use echelon_crdt::{IdSet, Memo, MemoId};
 use echelon_incident::layout::layouts;
 use echelon_incident::{NodeId, Topology};
 
@@ -11,8 +11,7 @@ use crate::{Disk, DiskError, Write};
 
 layouts! { Stored:
     struct MemoId { from: NodeId, start: [u8; 4], number: u32 }
-    struct Memo { id: MemoId, to: NodeId, text: String, at: Option<i64>, received: IdSet, duty: Option<Duty> }
-    struct Duty { is_on: bool, after: Vec<[u8; 4]> }
+    struct Memo { id: MemoId, to: NodeId, text: String, at: Option<i64>, received: IdSet }
     struct LogPoint { count: u32, chain: u64 }
     struct Filed { memo: Memo, point: LogPoint, start: [u8; 4], since: i64, is_shown: bool, is_closed: bool }
 }
@@ -60,7 +59,6 @@ pub fn read_memos(disk: &dyn Disk, tree: &Topology) -> Result<Memos, DiskError> 
         // A salvage may have lost it.
         let filed = get::<Filed>(disk, &MemoRow::Whole.key(id))?.filter(|it| it.memo.id == id && is_sound(tree, it));
         memos.open.extend(filed.map(|filed| (id, Filed { memo: Memo { at: None, ..filed.memo }, ..filed })));
-        memos.review_duty(id.from);
     }
     memos.end = memos.open.values().map(|filed| filed.point).max_by_key(|point| point.count).unwrap_or_default();
     Table::MemoLog.scan(disk, &Table::MemoLog.nth(memos.end.count.into()), |point, _| {

@@ -44,7 +44,6 @@ pub struct Memos {
     pub end: LogPoint,
     /// How many this start has sent.
     pub sent: u32,
-    pub off_shift: IdSet,
 }
 
 impl Memos {
@@ -56,27 +55,9 @@ impl Memos {
         self.open.range(MemoId::all_of(from)).map(|(_, filed)| filed)
     }
 
-    pub fn duties_of(&self, device: NodeId) -> impl Iterator<Item = &Memo> {
-        self.open_of(device).map(|filed| &filed.memo).filter(|memo| memo.duty.is_some())
-    }
-
-    pub fn is_replaced(&self, duty: &Memo) -> bool {
-        self.duties_of(duty.id.from).any(|other| other.replaces(duty))
-    }
-
-    /// After a lost disk, two words may be in no known order. The device is then on shift, so that it is looked for.
-    pub fn review_duty(&mut self, device: NodeId) {
-        let last_words = self.duties_of(device).filter(|memo| !self.is_replaced(memo));
-        if last_words.flat_map(|memo| &memo.duty).map(|duty| duty.is_on).max() == Some(false) {
-            self.off_shift.insert(device.0);
-        } else if self.off_shift.contains(device.0) {
-            self.off_shift = self.off_shift.minus(&IdSet::of(device.0));
-        }
-    }
-
     /// Puts an open one at the end of the log, unless it is in it. Returns its count if so.
     pub fn log(&mut self, id: MemoId) -> Option<u32> {
-        let filed = self.open.get_mut(&id).filter(|filed| filed.point.count == 0 && filed.memo.duty.is_none())?;
+        let filed = self.open.get_mut(&id).filter(|filed| filed.point.count == 0)?;
         self.end = LogPoint { count: self.end.count.saturating_add(1), chain: fingerprint(&(self.end.chain, id)) };
         filed.point = self.end;
         self.unsaved.insert(self.end.count, id);

@@ -23,13 +23,12 @@ const URGENT_MAX: usize = 4;
 
 /// A device speaks only for itself.
 pub fn memo_item(replica: &Replica, now: Time, id: MemoId) -> Option<Item> {
-    let Memo { to, text, at, duty, .. } = &replica.memos.open.get(&id)?.memo;
+    let Memo { to, text, at, .. } = &replica.memos.open.get(&id)?.memo;
     (!replica.is_of_device() || replica.speaks_for(id.from)).then(|| Item::Memo {
         id,
         to: *to,
         text: text.clone(),
         age: at.map(|at| Age::at_least(now - at)),
-        duty: duty.clone(),
     })
 }
 
@@ -69,15 +68,10 @@ impl Replicating<'_> {
         };
         let (memo, recent) = (filed.memo.clone(), self.now - URGENT_FOR);
         let is_in_flood = memos.open_of(id.from).filter(|other| other.since > recent).count() >= URGENT_MAX;
-        let class = match memo.at > Some(recent) && !is_in_flood {
-            true if memo.duty.is_some() => Class::Roster,
-            true => Class::Urgent,
-            false => Class::Repair,
-        };
+        let class = if memo.at > Some(recent) && !is_in_flood { Class::Urgent } else { Class::Repair };
         self.replica.memos.leaving.remove(&id);
         self.replica.memos.open.insert(id, filed);
         self.log_memo(id);
-        self.review_duty(&memo);
         self.ask_name(id.from, source);
         self.answer_source(source, Key::Memo(id), false);
         if class == Class::Urgent {
@@ -99,11 +93,11 @@ impl Replicating<'_> {
         let (point, was_shown) = earlier.as_ref().map_or((LogPoint::default(), false), |it| (it.point, it.is_shown));
         memo.received = earlier.map(|it| it.memo.received).unwrap_or_default();
         Filed {
-            is_shown: memo.duty.is_none() && (is_shown || was_shown),
             memo,
             point,
             start: self.incarnation,
             since: self.now,
+            is_shown: is_shown || was_shown,
             is_closed: false,
         }
     }
@@ -163,26 +157,7 @@ impl Replicating<'_> {
         let filed = self.replica.memos.open.remove(&id)?;
         self.replica.memos.leaving.insert(id, Filed { is_closed, ..filed.clone() });
         [MemoRow::Whole, MemoRow::Open].into_iter().for_each(|row| self.saver.mark(self.now, Row::Memo(id, row)));
-        self.review_duty(&filed.memo);
         Some(filed.memo)
-    }
-
-    fn review_duty(&mut self, memo: &Memo) {
-        if memo.duty.is_some() {
-            self.replica.memos.review_duty(memo.id.from);
-            self.changes.push_back(Change::Duty);
-        }
-    }
-
-    /// Word that a device is off shift is closed a review before any that outweighs it, so that it never comes back.
-    fn is_duty_spent(&self, memo: &Memo, shut_out: &IdSet) -> bool {
-        let (memos, device) = (&self.replica.memos, memo.id.from);
-        let is_off = |memo: &Memo| memo.duty.as_ref().is_some_and(|duty| !duty.is_on);
-        let replaces_any = || memos.duties_of(device).any(|other| memo.replaces(other));
-        match memos.off_shift.contains(device.0) {
-            true => shut_out.contains(device.0) || (memos.is_replaced(memo) && !replaces_any()),
-            false => is_off(memo) || !memos.duties_of(device).any(is_off),
-        }
     }
 
     /// At every tick.
@@ -191,12 +166,6 @@ impl Replicating<'_> {
             return;
         }
         self.state.memos_review_at = self.now + REVIEW_PERIOD;
-        if self.is_acting_post() && !self.replica.memos.open.is_empty() {
-            let shut_out = &self.replica.amendments.shut_out();
-            let old = self.replica.memos.open.values().filter(|it| it.memo.duty.is_some() && self.now - it.since >= HOUR);
-            let spent = Vec::from_iter(old.filter(|it| self.is_duty_spent(&it.memo, shut_out)).map(|it| it.memo.id));
-            spent.into_iter().for_each(|id| self.close_memo(id, None));
-        }
         for id in Vec::from_iter(self.replica.memos.open.keys().copied()) {
             let Filed { memo, since, point, .. } = &self.replica.memos.open[&id];
             let [is_old, is_overdue] = OPEN_FOR.map(|span| self.now - since >= span);
@@ -204,9 +173,9 @@ impl Replicating<'_> {
                 memo.received.contains(memo.to.0) && self.replica.yet_to_receive(memo).is_none_or(|it| it.is_empty())
             };
             // The last start may have stopped between any two of its fsyncs.
-            if point.count == 0 && memo.duty.is_none() {
+            if point.count == 0 {
                 self.log_memo(id);
-            } else if self.is_acting_post() && memo.duty.is_none() && (is_overdue || (is_old && has_reached_all())) {
+            } else if self.is_acting_post() && (is_overdue || (is_old && has_reached_all())) {
                 self.close_memo(id, None);
             } else if is_old
                 && self.peers.is_level_with_upstream()

@@ -101,9 +101,9 @@ impl Replicating<'_> {
                 }
             }
             Item::Verdict(verdict) => self.receive_verdict(peer, verdict),
-            Item::Memo { id, to, text, age, duty } => {
+            Item::Memo { id, to, text, age } => {
                 let at = age.map(|age| built_at - age.span());
-                self.merge_memo(echelon_crdt::Memo { id, to, text, at, received: Default::default(), duty }, source);
+                self.merge_memo(echelon_crdt::Memo { id, to, text, at, received: Default::default() }, source);
             }
             Item::MemoReceipts(id, nodes) => self.merge_memo_receipts(id, &nodes, source),
             Item::MemoClosed(id) => self.close_memo(id, source),

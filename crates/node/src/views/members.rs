@@ -37,7 +37,6 @@ impl Rows for RosterRows {
                 crew,
                 present,
                 radio,
-                off_shift: view.replica.memos.off_shift.contains(device.0),
                 kind: None,
                 capabilities,
                 doubts: Vec::from_iter(card.past.maybe_set.map(|other| view.doubt_of_capabilities(&other))),

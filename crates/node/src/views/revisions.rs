@@ -33,7 +33,6 @@ impl Revising {
             Change::Link | Change::Clashes | Change::Upstream(_) | Change::Side(_) => &mut [status],
             Change::Card | Change::Presence => &mut [roster, maydays],
             Change::Memos => &mut [messages],
-            Change::Duty => &mut [status, roster, roll_calls],
             Change::Readings => &mut [readings],
             // A team-mate's mayday is no event of a device's, and a client that knows no `maydays` part goes by `commands`.
             Change::Maydays => &mut [events, commands, maydays],

@@ -157,13 +157,10 @@ impl View<'_> {
         let (stale, unheard) = self.staleness_of_order(id, entry);
         let (released, reasons) = (self.show_released(id, &roll), self.reasons(id, &roll));
         let partial = self.sight_of_roll_call(id, entry);
-        let named = if query.names == Some(true) { [&roll.targets, &roll.outside] } else { [&roll.pending, &roll.left] };
-        let off_shift = &self.replica.memos.off_shift;
         let next = digest(fingerprint(&(
             &roll,
             &released,
             &reasons,
-            off_shift.intersection(&roll.targets),
             command.state,
             &command.doubts,
             stale,
@@ -184,7 +181,6 @@ impl View<'_> {
             accepted: roll.accepted.len(),
             unable: Vec::new(),
             reasons,
-            off_shift: self.sorted_names(&off_shift.intersection(&IdSet::union(named))),
             pending: Vec::new(),
             left: Vec::new(),
             outside: entry.area().map(|_| roll.outside.len()),

@@ -87,7 +87,6 @@ impl View<'_> {
                 .collect(),
             clashes: clashes.into_iter().collect(),
             revoked: self.is_revoked(),
-            off_shift: self.replica.memos.off_shift.contains(self.me.0),
             cannot_save: self.saver.cannot_save,
             unheard: self.unheard(self.me),
             stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),

@@ -434,7 +434,6 @@ pub enum Item {
         #[serde(with = "crate::coding::text::packed")]
         text: String,
         age: Option<Age>,
-        duty: Option<echelon_crdt::Duty>,
     },
     MemoReceipts(echelon_crdt::MemoId, IdSet),
     MemoClosed(echelon_crdt::MemoId),

@@ -72,9 +72,7 @@ impl Item {
             Self::Mayday { id, background, .. } => {
                 id.fits(tree) && background.maybe_cleared_by.is_none_or(|unit| tree.is_unit(unit))
             }
-            Self::Memo { id, to, text, duty, .. } => {
-let may_be_duty = |it: &echelon_crdt::Duty| tree.is_device(id.from) && it.after.len() <= echelon_crdt::Duty::STARTS_MAX;
- duty.iter().all(may_be_duty) &&
+            Self::Memo { id, to, text, .. } => {
                 tree.has(id.from) && tree.is_unit(*to) && text.len() <= MESSAGE_BYTES_MAX
             }
             Self::MemoReceipts(_, nodes) => tree.are_nodes(nodes),

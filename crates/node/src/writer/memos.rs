@@ -1,8 +1,7 @@
 //! Checks a client's message, and adds it to a draft.
 
-use echelon_api::{ApiError, ErrorCode, MESSAGE_BYTES_MAX, Message, NewMessage, Reply};
-use echelon_crdt::{Duty, IdSet, Memo, MemoId};
-use echelon_incident::NodeId;
+use echelon_api::{ApiError, ErrorCode, MESSAGE_BYTES_MAX, Message, NewMessage};
+use echelon_crdt::{IdSet, Memo, MemoId};
 
 use super::{Draft, Drafting};
 use crate::client::{Outcome, bad_request, check_length};
@@ -23,20 +22,6 @@ impl Drafting<'_> {
             let refusal = format!("{} is not a unit above {}; {advice}", message.to, self.name(self.me));
             return Err(ApiError::new(ErrorCode::Forbidden, refusal));
         }
-        Ok(self.show_memo(&self.add_memo(draft, to, &message.text, None)?))
-    }
-
-    pub(super) fn draft_duty(&self, draft: &mut Draft, duty: echelon_api::Duty) -> Outcome<Reply> {
-        self.require_device("goes off shift")?;
-        let mut after = Vec::from_iter(self.replica.memos.duties_of(self.me).map(|memo| memo.id.start));
-        after.dedup();
-        after.truncate(Duty::STARTS_MAX);
-        let top = self.replica.units_above().last().unwrap_or_default();
-        self.add_memo(draft, top, "", Some(Duty { is_on: duty.on, after }))?;
-        Ok(Reply::Duty(duty))
-    }
-
-    fn add_memo(&self, draft: &mut Draft, to: NodeId, text: &str, duty: Option<Duty>) -> Outcome<Memo> {
         let drafted = draft.own.effects.iter().filter(|effect| matches!(effect, Effect::Memo(_))).count();
         if self.replica.memos.open_of(self.me).count() + drafted >= OPEN_MEMOS_MAX {
             let refusal = format!(
@@ -47,11 +32,12 @@ impl Drafting<'_> {
         }
         let id =
             MemoId { from: self.me, start: self.incarnation, number: self.replica.memos.sent + 1 + drafted as u32 };
-        let memo = Memo { id, to, text: text.to_owned(), at: Some(self.now), received: IdSet::default(), duty };
+        let memo = Memo { id, to, text: message.text.clone(), at: Some(self.now), received: IdSet::default() };
         let (point, start, since) = (LogPoint::default(), self.incarnation, self.now);
-        let filed = Filed { memo: memo.clone(), point, start, since, is_shown: memo.duty.is_none(), is_closed: false };
+        let filed = Filed { memo, point, start, since, is_shown: true, is_closed: false };
+        let reply = self.show_memo(&filed.memo);
         draft.own.writes.extend(put_memo(&filed));
         draft.own.effects.push(Effect::Memo(filed.memo));
-        Ok(memo)
+        Ok(reply)
     }
 }

@@ -68,7 +68,6 @@ impl Drafting<'_> {
             Request::Ban(ban) => self.draft_ban(draft, ban).map(Reply::Banned),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer).map(Reply::Answered),
-            Request::SetDuty(duty) => self.draft_duty(draft, *duty),
             Request::Say { message, .. } => self.draft_memo(draft, message).map(Reply::Said),
             Request::ClearMayday { id, clearing, .. } => {
                 self.draft_clearing(draft, id, &clearing.text).map(Reply::Cleared)
