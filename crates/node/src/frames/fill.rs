@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Action, IdSet, MILLISECOND, Receipts, SECOND, Time};
+use echelon_crdt::{Action, Entry, IdSet, MILLISECOND, Receipts, SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Grant};
 
@@ -44,14 +44,16 @@ impl Exchange {
     }
 
     /// No one waits for a header until an order follows it, nor for a unit's copy of an old order, unless it is
-    /// more than a notice and someone on its side lacks it.
+    /// more than a notice and someone on its side lacks it. Nor may copies of a new notice hold up a unit's comparison.
     fn is_order_awaited(&self, replica: &Replica, now: Time) -> bool {
+        let is_behind = self.resync.is_answering();
+        let is_notice = |entry: &Entry| entry.standing().is_some_and(|body| body.action == Action::Notice);
         self.outbox.has_any(Class::Orders, |key| match key {
             Key::Command(_, Part::Header) => false,
             Key::Command(id, Part::Body)
                 if !self.interest.is_device()
                     && let Some(entry) = replica.commands().get(&id)
-                    && entry.issued.time() < now - NOTICE_AWAITED_FOR =>
+                    && (entry.issued.time() < now - NOTICE_AWAITED_FOR || (is_behind && is_notice(entry))) =>
             {
                 let is_lacked = || {
                     let target = entry.header.target;
