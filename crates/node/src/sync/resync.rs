@@ -115,11 +115,16 @@ impl Replicating<'_> {
         };
         let estimate = self.endpoint.session(id).map(|session| session.estimate());
         let has_backlog = [Class::Repair, Class::Archive].into_iter().any(|class| exchange.outbox.has_waiting(class));
+        let has_word_waiting =
+            self.progress.gathered && exchange.ours.1.attachment.as_ref().is_some_and(|side| !side.has_given_all);
         let conditions = Conditions {
             readiness: exchange.advert().map(|advert| advert.readiness).unwrap_or_default(),
             round_trip: estimate.and_then(|estimate| estimate.round_trip()).unwrap_or(0),
             is_side_changing: self.route.is_stale,
-            is_busy: has_backlog || exchange.is_on_busy_net() || estimate.is_some_and(|estimate| estimate.is_lossy()),
+            is_busy: has_backlog
+                || has_word_waiting
+                || exchange.is_on_busy_net()
+                || estimate.is_some_and(|estimate| estimate.is_lossy()),
             is_gathering,
             reaches_post,
         };

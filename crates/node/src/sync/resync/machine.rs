@@ -208,7 +208,7 @@ impl Resync {
         }
         let Some(round) = &mut self.round else { return steps };
         // The rest of a round can take long, and commands and the roster must not wait for it.
-        if self.is_wider && round.is_level() && !conditions.is_side_changing {
+        if self.is_wider && self.is_level && !conditions.is_side_changing {
             self.is_wider = false;
             round.compare_picture_again();
         }
@@ -241,10 +241,10 @@ impl Resync {
     }
 
     fn begin(&mut self, now: Time, upstream: &impl Upstream) {
-        let split = std::mem::take(&mut self.urgent) && !self.is_level;
+        let split = std::mem::take(&mut self.urgent) && !self.is_current;
         (self.due, self.is_wider, self.owes_tracks) = (None, false, upstream.is_being_introduced());
         let sections = sections_where(|rules| !(self.owes_tracks && rules.waits_for_introductions));
-        self.round = Some(Round::new(now, sections, split));
+        self.round = Some(Round::new(now, sections, split, split && self.period == Period::NONE));
     }
 
     /// While the link is not current: a record has not been pushed, so the roster must be compared after this moment.

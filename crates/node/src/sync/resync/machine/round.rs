@@ -9,7 +9,7 @@ use super::marks::Proof;
 use super::{Conditions, Difference, Lack, Upstream};
 use crate::peer::Key;
 use crate::sync::probe::{Probe, mark_of, probes_max, within};
-use crate::sync::resync::sections::{rules, sections_where};
+use crate::sync::resync::sections::sections_where;
 use crate::sync::shared::Record;
 use crate::wire::{Section, Verdict};
 
@@ -23,7 +23,7 @@ struct Unasked {
     end: u64,
     /// Whether to split it at once, because it is known or likely to differ.
     split: bool,
-    /// Whether nearly all the ranges beside it differ too.
+    /// Whether most of it is likely to differ.
     is_dense: bool,
 }
 
@@ -61,8 +61,14 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub fn new(now: Time, sections: impl Iterator<Item = Section>, split: bool) -> Self {
-        let unasked = sections.map(|section| Unasked::new(section, &EVERYTHING, split)).collect();
+    /// With `is_dense`, it spends bytes to save a round trip.
+    pub fn new(now: Time, sections: impl Iterator<Item = Section>, split: bool, is_dense: bool) -> Self {
+        let unasked = sections
+            .map(|section| Unasked {
+                is_dense: is_dense && section == Section::Orders,
+                ..Unasked::new(section, &EVERYTHING, split)
+            })
+            .collect();
         Self { began_at: now, unasked, ..Self::default() }
     }
 
@@ -95,9 +101,17 @@ impl Round {
     }
 
     pub fn compare_picture_again(&mut self) {
-        self.finished.retain(|&section| !rules(section).makes_level);
-        let again = sections_where(|rules| rules.makes_level).map(|section| Unasked::new(section, &EVERYTHING, false));
-        self.unasked.extend(again);
+        for section in sections_where(|rules| rules.makes_level) {
+            self.finished.retain(|&other| other != section);
+            self.stop_asking(section);
+            self.unasked.insert(Unasked::new(section, &EVERYTHING, true));
+        }
+    }
+
+    fn stop_asking(&mut self, section: Section) {
+        // A question for later cards stays.
+        self.asked.retain(|_, probe| probe.section != section || probe.span().is_empty());
+        self.unasked.retain(|range| range.section != section || range.start == range.end);
     }
 
     pub fn outdate(&mut self, sections: &[Section]) {
@@ -162,8 +176,7 @@ impl Round {
             };
             if (proof.has_failed && !is_asking) || mark == mark_of(&upstream.shared(section, EVERYTHING)) {
                 *proof = Proof::default();
-                self.asked.retain(|_, probe| probe.section != section);
-                self.unasked.retain(|range| range.section != section);
+                self.stop_asking(section);
             } else if !std::mem::replace(&mut proof.has_failed, true) {
                 self.unasked.insert(Unasked::new(section, &EVERYTHING, true));
             }

@@ -349,3 +349,13 @@ fn a_card_that_was_not_pushed_is_found_before_the_link_is_level() {
     assert!(!bench.settle_only(&[Section::Orders]).contains(&Step::Level));
     assert!(bench.settle().contains(&Step::Level) && bench.link.ours == bench.link.theirs);
 }
+
+#[test]
+fn a_side_that_grows_in_a_routine_round_does_not_wait_for_that() {
+    let mut bench = Bench::level();
+    bench.now = PERIOD.end;
+    assert_eq!(bench.tick(), [Step::Began]);
+    bench.link.probes.clear();
+    bench.resync.note(bench.now, Cue::SideGrew);
+    assert!(bench.settle().contains(&Step::Current));
+}
