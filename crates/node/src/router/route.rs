@@ -185,14 +185,6 @@ impl Routing<'_> {
             && peer.exchange.as_ref().is_some_and(|with| !with.resync.awaits_mark())
     }
 
-    /// Whether this neighbour reaches a post by another unit of its own tier. It has then waited to see that way last.
-    fn has_turned_round_ring(&self, id: NodeId) -> bool {
-        let (tree, peer) = (&self.incident.tree, &self.peers[&id]);
-        let next = peer.advert().and_then(|advert| advert.path.iter().rev().nth(1));
-        peer.leads_to_post(tree)
-            && next.is_some_and(|&next| [next, id].map(|it| tree.tier(it)) == [tree.tier(self.me); 2])
-    }
-
     fn review_first_way(&mut self) {
         let level = self
             .peers
@@ -236,8 +228,6 @@ impl Routing<'_> {
                 {
                     0
                 }
-                // Otherwise a ring would turn round at one unit for each wait.
-                (false, _) if best.is_some_and(|best| self.has_turned_round_ring(best.via)) => 0,
                 (false, _) => DETOUR_AFTER.at(period),
                 (true, true) => DETOUR_AFTER_ARRIVAL.at(period),
                 // A device relays for no one, so a wrong turn costs it little.
