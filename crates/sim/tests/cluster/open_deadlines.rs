@@ -136,7 +136,7 @@ fn open_an_order_whose_age_is_held_up_is_no_repeat() {
     assert_in_time("K32", Promise::OnceInOrder, "needlessly", scenario);
 }
 
-/// This deadline is met, with half of it to spare. A run takes minutes, so it has one seed.
+/// This deadline is met, with a quarter of it to spare. A run takes minutes, so it has one seed.
 #[test]
 fn a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute() {
     let tree = Tree::from_shape("2x40x5x10".parse().unwrap());

@@ -3,7 +3,7 @@
 use echelon_incident::NodeId;
 
 use super::early::may_have_ended;
-use super::refill::MANY_CARDS;
+use super::refill::{MANY_CARDS, pass_queued_roster};
 use crate::peer::{Class, Key, Part};
 use crate::sync::Replicating;
 use crate::sync::probe::{ANSWERS_MAX, Probe, mark_of};
@@ -70,6 +70,7 @@ impl Replicating<'_> {
                     exchange.telemetry.put_first(track);
                 }
             }
+            pass_queued_roster(&mut exchange.outbox, &awaited);
             exchange.resync.answer_after(probe.section, awaited, Message::Verdict(verdict));
         }
     }
@@ -88,6 +89,7 @@ impl Replicating<'_> {
             keys.iter().filter(|key| withheld.contains(key)).for_each(|&key| self.repair(id, key));
             let Some(exchange) = self.peers.exchange_mut(id) else { return };
             keys.retain(|&key| exchange.is_pending(key));
+            pass_queued_roster(&mut exchange.outbox, &keys);
             exchange.resync.marks.send_behind(section, keys);
         }
         while let Some(exchange) = self.peers.exchange_mut(id).filter(|with| with.resync.marks.are_waiting())

@@ -7,7 +7,7 @@
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 
-use crate::peer::{Class, Key, Source};
+use crate::peer::{Class, Key, Outbox, Source};
 use crate::period::Timer;
 use crate::replica::Replica;
 use crate::sync::Replicating;
@@ -24,6 +24,17 @@ const NEXT_CARD_WITHIN: Timer = Timer::new(SECOND, 2);
 
 fn has_never_moved(replica: &Replica, device: NodeId) -> bool {
     replica.card(device).crew.version == 0
+}
+
+/// An emptied device shows no standing order until the receipts that a verdict or a mark waits for have crossed.
+pub(super) fn pass_queued_roster(outbox: &mut Outbox, awaited: &[Key]) {
+    if outbox.waiting(Class::Roster).filter(|key| matches!(key, Key::Card(_))).nth(MANY_CARDS).is_some() {
+        for &key in awaited.iter().filter(|key| matches!(key, Key::Receipts(..))) {
+            if outbox.is_waiting(Class::Roster, key) {
+                outbox.mark(Class::Urgent, key);
+            }
+        }
+    }
 }
 
 impl Replicating<'_> {
