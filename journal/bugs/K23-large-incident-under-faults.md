@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # K23: Old positions and missing pictures with 41,000 devices under faults
 
@@ -40,13 +40,13 @@ That run's own record was not read again. In the first of these runs, 24 reads o
 The 66 MiB were not looked into.
 
 ## Fix
-None yet.
+An emptied division [takes its roster in slices](../catching-up-at-once.md) from its teams, and old orders no longer cross three times. In the last row, the last node is current after 43 s, where it took 71.
 
-## What failed
-No change was tried.
+## What is left
+The old positions of the first row, and the 66 MiB, were not measured again.
 
 ## Cost
-None, as nothing has changed.
+The division asks `ic` for the roster 3 s later.
 
 ## Test
-`open_deadlines::open_a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute` is expected to fail. It is the last row.
+`open_deadlines::a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute` is the last row. `bulk::an_emptied_unit_takes_the_roster_from_its_children` counts the bytes.

@@ -72,8 +72,10 @@ The last two gained nothing that we could tell from chance, and are out. About a
 `catching_up::a_card_goes_up_though_the_link_has_faded_the_other_way` tests the first change, and the second has no test of its own.
 
 ## What is left
-A unit whose uplink keeps failing can stay stale for over 60 s on half-duplex links that lose 40%, as each change of upstream starts a comparison
-of about 10 s. Each tier still waits for the one above.
+[All tiers now compare at once](../catching-up-at-once.md). A unit whose uplink keeps failing is current after 43 s on average. It was in time in 60 runs of 60, the slowest by a hair.
+
+With 2 s of delay, a whole incident's restart left some node catching up at 60 s in 2 runs of 24, and missed some deadline in 15. With no loss, this design takes about 44 s there.
+That is 6 s of handshake, 8 for the top link's comparison, 6 for the marks, 8 each for the word to go up and come down, and 8 for a summary or the readings to follow.
 
 ## Cost
 More copies on idle links with a round trip of 600 ms or more. A unit that starts on a detour returns to its parent later. Neither was measured by itself.
@@ -83,9 +85,8 @@ In `catching_up`: `a_start_catches_up_on_a_detour_though_its_parent_keeps_coming
 In the crates: `an_idle_long_link_repeats_all_that_is_on_its_way_in_the_time_of_one_copy` and
 `the_trips_that_one_pause_has_lengthened_are_not_taken_for_the_link_s`. Taking turns and the 48 questions have no test of their own.
 
-Two tests in `open_deadlines` show what is left, and are expected to fail. Each was late in 20 runs of 20:
+`open_deadlines::a_restarted_unit_whose_long_uplink_keeps_failing_is_current_in_a_minute` now passes. One test shows what is left, and is expected to fail:
 
-- `open_a_restarted_unit_whose_long_uplink_keeps_failing_is_current_in_a_minute`.
 - `open_a_whole_incident_on_long_links_settles_in_a_minute_after_a_restart`, which has 2 s of delay. With 600 ms, on half-duplex 9.6 kbps that loses 40%,
   such a restart was late in 2 runs of 3 under a busy load, and in none of 6 under a light one.
 

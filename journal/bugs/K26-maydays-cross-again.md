@@ -24,7 +24,10 @@ acknowledged, and again while a change to it is on its way. In the test, a hundr
 Devices are left out, as a device lets go of a stranger's mayday once it has handed it over.
 
 ## What is left
-A node on an empty disk has to fetch them all, with a signature of 66 B each on the last hop.
+A node on an empty disk has to fetch them all, with a signature of 66 B each on the last hop. An emptied crew now passes them to an emptied device as they come, so that hop is full from the first seconds.
+
+It is then bound by bytes. A mayday takes 98 B there, or 124 at the head of a frame, and half-duplex 9.6 kbps delivered 610 B/s of them. So 60 s carry about 340, and the test's 400 need about 70 s.
+With no framing or acknowledgments they would take 47 s. The signature is what lets the device hand the mayday on if its crew is lost again, so it stays. Longer frames were only weighed: by arithmetic they gain an eighth.
 
 ## Cost
 A set of numbers for each calling start on each link, pruned every ten minutes. In the test, a caller's return with 100 maydays open brought 21,642 B down one link before,

@@ -60,6 +60,11 @@ The table has the most that were absent in twelve reads, for each of two to five
 We concluded that lists would have to be split by distance and not by id. They did not. With the fix's pace, letting a device lag 6 or 10 s more before it leaves the list helped one shape and hurt the other, and half that pace brought absences back.
 Choosing the pace by a unit's own distance from the root was built first. It would also have hurried every crew below a long ring, as while `ic` is dead.
 
+A unit that turned at once to a neighbour that had itself turned round the ring was built too, and reverted. With 20 teams and 300 devices, 2 and 4 devices then showed as absent a minute after the cut, on two seeds.
+Without it, no read in the first 90 s showed anyone absent on those seeds. We did not trace why.
+
+The last of `n` teams in a row has a way up after about 10 + 4 `n` s, so the deadline is sure only for up to 12 in a row.
+
 ## Cost
 Measured: about 65 B/s more on each link of such a chain. Nothing changes in a whole tree. Each shortening of a detour costs a comparison.
 

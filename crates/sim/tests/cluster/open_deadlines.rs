@@ -37,8 +37,7 @@ fn open_an_order_crosses_a_nearly_useless_link_in_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "bug K25")]
-fn open_a_restarted_unit_whose_long_uplink_keeps_failing_is_current_in_a_minute() {
+fn a_restarted_unit_whose_long_uplink_keeps_failing_is_current_in_a_minute() {
     let scenario = r#"
         shape = "2x2x1x2"
         duration_s = 150

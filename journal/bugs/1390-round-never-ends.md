@@ -1,0 +1,25 @@
+Status: fixed
+
+# 1390: A device never becomes ready beside a retired unit's history
+
+## Found by
+The pinned scenario `tree-2282`, after a change had drawn its losses afresh.
+
+## How it showed
+A device was still catching up at the check, in the pinned draw and in three of four others.
+
+## Cause
+It listed the addition of a crew whose team had been moved and retired. Its own crew went on lacking that in the comparison, though it was sent it each time.
+Each push of a change to the tree has its section compared again, so the round never ended.
+
+## Fix
+A round begins a section again only for a change that it has not pushed before.
+
+## What failed
+Nothing else was tried. Why the two ends list that change differently was not traced.
+
+## Cost
+Each routine round still pushes that one change.
+
+## Test
+`tree-2282`. None of those five draws shows it now.
