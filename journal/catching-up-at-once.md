@@ -64,6 +64,7 @@ The machine was too busy to build each small change alone, so some rows have sev
 - **8529 has no more slack.** We expected the copies of orders to be its cause. Its half-duplex links fade for up to 14 s, and carry about 60 kB a minute, much of it live traffic. Cards change 1.5 times a second, so most of its marks fail.
 - We expected the tiers' waiting to explain the failing uplink. It was mostly the routing, and the detour's own rounds.
 - Keeping the archive from leading a frame did nothing for a device's standing order behind 100 cancelled ones, as their words ride on other frames. The crew now answers the probe of history after the cancellations.
+- Putting off routine rounds until our word had gone also put off the round after a change to the tree, which that word waits for. Four tests of moves failed. Only a level link now puts a round off.
 - A fence in place of the mark was only weighed. It needs every skipped push to be remembered, and proves nothing.
 
 ## Cost, and what is left

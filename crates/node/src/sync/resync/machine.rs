@@ -234,7 +234,7 @@ impl Resync {
     }
 
     fn is_due(&self, now: Time, conditions: &Conditions, upstream: &impl Upstream) -> bool {
-        let patience = if conditions.is_busy { BACKLOG_PATIENCE } else { 0 };
+        let patience = if conditions.is_busy && self.is_level { BACKLOG_PATIENCE } else { 0 };
         self.urgent
             || self.due.is_some_and(|due| now >= due + patience)
             || (self.owes_tracks && !upstream.is_being_introduced())

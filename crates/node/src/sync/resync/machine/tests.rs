@@ -359,3 +359,11 @@ fn a_side_that_grows_in_a_routine_round_does_not_wait_for_that() {
     bench.resync.note(bench.now, Cue::SideGrew);
     assert!(bench.settle().contains(&Step::Current));
 }
+
+#[test]
+fn a_change_to_the_tree_is_compared_however_busy_the_link_is() {
+    let mut bench = Bench::level();
+    bench.conditions.is_busy = true;
+    bench.resync.note(SECOND, Cue::TreeChanged { is_of_chain: false });
+    assert!(bench.begins_at(SECOND) && bench.resync.is_level());
+}
