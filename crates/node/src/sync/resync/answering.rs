@@ -25,6 +25,7 @@ impl Replicating<'_> {
 
     /// A device's history has the words of its cancelled orders. Those wait for the cancellations, which standing orders follow.
     pub(super) fn answer_probes(&mut self, id: NodeId) {
+        self.withdraw_answers_for_leavers(id);
         let is_cancel = |key| matches!(key, Key::Command(_, Part::Cancel));
         while let Some(exchange) = self.peers.exchange_mut(id) {
             let advert = exchange.theirs.as_ref().map_or(0, |&(version, _)| version);
@@ -33,6 +34,22 @@ impl Replicating<'_> {
             let Some((serial, probe)) = exchange.resync.next_probe(advert, may_go) else { return };
             self.answer_probe(id, serial, &probe);
         }
+    }
+
+    /// A detour may last for seconds, and leave its unit's whole backlog queued for a carrier that no longer needs it.
+    fn withdraw_answers_for_leavers(&mut self, id: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        let mut needless = exchange.resync.awaited_if_shrunk(exchange.interest.tops().len());
+        needless.retain(|key| matches!(key, Key::Command(_, Part::Body) | Key::Receipts(..)));
+        if needless.is_empty() {
+            return;
+        }
+        self.shared_with(id, Section::Orders).iter().for_each(|record| match record.key {
+            Key::Command(command, _) => _ = needless.remove(&Key::Command(command, Part::Body)),
+            key => _ = needless.remove(&key),
+        });
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        needless.into_iter().for_each(|key| exchange.outbox.forget(key));
     }
 
     fn answer_probe(&mut self, id: NodeId, serial: u32, probe: &Probe) {

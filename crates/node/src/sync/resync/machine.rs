@@ -124,6 +124,8 @@ pub struct Resync {
     unanswered: Vec<(u32, Asker, Probe)>,
     is_peer_filled: Option<bool>,
     pub marks: OwedMarks,
+    /// How many units were at the top of the peer's side when we last looked.
+    tops: usize,
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
     answers: Vec<(Section, Message, Vec<Key>)>,
 
@@ -389,6 +391,13 @@ impl Resync {
             }
             _ => None,
         })
+    }
+
+    /// If the peer's side has lost a unit since the last call, the records of the picture that answers wait for.
+    pub fn awaited_if_shrunk(&mut self, tops: usize) -> BTreeSet<Key> {
+        let has_shrunk = std::mem::replace(&mut self.tops, tops) > tops;
+        let answers = self.answers.iter().filter(|(section, ..)| has_shrunk && rules(*section).makes_level);
+        answers.flat_map(|(.., owed)| owed).copied().collect()
     }
 
     pub fn answers_waiting(&self) -> usize {
