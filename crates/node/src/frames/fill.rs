@@ -44,9 +44,10 @@ impl Exchange {
     }
 
     /// No one waits for a header until an order follows it, nor for a unit's copy of an old order, unless it is
-    /// more than a notice and someone on its side lacks it. Nor may copies of a new notice hold up a unit's comparison.
+    /// more than a notice and someone on its side lacks it. Nor may copies of a new notice hold up a unit that is catching up.
     fn is_order_awaited(&self, replica: &Replica, now: Time) -> bool {
-        let is_behind = self.resync.is_answering();
+        let side = self.advert().and_then(|advert| advert.attachment.as_ref());
+        let is_behind = self.resync.is_answering() || side.is_some_and(|side| !side.has_given_all);
         let is_notice = |entry: &Entry| entry.standing().is_some_and(|body| body.action == Action::Notice);
         self.outbox.has_any(Class::Orders, |key| match key {
             Key::Command(_, Part::Header) => false,
