@@ -182,7 +182,7 @@ impl Routing<'_> {
             && offer.is_detour
             && direct.is_some_and(|direct| direct.root == offer.root)
             && peer.is_alive
-            && peer.exchange.as_ref().is_some_and(|with| !with.resync.awaits_mark())
+            && peer.exchange.as_ref().is_some_and(|with| with.resync.is_under_way())
     }
 
     fn review_first_way(&mut self) {

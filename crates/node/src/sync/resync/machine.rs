@@ -157,9 +157,9 @@ impl Resync {
         self.is_current
     }
 
-    /// Whether the upstream has said that it is still catching up itself.
-    pub fn awaits_mark(&self) -> bool {
-        self.round.as_ref().is_some_and(Round::awaits_mark)
+    /// Whether a round has begun, and the upstream has not said that it is still catching up itself.
+    pub fn is_under_way(&self) -> bool {
+        self.round.as_ref().map_or(self.is_level, |round| !round.awaits_mark())
     }
 
     /// Whether we have the upstream's commands and roster, though it may not yet have ours.
