@@ -36,6 +36,9 @@ const BACKLOG_PATIENCE: Time = 300 * SECOND;
 /// Time for what an outage held back to cross, or to show as a backlog.
 const SETTLING: Timer = Timer::new(5 * SECOND, 3);
 
+/// A second comparison would take the air from the records that our word waits for. So it lets those go first, for this long at most.
+const WORD_FIRST_FOR: Time = 20 * SECOND;
+
 /// How things stand with the upstream at a tick.
 #[derive(Default)]
 pub struct Conditions {
@@ -45,6 +48,8 @@ pub struct Conditions {
     pub is_side_changing: bool,
     /// A routine round would find little but a backlog that is already on its way, or the link has no air for one.
     pub is_busy: bool,
+    /// We have all that those below hold, and have yet to tell the upstream that it has too.
+    pub has_word_waiting: bool,
     /// Those below are bringing the roster faster than the upstream could.
     pub is_gathering: bool,
     /// Whether this is a device whose upstreams all lead to a command post.
@@ -114,6 +119,8 @@ pub struct Resync {
     /// Whether our side has grown since this round began to compare commands and roster.
     is_wider: bool,
     stall: Stall,
+    /// When the link was last seen not to be level.
+    unlevel_at: Time,
     /// On an empty disk, until when more of the roster is expected from below.
     pub gather_until: Option<Time>,
     /// The link's.
@@ -204,13 +211,18 @@ impl Resync {
     ) -> Vec<Step> {
         self.urgent |= conditions.reaches_post && std::mem::take(&mut self.awaits_post);
         let mut steps = Vec::new();
-        if self.round.is_none() && !conditions.is_side_changing && self.is_due(now, conditions, upstream) {
+        if !self.is_level {
+            self.unlevel_at = now;
+        }
+        let gives_way = self.is_level && conditions.has_word_waiting && now - self.unlevel_at < WORD_FIRST_FOR;
+        let may_begin = !conditions.is_side_changing && !gives_way;
+        if self.round.is_none() && may_begin && self.is_due(now, conditions, upstream) {
             self.begin(now, upstream);
             steps.push(Step::Began);
         }
         let Some(round) = &mut self.round else { return steps };
         // The rest of a round can take long, and commands and the roster must not wait for it.
-        if self.is_wider && self.is_level && !conditions.is_side_changing {
+        if self.is_wider && self.is_level && may_begin {
             self.is_wider = false;
             round.compare_picture_again();
         }

@@ -367,3 +367,11 @@ fn a_change_to_the_tree_is_compared_however_busy_the_link_is() {
     bench.resync.note(SECOND, Cue::TreeChanged { is_of_chain: false });
     assert!(bench.begins_at(SECOND) && bench.resync.is_level());
 }
+
+#[test]
+fn a_second_round_lets_our_word_go_first_but_not_for_ever() {
+    let mut bench = Bench::level();
+    bench.conditions.has_word_waiting = true;
+    bench.resync.note(0, Cue::SideGrew);
+    assert!(!bench.begins_at(WORD_FIRST_FOR - 1) && bench.begins_at(WORD_FIRST_FOR));
+}
