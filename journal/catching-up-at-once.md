@@ -59,6 +59,17 @@ The machine was too busy to build each small change alone, so some rows have sev
 | `ic` off for 20 s, 648 devices at 9.6 kbps: until it is current | 19 s | 7 s |
 | there, cards from the division that stood in | 4,375 B | 649 B |
 
+## Four more, from the pinned draws
+
+Later redraws made each of the three pinned scenarios late in turn. Each trace showed a waste, which is gone. Those draws then passed, but no change here was measured over other seeds.
+
+| draw | waste | cure |
+| --- | --- | --- |
+| 33312 | After a detour of 5 s, `ic` went on sending the carrier that division's backlog | Answers for a unit that has left the side are withdrawn |
+| 8529 | Copies of notices resumed before a crew's word had gone | They wait for that word. By itself this did not mend the draw |
+| 8529 | A second comparison put 4 kB of probes ahead of the records that the word waited for | It lets the first word go first, for up to 20 s |
+| 81305 | Summaries took two fifths of the links down to crews that had not given their word | They go 16 s less often until then |
+
 ## What failed, and our wrong guesses
 
 - **8529 has no more slack.** We expected the copies of orders to be its cause. Its half-duplex links fade for up to 14 s, and carry about 60 kB a minute, much of it live traffic. Cards change 1.5 times a second, so most of its marks fail.

@@ -23,6 +23,11 @@ const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
 const NOTICE_AWAITED_FOR: Time = 10 * SECOND;
 
 impl Exchange {
+    /// Whether the peer sends up through us, and has yet to say that we have all that it holds.
+    pub fn awaits_word(&self) -> bool {
+        self.advert().and_then(|advert| advert.attachment.as_ref()).is_some_and(|side| !side.has_given_all)
+    }
+
     /// A verdict vouches for its records, so it waits for their acknowledgment. On a frame that has all the rest of them, it need not.
     fn add_riding_verdicts(&self, sent: &[Sent], payload: &mut Vec<u8>, room_bytes: usize) {
         let carries = |key: Key, sent: &Sent| match *sent {
@@ -46,8 +51,7 @@ impl Exchange {
     /// No one waits for a header until an order follows it, nor for a unit's copy of an old order, unless it is
     /// more than a notice and someone on its side lacks it. Nor may copies of a new notice hold up a unit that is catching up.
     fn is_order_awaited(&self, replica: &Replica, now: Time) -> bool {
-        let side = self.advert().and_then(|advert| advert.attachment.as_ref());
-        let is_behind = self.resync.is_answering() || side.is_some_and(|side| !side.has_given_all);
+        let is_behind = self.resync.is_answering() || self.awaits_word();
         let is_notice = |entry: &Entry| entry.standing().is_some_and(|body| body.action == Action::Notice);
         self.outbox.has_any(Class::Orders, |key| match key {
             Key::Command(_, Part::Header) => false,

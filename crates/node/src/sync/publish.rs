@@ -19,6 +19,8 @@ const PERIOD_ONCE_SETTLED: Timer = Timer::new(2 * SECOND, 3);
 const POOR_LINK_EXTRA: Time = 20 * SECOND;
 /// On a slow link, summaries would take a quarter of the air from a comparison.
 const CATCHING_UP_EXTRA: Time = 3 * SECOND;
+/// Those to a unit that has yet to give its word took two fifths of one. The first of each still goes at once.
+const BEHIND_EXTRA: Time = 16 * SECOND;
 
 impl Replicating<'_> {
     /// Tells the upstream, or the deputy, how far its rows of the units on our side are whole.
@@ -103,6 +105,7 @@ impl Replicating<'_> {
             };
             let extra = match () {
                 () if poor.contains(&peer) => POOR_LINK_EXTRA,
+                () if way == Way::Down && !exchange.interest.is_device() && exchange.awaits_word() => BEHIND_EXTRA,
                 () if is_catching_up => CATCHING_UP_EXTRA,
                 () => 0,
             };
