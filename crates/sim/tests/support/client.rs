@@ -185,7 +185,9 @@ pub trait Client {
 
     #[track_caller]
     fn position(&mut self, device: &str) -> Option<Feature> {
-        let all = reply!(self, Request::Positions(UnitQuery::default()), Positions);
+        // A device's read of its whole crew waits for its crew's answer.
+        let unit = (self.status().node == device).then(|| device.to_owned());
+        let all = reply!(self, Request::Positions(UnitQuery { unit, stale: None }), Positions);
         all.features.into_iter().find(|feature| feature.properties.device == device)
     }
 
