@@ -82,7 +82,11 @@ impl Goal {
             && roll_call.maybe_left.is_empty()
             && roll_call.maybe_targets.is_empty()
             && roll_call.partial.is_none()
-            && roll_call.command.doubts.iter().all(|doubt| doubt.code != "stolen_cancellation")
+            && roll_call
+                .command
+                .doubts
+                .iter()
+                .all(|doubt| !["stolen_cancellation", "left_behind"].contains(&&*doubt.code))
             && (!is_cancelled || roll_call.released.iter().all(|released| released.had_cancellation));
         match self {
             Self::Delivery => is_known && roll_call.targets > 0 && roll_call.applied == roll_call.targets,

@@ -42,6 +42,7 @@ impl View<'_> {
             self.maybe_late(id),
             self.maybe_outside(id, entry),
             self.not_sent_to_namesake(id, entry),
+            self.left_behind(id, entry),
             unseen,
         ]
         .into_iter()
@@ -104,6 +105,29 @@ impl View<'_> {
             );
             Doubt::new("not_sent_to_namesake", text).about([name])
         })
+    }
+
+    /// A reassignment moves only those whom its issuer listed, and news of an earlier move into its target may have come after that.
+    fn left_behind(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
+        let (replica, tree, target) = (self.replica, &self.incident.tree, entry.header.target);
+        let to = entry.standing().filter(|_| entry.movers().is_some() && tree.is_unit(target))?.action.destination()?;
+        if self.is_device || !tree.may_command(self.me, id.issuer()) {
+            return None;
+        }
+        let was_there = |&radio: &NodeId| {
+            let moved = replica.last_move(radio);
+            moved.is_exact && moved.by < replica.issued_by(id, self.now) && replica.crew_of(radio) != to
+        };
+        let unlisted = replica.members(target).minus(&replica.movers_of(entry));
+        let names = self.sorted_names(&unlisted.iter().map(NodeId).filter(was_there).map(|radio| radio.0).collect());
+        let text = format!(
+            "This order does not move {}. They had joined {} before it was given, but {} had not heard of that. Reassign them too \
+             if they should go.",
+            names.join(", "),
+            self.name(target),
+            self.name(id.issuer())
+        );
+        (!names.is_empty()).then(|| Doubt::new("left_behind", text).about(names))
     }
 
     fn expiry_unconfirmed(&self, id: CommandId) -> Option<Doubt> {

@@ -145,3 +145,19 @@ fn a_later_try_s_roll_call_is_not_current_without_the_answers_to_the_first() {
         assert_eq!(first_roll_call(&mut cluster, "ic", &second, |_| true).unable, [DEVICE], "seed {seed}");
     }
 }
+
+#[test]
+fn a_reassignment_names_a_newcomer_of_whom_its_issuer_had_yet_to_hear() {
+    let (mut cluster, [before, after]) = (settled(1), ["d2-s1-c1-u1", "d2-s1-c1-u2"]);
+    cluster.kill("ic");
+    go(&mut cluster, before, CREW);
+    cluster.run_for(10 * SECOND);
+    cluster.start("ic", StartDisk::Kept);
+    let id = cluster.at("ic").issue(reassignment(CREW, "d1-s2-c1"));
+    cluster.run_for(10 * SECOND);
+    go(&mut cluster, after, CREW);
+    cluster.run_for(20 * SECOND);
+    let doubts = cluster.at("ic").roll_call(&id).command.doubts;
+    let named = doubts.into_iter().filter(|doubt| doubt.code == "left_behind").flat_map(|doubt| doubt.names);
+    assert_eq!(Vec::from_iter(named), [before]);
+}
