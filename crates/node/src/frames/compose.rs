@@ -37,6 +37,8 @@ const MESSAGES_MAX: usize = 48;
 /// More commands than the next two frames would take.
 const BACKLOG_MIN: usize = 5;
 const REPEATED_CRITICALS_MAX: usize = 2;
+/// All four frames are lost once in 120 times. More would only fill a fade.
+const MUSTER_RIDES: u64 = 3;
 const REPEATED_VERDICTS_MAX: usize = 8;
 
 /// What a frame carried, to be settled when its fate is known.
@@ -82,6 +84,15 @@ pub struct Composer<'a> {
 /// The room for items in a frame of this size, or in the largest that the radio takes.
 fn capacity_within(records: &Records, frame_bytes: usize) -> usize {
     frame_bytes.min(records.room_bytes)
+}
+
+/// Among the urgent keys.
+pub(super) fn is_for_roll_call(key: Key) -> bool {
+    matches!(key, Key::Receipts(..) | Key::Card(_))
+}
+
+pub(super) fn has_urgent_cards(outbox: &Outbox) -> bool {
+    outbox.has_any(Class::Urgent, |key| matches!(key, Key::Card(_)))
 }
 
 fn command(key: Key) -> Option<(CommandId, Part)> {
@@ -207,9 +218,16 @@ impl<'a> Composer<'a> {
 
     /// On a lossy link, copies of what is periodic would make every frame longer, and so the tries fewer.
     pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool, is_lossy: bool) {
-        // An order's roll call waits for a muster, so that rides on every frame until it is acknowledged.
+        // An order's roll call waits for a muster, so that rides on the next frames too.
         let (outbox, has_muster) = (&self.exchange.outbox, self.exchange.ours.1.word.muster.is_some());
-        if has_muster && outbox.is_queued(Class::Roster, Key::Advert) && !outbox.is_in_pieces(Key::Advert) {
+        let has_ridden = || {
+            outbox.first_sent_before(Class::Roster, self.frame.saturating_sub(MUSTER_RIDES)).next() == Some(Key::Advert)
+        };
+        if has_muster
+            && outbox.is_queued(Class::Roster, Key::Advert)
+            && !has_ridden()
+            && !outbox.is_in_pieces(Key::Advert)
+        {
             self.add_key(Class::Roster, Key::Advert);
         } else {
             self.add_advert();
@@ -239,10 +257,8 @@ impl<'a> Composer<'a> {
                     self.add_by_shares(lead);
                 }
             }
-            Some(Class::Urgent)
-                if self.exchange.outbox.has_any(Class::Urgent, |key| matches!(key, Key::Receipts(..))) =>
-            {
-                self.add_eagerly(Class::Urgent, |key| matches!(key, Key::Receipts(..)));
+            Some(Class::Urgent) if self.exchange.outbox.has_any(Class::Urgent, is_for_roll_call) => {
+                self.add_eagerly(Class::Urgent, is_for_roll_call);
             }
             _ => {
                 if let Some(class @ (Class::Urgent | Class::Roster | Class::Repair | Class::Archive)) =
@@ -290,6 +306,8 @@ impl<'a> Composer<'a> {
             Class::Maydays if self.exchange.interest.is_device() && !self.records.is_upstream => {
                 outbox.backlog(class).nth(BULK_EVENTS_MIN).is_some()
             }
+            // Beside a division's presence and its advert, a short frame takes only one of a muster's cards.
+            Class::Urgent => has_urgent_cards(outbox),
             Class::Roster => outbox.waiting(class).nth(BULK_RECORDS_MIN).is_some(),
             _ => false,
         }

@@ -7,6 +7,7 @@ use echelon_link::{Ask, Grant};
 
 use super::Sent;
 use super::behind_cards::BehindCards;
+use super::compose::{has_urgent_cards, is_for_roll_call};
 use super::deadlines::{Deadlines, Due};
 use super::shares::Shares;
 use crate::peer::Exchange;
@@ -224,8 +225,10 @@ impl Turn {
         let sent_at = exchange.scheduler.sent_at;
         let is_comparing =
             exchange.outbox.waiting(Class::Roster).any(|key| matches!(key, Key::Advert | Key::Message(_)));
+        let is_mustering = has_urgent_cards(&exchange.outbox);
         let gives_way = |class: Class| {
             class < Class::Roster
+                && !(class == Class::Urgent && is_mustering)
                 && !(is_pressing || is_lossy)
                 && (fresh[class as usize].is_none() || (class == Class::Urgent && is_comparing))
                 && has_come(fresh[Class::Roster as usize])
@@ -323,7 +326,7 @@ impl Exchange {
                 // On a crowded link the copies ride on other frames.
                 Class::Maydays if is_crowded && !is_idle => None,
                 Class::Maydays if outbox.has_any(class, |key| !outbox.is_one_of_many(key)) => spaced,
-                Class::Urgent if is_idle || outbox.has_any(class, |key| matches!(key, Key::Receipts(..))) => spaced,
+                Class::Urgent if is_idle || outbox.has_any(class, is_for_roll_call) => spaced,
                 Class::Roster if is_lossy => spaced.filter(|_| outbox.has_any(class, |key| !key.is_periodic())),
                 Class::Urgent | Class::Repair | Class::Archive if is_lossy => spaced,
                 Class::Roster => scheduler.repeat_at,
