@@ -5,6 +5,7 @@ mod compose;
 mod deadlines;
 mod fill;
 mod nets;
+mod overtaking;
 mod receive;
 mod records;
 mod send;
