@@ -7,7 +7,6 @@ use echelon_crdt::{CommandId, Entry, IdSet, Time, TrackId};
 use echelon_incident::NodeId;
 use echelon_link::Ask;
 
-use super::overtaking::Plan;
 use super::records::Records;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Outbox, Part};
@@ -329,9 +328,6 @@ impl<'a> Composer<'a> {
     /// A command is of no use until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
     /// time: those with an evacuation waiting, or else the highest.
     fn add_orders(&mut self) {
-        if !self.exchange.scheduler.is_at_head(self.records.now) && self.add_overtaking() {
-            return;
-        }
         let outbox = &self.exchange.outbox;
         let mut issuers = self.evacuating_issuers();
         if issuers.is_empty() {
@@ -361,22 +357,6 @@ impl<'a> Composer<'a> {
         let mut orders = waiting.into_iter().map(|key| (Class::Orders, key));
         let keys = orders.next().into_iter().chain(sweeps.into_iter().map(|key| (Class::Roster, key))).chain(orders);
         self.add_in_order(keys);
-    }
-
-    /// Returns whether an evacuation is passing a backlog, and has taken the frame.
-    fn add_overtaking(&mut self) -> bool {
-        let Plan { first, next } = self.exchange.plan_overtaking(self.records.replica, self.records.now);
-        let outbox = &self.exchange.outbox;
-        let is_waiting = |key: &Key| outbox.is_waiting(Class::Orders, *key);
-        let mut keys = Vec::from_iter(first.iter().copied().filter(is_waiting).take(KEYS_MAX));
-        // On a net, nothing goes again until it is known to be lost.
-        if keys.is_empty() && !first.is_empty() && !self.is_capacity_fixed {
-            let first = BTreeSet::from_iter(first);
-            keys.extend(outbox.in_flight(Class::Orders).into_iter().filter(|key| first.contains(key)));
-        } else {
-            keys.extend(next.into_iter().filter(is_waiting));
-        }
-        !keys.is_empty() && self.add_in_order(keys.into_iter().map(|key| (Class::Orders, key))).is_some()
     }
 
     /// Fills a frame of the size for orders, and returns the last key that it took.

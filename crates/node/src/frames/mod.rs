@@ -5,7 +5,6 @@ mod compose;
 mod deadlines;
 mod fill;
 mod nets;
-mod overtaking;
 mod receive;
 mod records;
 mod send;

@@ -9,7 +9,6 @@ use super::Sent;
 use super::behind_cards::BehindCards;
 use super::compose::{has_urgent_cards, is_for_roll_call};
 use super::deadlines::{Deadlines, Due};
-use super::overtaking::Overtaking;
 use super::shares::Shares;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Part};
@@ -78,14 +77,12 @@ pub struct Scheduler {
     pub shares: Shares,
     pub deadlines: Deadlines,
     pub(super) behind_cards: BehindCards,
-    pub(super) overtaking: Overtaking,
 }
 
 impl Default for Scheduler {
     fn default() -> Self {
         Self {
             behind_cards: BehindCards::default(),
-            overtaking: Overtaking::default(),
             asked_at: LONG_AGO,
             heard_at: LONG_AGO,
             sent_at: [LONG_AGO; _],

@@ -22,8 +22,6 @@ use crate::period::Timer;
 
 /// How long the way up has been overdue. Past the end, a detour has been taken if there is one.
 const WHILE_OVERDUE: Range<Timer> = Timer::new(500 * MILLISECOND, 4)..Timer::new(30 * SECOND, 16);
-/// A parent that is still heard may not hear us. Its frames would bring the acknowledgments, but for a run of losses.
-const DEAF_AFTER: Timer = Timer::new(SECOND, 6);
 /// Nearly every confirmation comes within this. A relay that answers may still be unable to pass a mayday on.
 const CONFIRMED_WITHIN: Timer = Timer::new(1_500 * MILLISECOND, 3);
 /// A question that is asked while the last copy of the same mayday is on its way counts as delivered with it, and is never answered.
@@ -42,8 +40,6 @@ pub struct Custody {
     held: BTreeMap<Key, Box<Held>>,
     review_at: Option<Time>,
     asked_again_at: Option<Time>,
-    /// Whether the way up was failing at the last review.
-    is_diverting: bool,
 }
 
 #[derive(Default)]
@@ -109,9 +105,7 @@ impl Custody {
         if !has_room && !self.held.contains_key(&key) {
             return None;
         }
-        if self.is_diverting {
-            self.review_at = Some(now);
-        } else if matches!(key, Key::Mayday(_)) {
+        if matches!(key, Key::Mayday(_)) {
             self.review_at.get_or_insert(now + REVIEW_PERIOD);
         }
         let held = self.held.entry(key).or_default();
@@ -255,7 +249,6 @@ impl Replicating<'_> {
     /// Finding a new way up takes a quarter of a minute. Until then the standby link is watched, and so carries presence too.
     fn divert(&mut self) {
         let now = self.now;
-        self.state.custody.is_diverting = false;
         let Some(parent) = self.replica.parent() else { return };
         let Some(with) =
             self.peers.get(&parent).filter(|peer| peer.is_upstream).and_then(|peer| peer.exchange.as_ref())
@@ -263,10 +256,10 @@ impl Replicating<'_> {
             return;
         };
         let overdue = WHILE_OVERDUE.start.at(with.period)..WHILE_OVERDUE.end.at(with.period);
-        let is_silent = self.endpoint.session(parent).is_some_and(|session| {
-            let is_deaf = !self.is_device && (DEAF_AFTER.at(with.period)..overdue.end).contains(&session.overdue(now));
-            is_deaf || overdue.contains(&session.overdue(now).min(now - session.heard_at()))
-        });
+        let is_silent = self
+            .endpoint
+            .session(parent)
+            .is_some_and(|session| overdue.contains(&session.overdue(now).min(now - session.heard_at())));
         // No confirmation is to be expected where `ic` is out of reach, and none soon for a flood.
         let (reaches_post, maydays) =
             (with.root().is_some_and(|root| self.incident.tree.is_post(root)), &self.replica.maydays);
@@ -274,14 +267,11 @@ impl Replicating<'_> {
             matches!(key, Key::Mayday(id) if reaches_post && !maydays.is_in_flood(id, now))
                 && now - held.since > CONFIRMED_WITHIN.at(self.replica.path_period)
         };
-        // `ic` and any other only child have no standby, but the next unit in our own ring has a link to them.
-        let tree = &self.incident.tree;
-        let standby = tree.ring_next(parent).or_else(|| tree.ring_next(self.me)).and_then(|id| self.peers.get_mut(&id));
+        let standby = self.incident.tree.ring_next(parent).and_then(|standby| self.peers.get_mut(&standby));
         let Some(peer) = standby.filter(|peer| !peer.is_upstream && !peer.is_attached()) else { return };
         if is_silent {
-            self.changes.extend((!peer.is_watched).then_some(Change::Watched));
             peer.watch(now);
-            self.state.custody.is_diverting = true;
+            self.changes.push_back(Change::Watched);
         }
         for (&key, held) in self.state.custody.held.iter_mut().filter(|(key, held)| is_silent || is_late(**key, held)) {
             let Some(exchange) = &mut peer.exchange else { return };
