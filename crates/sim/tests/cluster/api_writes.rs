@@ -96,7 +96,8 @@ fn bad_writes_are_refused_and_leave_nothing() {
         ("ic", issue(NewCommand { expires_s: Some(0), ..evacuation("ic") }), BadRequest),
         ("ic", issue(NewCommand { to: Some(CREW.to_owned()), ..evacuation("ic") }), BadRequest),
         ("ic", issue(NewCommand { to: None, ..reassignment(DEVICE, CREW) }), BadRequest),
-        ("ic", issue(reassignment(DEVICE, STRIKE)), BadRequest),
+        ("ic", issue(reassignment(DEVICE, DEVICE)), BadRequest),
+        ("d1", issue(reassignment(DEVICE, STRIKE)), BadRequest),
         ("ic", issue(evacuation("d9")), NotFound),
         ("ic", cancel("nonsense"), NotFound),
     ];

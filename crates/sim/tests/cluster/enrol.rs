@@ -200,7 +200,7 @@ fn what_cannot_be_enrolled_is_refused_and_changes_nothing() {
         (enrolment(newcomer(&DEVICE.to_uppercase(), CREW)), ErrorCode::Conflict),
         (enrolment(replacement(CREW)), ErrorCode::Conflict),
         (enrolment(replacement("nobody")), ErrorCode::NotFound),
-        (enrolment(newcomer("A", STRIKE)), ErrorCode::BadRequest),
+        (enrolment(newcomer("A", DEVICE)), ErrorCode::BadRequest),
         (enrolment(NewDevice { crew: None, ..newcomer("A", CREW) }), ErrorCode::BadRequest),
         (enrolment(newcomer(" ", CREW)), ErrorCode::BadRequest),
         (enrolment(newcomer("A\u{1b}", CREW)), ErrorCode::BadRequest),
