@@ -45,13 +45,30 @@ We had guessed that they would mostly match. But a division has two moves in a u
 So a neighbour that is asked sends its latest moves unasked, as urgently as receipts, and older ones for as long as the issuer says that the digests differ.
 
 The first version counted how many it had sent. A trace showed that a move made meanwhile took a counted place, and then waited 2.7 s behind the comparison's probes. It now keeps the span of their times.
-The same trace showed a lost card waiting a second, while receipts were repeated beside it. They are now repeated together.
 
-MEASURED
+On a whole division those cards still took 2 to 3 s. We guessed that `ic` saves cards lazily and had lost more of them, but it saves within a second. A trace showed them arriving one or two at a time.
+Presence and the advert, which rode on every frame, leave little room, and urgent frames take turns with the comparison. So the advert now rides on four frames only, and the cards get long frames,
+take no turns, and are repeated with the receipts. Those four were built together. The riding advert had also taken up to a fifth of a fading link in `once-failed/8529`.
+
+## Measured
+
+These are the p99 of `confirmed_ms` in seconds, in the simulator, for an evacuation that is given 1 s after a start on the node's own disk, which ends 20 s off. Each small run has three such starts, on 120 devices that
+move as often in all as whole divisions do. Two figures are seeds 1 and 2. The harness tries a refused read again after a second, so 3.0 means that the proof came after between 2 and 3 s.
+
+| | before | the digest alone | and the latest moves | and those made meanwhile |
+| --- | ---: | ---: | ---: | ---: |
+| `ic`, with one division on a full uplink | 12.0 | 5.0 | 3.0, 5.0 | |
+| `ic`, with three divisions | 12.0 | 4.0 | 2.0, 2.0 | |
+| the same with a deputy | 10.0 | 2.0 | 1.0, 1.2 | |
+| a division, with its own order | 9.0 | 2.0 | 2.0, 2.0 | |
+| `ic-restarts.toml`, cut to 90 s and with its order at 1 s: 6,000 devices | | | 6.0 | 3.015 |
+
+The whole of that file took 46 to 59 s at `ab17874`. The last two columns also have the comparison's own changes of the same day, so only the digest's gain is known alone.
+The last four changes to frames have not been timed. Nor has an empty disk.
 
 ## Costs
 
-Each advert is 1 B longer. While a muster lasts, the advert rides on every frame until it is acknowledged. A digest looks at each card of a division, whenever either end makes its adverts.
+Each advert is 1 B longer. While a muster lasts, each advert is sent up to four times. A digest looks at each card of a division, whenever either end makes its adverts.
 
 ## What is left
 
@@ -59,6 +76,14 @@ Each advert is 1 B longer. While a muster lasts, the advert rides on every frame
 - If a child unit or the parent is out of reach, the roll call is refused for the usual 15 s, and is then stale.
 - A crew asks no one. It hears of its devices by comparisons alone.
 - The roster, the summaries and the list of commands still share one flag, as promise 13 speaks of one picture.
+
+## Two drafts that were not built
+
+Two other delays of a bad day have drafts in the history, which were never compiled or timed.
+
+- "Draft an evacuation's way past a backlog". The evacuation goes first, and then the headers of the earlier commands, at about 8 B each. Each relay turns those into gaps for everyone else.
+  One gap for them all would be shorter, but is of no use to a team that any of them concerns. A risk is that a device whose own notice is over 40 s behind takes the evacuation as a repeat.
+- "Draft a division's fast way up by its own ring". Custody uses the next unit in the ring where the parent has no standby. It diverts each new record at once while the uplink is failing, and counts a parent that is heard but acknowledges nothing as failing.
 
 ## Tests
 
