@@ -1,19 +1,25 @@
 Status: open
 
-# 1261: Three seeds with new relays are still wrong
+# 1261: An emptied division catches up slowly on overloaded half-duplex links
 
 ## Found by
-`echelon sim --season replace_relay,deputy --swarm 12001..12400`, just before `37625b69`. It was stopped after about 200 seeds. Five were wrong, and two of those are [fixed](1031-wrong-answers-beside-a-running-thief.md).
+`echelon sim --season replace_relay,deputy --swarm 12001..12400`, just before `37625b69`. It was stopped after about 200 seeds, of which five were wrong. Four are fixed, in [1031](1031-wrong-answers-beside-a-running-thief.md), [1264](1264-list-whole-without-a-doubted-relay.md) and [1265](1265-cancellation-drops-an-early-name.md). This is 12149.
 
 ## How it showed
-| seed | what was seen |
-| --- | --- |
-| 12157 | A division's new relay gave an order and cancelled it in its first second. Its roll call had a device under `maybe` at 53 s, and in no list at 59 s, before that device could have confirmed the cancellation |
-| 12149 | An emptied division never caught up, on half-duplex links of 9.6 kbps that lose 40% with 600 ms of delay. A radio also took a stolen relay's notice 80 s after the replacement |
-| 12195 | `ic` gave its orders as current without a strike team's notice that its division had listed |
+The links are half duplex at 9.6 kbps, with 40% loss and 600 ms of delay. The division swaps its disk three times, all 27 radios are reassigned, about ten are replaced, and a team gets a new relay. The division and that relay still say `catching_up` after 60 quiet seconds, and summaries differ.
+
+One draw also had a radio take a thief's notice. It had held that since before the news, and then joined the target. `cda38219` fixed that.
+Another draw, of `a9604f8f`, has `ic` name a device in a crew's roll call though the checker holds that `ic` should have heard of its leaving. That was not traced.
 
 ## Cause
-None was traced. The first looks like a fault of roll calls that needs no theft. In the second the links may be overloaded, so that the news had not come.
+Probably overload, but what fills the links was not traced. On `bc7168ee`:
+
+| variant | result |
+| --- | --- |
+| as drawn | not settled at the check |
+| with 600 quiet seconds | only late |
+| without the new relay | only late |
+| with no steps | every promise held |
 
 ## Fix
 None yet.
@@ -25,4 +31,4 @@ Nothing was tried.
 None, as nothing has changed.
 
 ## Test
-`echelon sim` plays [1261-12157.toml](1261-12157.toml), [1261-12149.toml](1261-12149.toml) and [1261-12195.toml](1261-12195.toml). None is a test, as each rests on one draw.
+`echelon sim` plays [1261-12149.toml](1261-12149.toml). It is no test, as it rests on one draw.

@@ -35,6 +35,18 @@ fn a_single_resource_leaves_a_stolen_post_for_its_spare_at_another_address() {
 }
 
 #[test]
+fn a_single_resource_leaves_a_revoked_post_that_has_no_spare() {
+    let ground = with_a_dozer(21_840);
+    // The list of these does not fit a packet.
+    (0..8).for_each(|number| _ = ground.until(&format!("order notice Ash n{number} --node thief"), |_| true));
+    let list = ground.until("post deeds ic --back 0 --node ic2", |list| list["deeds"][7].is_object());
+    let last = list["deeds"][7]["id"].as_str().unwrap();
+    ground.ok(&format!("post revoke ic --back 0 --after {last} --unsure keep --node ic2"));
+    ground
+        .until("status dozer", |status| [0, 1].map(|post| status["posts"][post]["in_reach"] == true) == [false, true]);
+}
+
+#[test]
 fn the_authority_shuts_a_stolen_post_out_and_all_that_it_retired_or_revoked_comes_back() {
     let mut ground = Ground::new(21_800);
     ground.ok(&format!("unit add ic2 --deputy --address {}:21810", host()));

@@ -49,6 +49,10 @@ impl Forgeries {
         self.held.values().map(|(_, forgery)| forgery)
     }
 
+    pub fn withholds_from(&self, issuer: NodeId) -> bool {
+        self.withheld.keys().any(|(id, _)| id.issuer() == issuer)
+    }
+
     pub fn of(&self, id: CommandId) -> Option<&Forgery> {
         self.held.get(&Subject::Command(id)).map(|(_, forgery)| forgery)
     }

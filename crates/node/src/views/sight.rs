@@ -85,6 +85,21 @@ impl View<'_> {
         thefts.filter(|it| tree.suspects_of(self.me, it.unit).next().is_some()).map(|it| it.unit.0).collect()
     }
 
+    /// A doubted unit is unheard once something of it has been withheld, as this node then lacks what its neighbours hold.
+    pub(super) fn staleness_of_commands(&self, node: NodeId) -> (bool, Vec<String>) {
+        let (tree, unit, (mut stale, mut unheard)) =
+            (&self.incident.tree, self.replica.unit_of(node), self.staleness(node));
+        for issuer in self.doubted_units().iter().map(NodeId) {
+            if (tree.contains(unit, issuer) || tree.contains(issuer, unit))
+                && self.replicator.forgeries.withholds_from(issuer)
+            {
+                stale = true;
+                unheard.extend(Some(self.name(issuer)).filter(|name| !unheard.contains(name)));
+            }
+        }
+        (stale, unheard)
+    }
+
     /// Any unit above `unit` or in it may have given an order. A device's own orders come only from above it.
     pub(super) fn sight_of_commands(&self, node: NodeId) -> Option<Partial> {
         let (tree, unit) = (&self.incident.tree, self.replica.unit_of(node));

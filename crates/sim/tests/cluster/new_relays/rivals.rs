@@ -97,7 +97,7 @@ fn a_post_takes_no_order_from_a_rival_that_the_other_post_has_replaced_meanwhile
 }
 
 #[test]
-fn a_post_s_list_is_partial_until_it_has_the_orders_of_a_relay_that_it_doubted() {
+fn a_post_s_list_is_stale_until_it_has_the_orders_of_a_relay_that_it_doubted() {
     let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
     cluster.partition([&["ic"], &["ic2", "d1"]]);
     let [key, _] = ["ic2", "ic"].map(|post| key_from(&mut cluster, post, new_relay(STRIKE, post == "ic", None)));
@@ -112,7 +112,7 @@ fn a_post_s_list_is_partial_until_it_has_the_orders_of_a_relay_that_it_doubted()
             return false;
         };
         let has_it = list.commands.iter().any(|command| command.id == order);
-        assert!(has_it || list.stale || list.partial.is_some());
+        assert!(has_it || list.stale);
         has_it
     });
 }
