@@ -1,6 +1,7 @@
 # Turns and broadcasts on a net
 
 This is the second protocol for shared nets. [The first](nets.md) was lost. [docs/dev/nets.md](../docs/dev/nets.md) says how it works.
+Its turns and broadcasts were [later rebuilt](net-air.md).
 
 ## The air-time budget
 

@@ -20,5 +20,7 @@ A log of every call showed four things.
 A head that is left out takes the other's last door. A child waits far longer if it has heard other nets beside its own, and its head goes on offering it turns.
 A standby that lets its round go by is dropped from the ring. Heads that share a channel send an order in their own round.
 
+On six seeds, every run with a key-up of 10 or 60 ms then kept its promises. With 100 or 150 ms, three runs of 12 did not, which is [overload](1160-crowded-nets-fall-behind.md): each net has a round only every 8 s or so.
+
 ## Test
 `devices_of_four_crews_on_one_slow_channel_show_as_present`, in `crates/sim/tests/nets.rs`.

@@ -1,20 +1,27 @@
 Status: open
 
-# 1160: A crowded or slow net falls behind, and may not catch up
+# 1160: An overloaded net falls behind
 
 ## Found by
-`echelon sim --nets --swarm`, and runs that changed one factor at a time. [The swarm on nets](../net-swarm.md) has the figures.
+`echelon sim --nets --swarm`, and runs that changed one factor at a time. [Where a net's air goes](../net-air.md) has the figures.
 
-## How it showed
-With crews of 20, at 9.6 kbps, or with a key-up of 150 ms, and no fault at all, some devices showed a teammate's mayday at an old position, or had an old roster, after 60 quiet seconds.
-In the swarm some runs had not converged after 300, and `ic` lacked critical events. Where a move took minutes to arrive, a roll call named a device that had left its target.
+## How it shows
+Crews of 20, 9.6 kbps, a key-up of 150 ms and voice each broke promises with no fault at all. Each of those now keeps them, in one run.
+But about a quarter of the swarm's seeds are still late, and of the first 100 on a fixed tree, two are wrong:
+
+| seed | load | result |
+| --- | --- | --- |
+| 19 | a burst of 500 long critical events at 9.6 kbps, many of them maydays, while each device moves every 18 s | after 300 quiet seconds, some devices still lack some of a team-mate's maydays |
+| 39 | the same moves, and 100 orders a minute, at 9.6 kbps with two crews on one channel | a roll call that is not stale names a device which left its target over 60 s before the order. It is `pending`, and later `left` |
+
+With a deputy and a changing tree, one of 24 seeds was wrong, before the last mends. Over 20 devices had been reassigned to one crew at 9.6 kbps.
 
 ## Cause
-Two causes were found and mended: records that few stations lacked waited behind broadcasts for ever, and a crew that moved at once jammed its new net's door.
-The rest is not traced. Seeds 19, 39, 47 and 80 of `--nets` were wrong both before and after those fixes.
+The net is offered more than it carries. A mover needs a knock, a handshake and its card to be known in its new crew, which on such a net can take longer than it stays there.
+The issuer then lists it where it was last heard, as it would a device that is cut off. Nothing in the reply says that the move may be unknown.
 
 ## Fix
-None yet. `init` refuses a net whose round is over 5 s, and the manual advises 1.5 s.
+None yet. `init` refuses a net whose round is over 5 s.
 
 ## Test
 `open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`. The roll call that names a leaver has no test of its own.
