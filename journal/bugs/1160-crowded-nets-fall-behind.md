@@ -24,4 +24,4 @@ The issuer then lists it where it was last heard, as it would a device that is c
 None yet. `init` refuses a net whose round is over 5 s.
 
 ## Test
-`open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`. The roll call that names a leaver has no test of its own.
+`open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`, which plays a flood of 130 maydays at 9.6 kbps, and then crews of 30. The roll call that names a leaver has no test of its own.

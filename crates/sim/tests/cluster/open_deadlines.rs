@@ -160,6 +160,13 @@ fn a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute() {
 #[test]
 #[should_panic(expected = "bug 1160")]
 fn open_a_crowded_net_keeps_its_teams_maydays_current() {
+    let flood = r#"
+        shape = "1x1x2x4"
+        duration_s = 20
+        net = { tiers = ["crew", "strike"], kbps = 9.6 }
+        step = [{ at_s = 5, do = "burst", kind = "mayday", nodes = "d1-s1-c1-u1", count = 130, over_s = 0 }]
+    "#;
+    assert_in_time("1160", Promise::Critical, "the mayday", flood);
     let scenario = r#"
         shape = "1x1x2x30"
         duration_s = 100
