@@ -203,6 +203,10 @@ fn replace(name: &str, relay: RelayArgs, path: &Path) -> Result<()> {
     // The time orders the relays that this folder has not seen.
     let now = u32::try_from(UNIX_EPOCH.elapsed()?.as_secs()).context("this machine's clock is wrong")?;
     let serial = last.last_replacement(post).map_or(0, |last| last.version().generation).saturating_add(1).max(now);
+    // Its resets must be told from the last relay's, by the first byte of its key.
+    let taken = last.last_replacement(post).and_then(|last| last.key()).map(|key| key[0]);
+    let is_distinct = |&serial: &u32| Some(dir.authority().replace_post(post, serial, None).public_key()[0]) != taken;
+    let serial = (serial..u32::MAX).find(is_distinct).unwrap_or(serial);
     let address = read_address(&relay)?.or_else(|| last.address(post).map(str::to_owned));
     let spare = SpareFolder::prepare(path, &name, relay.out.as_deref(), None)?;
     let folder = spare.fill_relay(&added(&dir, &dir.authority().replace_post(post, serial, address)), relay.listen)?;

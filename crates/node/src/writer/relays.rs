@@ -44,7 +44,14 @@ impl Drafting<'_> {
         let kept_of = |key| kept.clone().map(|kept| if is_doubted(&key) { Vec::new() } else { kept });
         let distrust = stolen.filter_map(|&key| Some(Act::Distrust { key, kept: kept_of(key)?, part: Part::WHOLE }));
         // A post that has lost its disk must not give out the stolen key again.
-        let salt = fingerprint(&(self.incarnation, self.now, tree.changes_of(unit).count())).to_be_bytes();
+        let first = fingerprint(&(self.incarnation, self.now, tree.changes_of(unit).count()));
+        // A reset names its sender by the first byte of its key. If a thief's were the same, its resets would end every session.
+        let is_distinct = |salt: &[u8; 8]| {
+            let initial = self.credentials.for_new_relay(unit, *salt, new.stolen).1.public_key()[0];
+            tree.changes_of(unit).filter_map(|change| change.key()).all(|key| key[0] != initial)
+        };
+        let mut salts = (0..256).map(|step| first.wrapping_add(step).to_be_bytes());
+        let salt = salts.find(is_distinct).unwrap_or(first.to_be_bytes());
         let acts =
             address.into_iter().chain(distrust).chain([self.credentials.for_new_relay(unit, salt, new.stolen).0]);
         let changes = Vec::from_iter(acts.map(|act| self.draft_tree_change(draft, unit, act)));

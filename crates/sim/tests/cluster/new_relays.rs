@@ -235,6 +235,16 @@ fn a_mayday_that_only_a_team_mate_has_comes_back_though_the_relay_that_vouched_f
 }
 
 #[test]
+fn no_two_relays_of_a_unit_send_the_same_resets() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let mut initials = std::collections::BTreeSet::new();
+    for _ in 0..64 {
+        let key = key_from(&mut cluster, "ic", new_relay(CREW, false, None));
+        assert!(initials.insert(echelon_incident::Credentials::from_text(&key).unwrap().public_key()[0]));
+    }
+}
+
+#[test]
 fn a_thief_at_the_new_relays_address_ends_none_of_its_sessions() {
     let mut cluster = Cluster::ready("1x1x2x1", 1);
     for _theft in 0..2 {
