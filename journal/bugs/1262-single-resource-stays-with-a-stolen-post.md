@@ -30,4 +30,4 @@ Nothing that was built. These were weighed:
 By count, each such radio sends a packet of 9 B every second for each ten crews, and eight at most. One round of 2,000 crews takes 250 s, so a radio that hears only one of so many may need several minutes. Incidents without such radios send what they did.
 
 ## Test
-`a_single_resource_leaves_a_stolen_post_for_its_spare_at_another_address` and `a_single_resource_leaves_a_revoked_post_that_has_no_spare`, on real processes.
+`a_single_resource_leaves_a_stolen_post_for_its_spare_at_another_address` and `a_single_resource_leaves_a_revoked_post_that_has_no_spare`, on real processes. Only the first was seen to fail for this cause, as the second needs a new option.
