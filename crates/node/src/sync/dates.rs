@@ -137,6 +137,10 @@ impl Replicating<'_> {
                 learned.insert(key_of(id));
             }
         }
+        // Once a stream's ages have begun to come, the rest are seldom far behind.
+        for (_, due) in self.state.dates_due_at.range_mut(stream.commands()).filter(|_| number > 0) {
+            *due = self.now + CLOSER_DATE_WAIT.at(self.replica.path_period);
+        }
         // Its neighbours may have restarted with it.
         if !learned.is_empty() && !self.is_device {
             self.spread(
