@@ -70,6 +70,8 @@ Later redraws made each of the three pinned scenarios late in turn. Each trace s
 | 8529 | A second comparison put 4 kB of probes ahead of the records that the word waited for | It lets the first word go first, for up to 20 s |
 | 81305 | Summaries took two fifths of the links down to crews that had not given their word | They go 16 s less often until then |
 
+Scenario 31 then showed a needless repeat, 0.15 s before the order's age came. A device now waits afresh once any ages of that stream arrive.
+
 ## What failed, and our wrong guesses
 
 - **8529 has no more slack.** We expected the copies of orders to be its cause. Its half-duplex links fade for up to 14 s, and carry about 60 kB a minute, much of it live traffic. Cards change 1.5 times a second, so most of its marks fail.

@@ -40,7 +40,7 @@ That run's own record was not read again. In the first of these runs, 24 reads o
 The 66 MiB were not looked into.
 
 ## Fix
-An emptied division [takes its roster in slices](../catching-up-at-once.md) from its teams, and old orders no longer cross three times. In the last row, the last node is current after 43 s, where it took 71.
+An emptied division [takes its roster in slices](../catching-up-at-once.md) from its teams, and old orders no longer cross three times. In the last row, the last node is current after 43 s, where it took 71. That is for seed 1 only: no other was run.
 
 ## What is left
 The old positions of the first row, and the 66 MiB, were not measured again.

@@ -169,16 +169,22 @@ fn with_long_roster() -> Cluster {
     }
     cluster.run_for(10 * SECOND);
     (0..320).for_each(|index| cluster.kill(&name(index)));
-    lossless(&mut cluster, "d1", 20.0);
+    ["d1", "d1-s1"].into_iter().for_each(|unit| lossless(&mut cluster, unit, 20.0));
     cluster.run_for(20 * SECOND);
     cluster
 }
 
 #[test]
-fn an_emptied_unit_takes_the_roster_from_its_children() {
+fn an_emptied_unit_takes_the_roster_from_its_children_and_sends_it_to_no_one_who_has_it() {
     let mut cluster = with_long_roster();
-    let [kept, emptied] = [StartDisk::Kept, StartDisk::Empty]
-        .map(|disk| air_for(&mut cluster, "d1", 20 * SECOND, |cluster| cluster.restart("d1", disk))[DOWN]);
-    assert_eq!(cluster.at("d1").member("d1-s4-c2-u40").capabilities["medic"], 1);
-    assert!(emptied < kept + 320 * CARD_BYTES_MIN, "{emptied} B came down, and {kept} to a disk that was kept");
+    let [kept, emptied] = [StartDisk::Kept, StartDisk::Empty].map(|disk| {
+        let air = |cluster: &Cluster| ["d1", "d1-s1"].map(|unit| cluster.air_bytes(unit)[DOWN]);
+        let before = air(&cluster);
+        cluster.restart("d1", disk);
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.at("d1").member("d1-s4-c2-u40").capabilities["medic"], 1);
+        [0, 1].map(|link| air(&cluster)[link] - before[link])
+    });
+    let has_crossed = |link: usize| emptied[link] > kept[link] + 320 * CARD_BYTES_MIN * 3 / 4;
+    assert_eq!([0, 1].map(has_crossed), [false; 2], "{emptied:?} B came down, and {kept:?} to a disk that was kept");
 }
