@@ -252,8 +252,10 @@ impl Topology {
         let founders = units.runs_meeting(0..founding.unit_count());
         let mut children: IdSet = founders.map(|run| ids(run.start).start..ids(run.end - 1).end).collect();
         if !overlay.parents.is_empty() {
-            children = children.minus(&overlay.placed);
-            units.runs().flat_map(|run| among(&overlay.children, run)).for_each(|child| _ = children.insert(child.0));
+            let mut placed =
+                Vec::from_iter(units.runs().flat_map(|run| among(&overlay.children, run)).map(|child| child.0));
+            placed.sort_unstable();
+            children = IdSet::union([children.minus(&overlay.placed), placed.into_iter().collect()]);
         }
         children
     }
@@ -268,7 +270,7 @@ impl Topology {
     /// The units of one tier among those.
     pub fn units_of_tier(&self, unit: NodeId, tier: Tier) -> IdSet {
         let (unit, depth) = (self.place(unit), (tier as usize).checked_sub(self.tier(unit) as usize));
-        if self.is_as_founded(unit) {
+        if self.is_as_founded(unit) || (self.is_top(unit) && tier == Tier::Device) {
             return self.founding.ids_below(unit, tier).into();
         }
         depth.map(|depth| (0..depth).fold(IdSet::of(unit.0), |units, _| self.children_of(&units))).unwrap_or_default()

@@ -2,6 +2,7 @@
 //!
 //! All that follows is worked out afresh from the set of changes, so it can't depend on the order in which they came.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -82,7 +83,10 @@ impl Overlay {
         held.shrink_to_fit();
         let (mut overlay, mut told) = (Self::default(), IdSet::default());
         let retirements = Vec::from_iter(held.iter().filter_map(|it| Some((it, it.change.retirees()?))));
-        for (it, Retirees { units, devices, gone, .. }) in &retirements {
+        let parents = BTreeSet::from_iter(held.iter().flat_map(|it| it.change.parents()).map(|parent| parent.0));
+        let (parents, mut of_parents) = (IdSet::from_iter(parents), BTreeMap::<u32, Vec<&Retirees>>::new());
+        for (it, retirees @ Retirees { units, devices, gone, .. }) in &retirements {
+            units.intersection(&parents).iter().for_each(|unit| of_parents.entry(unit).or_default().push(retirees));
             let taken = IdSet::union([units, devices]);
             told.insert_all(if *gone { &taken } else { &it.saved_by });
             overlay.retired.insert_all(&taken);
@@ -94,9 +98,9 @@ impl Overlay {
         let units = held.chunk_by(|one, next| one.change.unit == next.change.unit);
         for of_unit in units.filter(|of_unit| of_unit[0].change.unit != deputy) {
             let unit = of_unit[0].change.unit.0;
-            let unaware = || retirements.iter().filter(|(_, it)| !it.units.contains(unit) && !it.left.contains(unit));
+            let is_unaware = |it: &&Retirees| !it.units.contains(unit) && !it.left.contains(unit);
             overlay.place(of_unit, |parent| {
-                (retired.contains(parent.0) && unaware().any(|(_, it)| it.units.contains(parent.0)))
+                of_parents.get(&parent.0).is_some_and(|retirements| retirements.iter().any(is_unaware))
                     || !(retired.contains(unit) || is_known(&held, deputy, parent))
             });
         }
