@@ -11,6 +11,8 @@ use crate::{StoreError, rows};
 
 /// A smaller store is checked sooner than a thread is worth.
 pub const STORE_BYTES_MIN: u64 = 8 << 20;
+/// The check of a larger one takes over a second from a cold cache, and no order should wait for that.
+pub const AWAITED_BYTES_MAX: u64 = 32 << 20;
 
 /// Dropping it ends the check.
 pub struct Audit {

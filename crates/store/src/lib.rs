@@ -114,8 +114,10 @@ impl Store {
         let mut db = format::connect(&path, load)?;
         format::create_or_check(&mut db, load)?;
         let is_suspect = Arc::<AtomicBool>::default();
+        let bytes = path.metadata()?.len();
         let audit = match patience {
-            Some(patience) if path.metadata()?.len() >= audit::STORE_BYTES_MIN => {
+            Some(patience) if bytes >= audit::STORE_BYTES_MIN => {
+                let patience = if bytes > audit::AWAITED_BYTES_MAX { Duration::ZERO } else { patience };
                 Some(Audit::begin(format::connect(&path, load)?, patience, is_suspect.clone())?)
             }
             _ => rows::verify(&db).map(|()| None)?,
