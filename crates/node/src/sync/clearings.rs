@@ -110,7 +110,7 @@ impl Replicating<'_> {
     /// For any critical event that is new here. None clears a mayday that was raised after it.
     pub(super) fn clear_by_event(&mut self, id: EventId, event: &Sample, source: Source) {
         if event.note.as_ref().is_some_and(|note| note.kind.as_deref() == Some(CLEAR_KIND))
-            && let Some((mayday, _)) = parse_clearing(id.device(), event.text())
+            && let Some((mayday, reason)) = parse_clearing(id.device(), event.text())
             && (mayday.track != id.track || mayday.number < id.number)
         {
             // The text names only a start, which may be that of a radio that this one replaces.
@@ -119,7 +119,16 @@ impl Replicating<'_> {
             let is_known = |id: &EventId| maydays.open().contains_key(id) || maydays.is_cleared(*id) == Some(true);
             let known = self.replica.amendments.with_predecessors(id.device()).map(of).find(is_known);
             let clearing = event.stamp().proof.map_or(Clearing::Own(None), |proof| Clearing::ByCaller(proof, None));
-            self.merge_clearing(known.unwrap_or(mayday), clearing, source);
+            let (mayday, by) = (known.unwrap_or(mayday), id.device());
+            self.merge_clearing(mayday, clearing, source);
+            // Only the event has the reason, and the clearing may have come ahead of it.
+            if !reason.is_empty() && self.replica.maydays.is_cleared(mayday) != Some(false) {
+                self.saver.note(self.now, mayday.device(), || Fact::Cleared {
+                    id: mayday,
+                    by,
+                    text: reason.to_owned(),
+                });
+            }
         }
     }
 

@@ -54,7 +54,8 @@ fn a_devices_story_outlasts_the_sweep_of_its_order_and_the_release_of_its_crew()
     cluster.run_for(2 * MINUTE);
     cluster.heal();
     cluster.run_for(MINUTE);
-    let clearing = Request::ClearMayday { id: mayday.clone(), clearing: Clearing::default(), key: None };
+    let clearing =
+        Request::ClearMayday { id: mayday.clone(), clearing: Clearing { text: "Out".to_owned() }, key: None };
     cluster.bring_in_range(DEVICE, "d1-s1-c2");
     for (node, request) in
         [(DEVICE, clearing), ("ic", cancel(&id)), (DEVICE, place("d1-s1-c2")), ("ic", retirement("d1-s1-c2", false))]
@@ -67,13 +68,15 @@ fn a_devices_story_outlasts_the_sweep_of_its_order_and_the_release_of_its_crew()
 
     for node in ["ic", "d1"] {
         let lines = read(&mut cluster, node, json!({"device": DEVICE}));
-        let story = [Gap, Contact, Targeted, Received, Accepted, Unable, Mayday, ContactLost, Contact, Cleared];
-        assert_eq!(whats(&lines)[..14], [&story[..], &[Cancelled, CancellationReceived, Moved, Released]].concat());
+        let story =
+            [Gap, Contact, Targeted, Received, Accepted, Unable, Mayday, ContactLost, Contact, Cleared, Cleared];
+        assert_eq!(whats(&lines)[..15], [&story[..], &[Cancelled, CancellationReceived, Moved, Released]].concat());
         assert_eq!(
             [&lines[2].text, &lines[2].kind, &lines[6].text].map(Option::as_deref),
             ["Go east", "evacuate", "Trapped"].map(Some)
         );
-        assert_eq!(whats(&read(&mut cluster, node, json!({"id": mayday}))), [Mayday, Cleared]);
+        assert_eq!(whats(&read(&mut cluster, node, json!({"id": mayday}))), [Mayday, Cleared, Cleared]);
+        assert_eq!(lines[10].text.as_deref(), Some("Out"));
         for crew in [CREW, "d1-s1-c2"] {
             assert_eq!(
                 read(&mut cluster, node, json!({"device": DEVICE, "unit": crew})),
