@@ -58,3 +58,11 @@ pub mod resync {
     pub use crate::sync::probe::{PROBES_MAX, Probe, within};
     pub use crate::sync::shared::{Record, shared};
 }
+
+/// For the benchmark that makes the disks of a season.
+#[doc(hidden)]
+pub mod rows {
+    pub use crate::disk::record::{Fact, Head, Noted, Wording};
+    pub use crate::disk::{FORMAT_VERSION, Meta, Row, Table, put, put_clearing, put_mayday};
+    pub use crate::replica::Call;
+}

@@ -19,37 +19,47 @@ pub struct Running {
     agent: ureq::Agent,
     api: SocketAddr,
     bearer: String,
+    /// The option by which a child finds it.
+    as_peer: String,
 }
 
 /// Returns once all are ready.
 pub fn start_chain(binary: &Path, dir: &Path) -> Result<Vec<Running>> {
-    let (mut chain, mut parent, began) = (Vec::new(), None, Instant::now());
-    let pause = |name| {
-        ensure!(began.elapsed() < READY_WITHIN, "{name} is not ready");
-        std::thread::sleep(Duration::from_millis(50));
-        Ok(())
-    };
+    let (mut chain, began) = (Vec::new(), Instant::now());
     for name in CHAIN {
-        let folder = NodeFolder::in_incident(dir, name);
-        let process = Command::new(binary).arg("node").arg(folder.path()).arg("--log=error").args(&parent).spawn()?;
-        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
-        let mut node = Running { process, agent, api: ANY_PORT, bearer: format!("Bearer {}", folder.token()?) };
-        let bound = loop {
-            match folder.bound().filter(|bound| bound.pid == node.process.id()) {
-                Some(bound) => break bound,
-                None => pause(name)?,
-            }
-        };
-        (node.api, parent) = (bound.api, Some(format!("--peer={name}={}", bound.listen)));
+        let node = Running::start(binary, &NodeFolder::in_incident(dir, name), chain.last())?;
         while node.json("/v1/status")?["state"] != "ready" {
-            pause(name)?;
+            pause(began, name)?;
         }
         chain.push(node);
     }
     Ok(chain)
 }
 
+fn pause(began: Instant, name: &str) -> Result<()> {
+    ensure!(began.elapsed() < READY_WITHIN, "{name} is not ready");
+    std::thread::sleep(Duration::from_millis(10));
+    Ok(())
+}
+
 impl Running {
+    /// Returns once it listens.
+    pub fn start(binary: &Path, folder: &NodeFolder, parent: Option<&Self>) -> Result<Self> {
+        let (began, name) = (Instant::now(), folder.path().file_name().unwrap_or_default().to_string_lossy());
+        let peer = parent.map(|parent| &parent.as_peer);
+        let process = Command::new(binary).arg("node").arg(folder.path()).arg("--log=error").args(peer).spawn()?;
+        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+        let bearer = format!("Bearer {}", folder.token()?);
+        let mut node = Self { process, agent, api: ANY_PORT, bearer, as_peer: String::new() };
+        loop {
+            if let Some(bound) = folder.bound().filter(|bound| bound.pid == node.process.id()) {
+                (node.api, node.as_peer) = (bound.api, format!("--peer={name}={}", bound.listen));
+                return Ok(node);
+            }
+            pause(began, &name)?;
+        }
+    }
+
     pub fn get(&self, path: &str) -> Result<Vec<u8>> {
         let request = self.agent.get(format!("http://{}{path}", self.api)).header("authorization", &self.bearer);
         Ok(request.call()?.body_mut().with_config().read_to_vec()?)

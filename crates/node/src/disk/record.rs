@@ -15,8 +15,8 @@ use std::ops::Range;
 use echelon_crdt::{CommandId, IdSet, Incarnation, MILLISECOND, Time};
 use echelon_incident::Tier;
 use echelon_incident::layout::layouts;
-pub use facts::{Fact, GapCause, Noted, Subject, WallMs};
-use index::{Indexing, SPAN_BYTES};
+pub use facts::{Fact, GapCause, Noted, Subject, WallMs, Wording};
+use index::{Indexing, SPAN_BYTES, SPAN_BYTES_PER_DEVICE};
 pub use search::{Filter, Record};
 
 use super::layouts::Stored;
@@ -32,9 +32,9 @@ const JUMP_MS: i64 = 1_000;
 
 /// The row that says how far the record goes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-struct Head {
+pub struct Head {
     /// Above the number of each entry in the log.
-    next: u64,
+    pub next: u64,
     /// The entries from this number on are in no span, and take so many bytes.
     indexed: u64,
     unindexed_bytes: u64,
@@ -56,6 +56,18 @@ impl Head {
         Table::Record.nth(u64::MAX)
     }
 
+    pub fn put(&self) -> Write {
+        put(Self::key(), self)
+    }
+
+    /// The log's rows for these entries.
+    pub fn append<'a>(&mut self, entries: impl Iterator<Item = &'a Noted>) -> Vec<Write> {
+        let (writes, bytes) =
+            index::write_log(entries.inspect(|last| (self.next, self.wall) = (last.number + 1, last.wall)));
+        self.unindexed_bytes += bytes;
+        writes
+    }
+
     fn is_sound(&self) -> bool {
         [self.next, self.unindexed_bytes].iter().all(|&count| count < 1 << 60)
     }
@@ -73,7 +85,7 @@ pub(super) fn mend_salvaged(disk: &dyn Disk, inbox: u64) -> Result<Vec<Write>, D
         (head.next, head.unindexed_bytes) = (entry.number.saturating_add(1), head.unindexed_bytes + bytes as u64);
         true
     })?;
-    Ok(vec![put(Head::key(), &head)])
+    Ok(vec![head.put()])
 }
 
 pub struct Recorder {
@@ -219,11 +231,7 @@ impl Recorder {
             own.into_iter().for_each(|(fact, nodes)| self.note(now, fact, &nodes));
         }
         (self.drafted, self.untimed) = (first..self.next, self.next);
-        let (writes, bytes) = index::write_log(self.unsaved.iter());
-        let wall = self.unsaved.back().map_or(self.head.wall, |last| last.wall);
-        let unindexed_bytes = self.head.unindexed_bytes + bytes;
-        self.out = Some(Head { next: self.next, unindexed_bytes, wall, inbox, lacks: None, ..self.head });
-        writes
+        self.out.insert(Head { inbox, lacks: None, ..self.head }).append(self.unsaved.iter())
     }
 
     /// For a batch that leaves the entries out, as the room that is left is for vital rows.
@@ -232,17 +240,18 @@ impl Recorder {
     }
 
     /// The rows of the next span, if one is due. A device's record is short, and needs none.
-    fn write_index(&mut self, disk: &dyn Disk) -> Result<Vec<Write>, DiskError> {
-        let is_due = self.head.unindexed_bytes >= SPAN_BYTES && !self.is_of_device;
+    fn write_index(&mut self, disk: &dyn Disk, devices: u64) -> Result<Vec<Write>, DiskError> {
+        let span_bytes = (devices * SPAN_BYTES_PER_DEVICE).clamp(SPAN_BYTES.start, SPAN_BYTES.end);
+        let is_due = self.head.unindexed_bytes >= span_bytes && !self.is_of_device;
         let Some(head) = self.out.as_mut().filter(|_| is_due) else { return Ok(Vec::new()) };
-        let index = Indexing::from(disk, head.indexed)?;
+        let index = Indexing::from(disk, head.indexed, span_bytes)?;
         head.indexed = index.span.map_or(head.indexed, |span| span.last.saturating_add(1));
         head.unindexed_bytes = index.span.map_or(0, |_| head.unindexed_bytes.saturating_sub(index.bytes));
         Ok(index.into_rows())
     }
 
     fn write_head(&self) -> Option<Write> {
-        self.out.filter(|head| *head != self.head).map(|head| put(Head::key(), &head))
+        self.out.filter(|head| *head != self.head).map(|head| head.put())
     }
 
     pub(super) fn finish_batch(&mut self, is_saved: bool) {

@@ -4,6 +4,7 @@
 //! span's entries about its nodes, so that one device's lines lie together, in about a hundredth of the bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
@@ -17,8 +18,10 @@ use crate::{Disk, DiskError, Write};
 const SHELVES: u32 = 128;
 /// So many ids in a row share a shelf. A crew is then on one or two.
 const SHELF_RUN: u32 = 256;
-/// A span is made once so much of the log is in none. Every filtered read looks through that much.
-pub const SPAN_BYTES: u64 = 64 << 10;
+/// A span is made once so much of the log is in none. Every filtered read looks through that much. Making one takes memory in
+/// proportion, so its size follows the number of devices.
+pub const SPAN_BYTES: Range<u64> = 512..64 << 10;
+pub const SPAN_BYTES_PER_DEVICE: u64 = 8;
 /// It ends early if its copies come to this, as they do with long orders to everyone.
 const COPIES_BYTES_MAX: usize = 256 << 10;
 /// A row of the log is read whole, for each page that it has lines for.
@@ -84,6 +87,7 @@ pub fn write_log<'a>(entries: impl Iterator<Item = &'a Noted>) -> (Vec<Write>, u
             writes.extend(entry.nodes.iter().map(|device| put(visitor_key(to, device), &device)));
         }
         if value.len() >= ROW_BYTES || entries.peek().is_none() {
+            value.shrink_to_fit();
             bytes += value.len() as u64;
             writes.push(Write::Put { key: Table::Record.nth(entry.number), value: std::mem::take(&mut value) });
         }
@@ -133,11 +137,11 @@ pub struct Indexing {
 
 impl Indexing {
     /// The span that begins at the entry `first`.
-    pub fn from(disk: &dyn Disk, first: u64) -> Result<Self, DiskError> {
+    pub fn from(disk: &dyn Disk, first: u64, span_bytes: u64) -> Result<Self, DiskError> {
         let mut index = Self::default();
         scan_log(disk, first, |entry, bytes| {
             index.add(entry, bytes);
-            index.bytes < SPAN_BYTES && index.copied < COPIES_BYTES_MAX
+            index.bytes < span_bytes && index.copied < COPIES_BYTES_MAX
         })?;
         Ok(index)
     }

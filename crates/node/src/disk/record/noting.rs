@@ -201,7 +201,10 @@ impl Saving<'_> {
         }
         if !(is_awaited || *has_held_back || *is_failing) {
             writes.extend(
-                recorder.write_index(&**disk).inspect_err(|_| self.counters.disk_errors += 1).unwrap_or_default(),
+                recorder
+                    .write_index(&**disk, self.replica.tracks().len() as u64)
+                    .inspect_err(|_| self.counters.disk_errors += 1)
+                    .unwrap_or_default(),
             );
         }
         writes.extend(recorder.write_head());

@@ -101,7 +101,8 @@ impl Record<'_> {
             false
         })?;
         // No entry is shorter than this.
-        let from = last.map_or(self.recorder.head.indexed, |last| last.saturating_sub(super::index::SPAN_BYTES / 8));
+        let from =
+            last.map_or(self.recorder.head.indexed, |last| last.saturating_sub(super::index::SPAN_BYTES.end / 8));
         let mut goes_on = |entry: &Noted| {
             first = first.or((entry.fact.subject() == Some(subject)).then_some(entry.number));
             first.is_none()
