@@ -112,3 +112,16 @@ pub enum Recorded {
     #[default]
     Gap,
 }
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Archiving {
+    /// The caller has a copy of the lines before this time, which is over a day ago.
+    pub to: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Archived {
+    /// The time of the last line that this call has dropped, if any. Lines go in blocks, so some before `to` stay.
+    pub through: Option<String>,
+}

@@ -51,6 +51,7 @@ pub enum Reply {
     Messages(crate::Messages),
     Message(crate::Message),
     Record(crate::RecordPage),
+    Archived(crate::Archived),
 }
 
 fn is_false(flag: &bool) -> bool {

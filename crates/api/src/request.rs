@@ -85,6 +85,8 @@ pub enum Request {
     Message { id: String },
     /// `GET /v1/nearest`
     Nearest(crate::NearestQuery),
+    /// `DELETE /v1/record`
+    Archive(crate::Archiving),
 }
 
 pub type Capabilities = BTreeMap<String, i64>;

@@ -99,6 +99,9 @@ enum Command {
     /// Print who was told what and when, as CSV, from a command post, a division or a device
     #[command(after_help = examples!("record --device d1-s1-c1-u1", "record --node d1 --unit d1-s1 --from 2027-08-14T15:00Z --json"))]
     Record(record::RecordArgs),
+    /// Move old lines of a node's record to a file
+    #[command(after_help = examples!("archive june.csv --to 2026-06-30"))]
+    Archive(record::ArchiveArgs),
     /// Call for help from a device
     #[command(after_help = examples!("mayday \"Trapped at the saddle\" --node d1-s1-c1-u1"))]
     Mayday(maydays::MaydayArgs),
@@ -255,6 +258,7 @@ impl Command {
             Self::Emit(args) => events::emit(args),
             Self::Events(args) => events::events(args),
             Self::Record(args) => record::record(args),
+            Self::Archive(args) => record::archive(args),
             Self::Inbox(args) => device::inbox(args),
             Self::Say(args) => return verbs::messages::say(args),
             Self::Messages(args) => verbs::messages::messages(args),

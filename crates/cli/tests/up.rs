@@ -73,4 +73,9 @@ fn the_record_is_a_sheet_in_which_no_text_is_a_formula_or_else_exact_json_lines(
     assert_eq!([&shown["what"], &shown["text"]], ["shown", text]);
     home.refused("record --node d1-s1", "keeps no record");
     home.refused("record --from yesterday", "no time");
+
+    assert!(home.ok("archive old.csv --to 2025-01-01").contains("keeps its lines"));
+    home.refused("archive old.csv --to 2025-01-02", "new file");
+    home.refused("archive all.csv --to 2999-01-01", "last day's lines stay");
+    assert!(std::fs::read_to_string(home.path("all.csv")).unwrap().contains("Cañón"));
 }

@@ -243,6 +243,10 @@ impl Cluster {
         self.apply(Action::Resume { node: self.slot(node) });
     }
 
+    pub fn set_wall_clock(&mut self, node: &str, error_s: i64) {
+        self.apply(Action::Clock { node: self.slot(node), offset_s: error_s });
+    }
+
     pub fn set_disk_full(&mut self, node: &str, full: bool) {
         self.apply(Action::DiskFull { node: self.slot(node), full });
     }

@@ -1,9 +1,14 @@
-//! `record`
+//! `record` and `archive`
 
-use anyhow::Result;
-use echelon_api::{RecordFormat, RecordQuery};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{self, PathBuf};
 
-use crate::session::SessionArgs;
+use anyhow::{Context, Result};
+use echelon_api::{Archiving, RecordFormat, RecordQuery, Request};
+
+use crate::output::{file_text, line};
+use crate::session::{SessionArgs, call};
 
 #[derive(clap::Args)]
 #[command(mut_arg("json", |json| json.help("Print JSON Lines in place of CSV")))]
@@ -31,6 +36,37 @@ pub fn record(RecordArgs { unit, device, id, from, to, session }: RecordArgs) ->
     let session = session.open()?;
     let format = session.json.then_some(RecordFormat::Jsonl);
     session.download_record(&RecordQuery { unit, device, id, from, to, after: None, format }, |text| {
-        crate::output::file_text(text, session.json)
+        file_text(text, session.json)
+    })
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("json", |json| json.help("Write JSON Lines in place of CSV, and print the API's JSON")))]
+pub struct ArchiveArgs {
+    /// A new file, best on another disk
+    file: PathBuf,
+    /// The lines before this time, which must be over a day ago. A date alone includes that whole day
+    #[arg(long, value_name = "TIME")]
+    to: String,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn archive(ArchiveArgs { file: path, to, session }: ArchiveArgs) -> Result<()> {
+    let (session, name) = (session.open()?, path.display());
+    let format = session.json.then_some(RecordFormat::Jsonl);
+    let query = RecordQuery { to: Some(to.clone()), format, ..RecordQuery::default() };
+    let mut file = File::create_new(&path).with_context(|| format!("can't make the new file {name}"))?;
+    let mut copy = || {
+        session.download_record(&query, |text| Ok(file.write_all(text.as_bytes())?))?;
+        file.sync_all()?;
+        anyhow::Ok(File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()?)
+    };
+    copy().inspect_err(|_| _ = fs::remove_file(&path)).context("nothing has been archived")?;
+    let archived = call!(session, Request::Archive(Archiving { to }) => Archived);
+    let archived = archived.with_context(|| format!("{name} has the lines, but the node may still have them too"))?;
+    session.show(&archived, |archived| match &archived.through {
+        Some(time) => line(format_args!("Saved {name}. The node has dropped its lines up to {time}.")),
+        None => line(format_args!("Saved {name}. The node keeps its lines, as they are too few to make room.")),
     })
 }

@@ -223,4 +223,6 @@ routes! {
     GET "/v1/tallies": Tallies { 0: query } => OK Tallies;
     /// A page of the record
     GET "/v1/record/lines": Record { 0: query } => OK Record;
+    /// Drop old lines of the record, of which the caller has a copy
+    DELETE "/v1/record": Archive { 0: query } => OK Archived;
 }

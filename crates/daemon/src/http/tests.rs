@@ -112,6 +112,7 @@ async fn every_request_survives_the_trip() {
         {"messages": {"after": "7", "wait": 2.0}},
         {"message": {"id": id}},
         {"revisions": {}},
+        {"archive": {"to": "2027-08-14"}},
         {"record": {"device": id, "from": "2027-08-14T08:30+02:00", "after": "7"}},
         {"enrol": {"device": {"device": id, "replace": true}, "key": "k"}},
         {"revoke": {"revocation": {"device": id}}},

@@ -4,6 +4,7 @@ mod audience;
 mod clashes;
 mod memos;
 mod names;
+pub mod record;
 mod scope;
 mod units;
 

@@ -4,6 +4,7 @@
 //! An entry is saved in the same batch as the rows that it tells of, and never causes a batch. So after a crash a node has either
 //! both, or neither and learns it again.
 
+mod archive;
 mod facts;
 mod index;
 mod noting;
@@ -168,6 +169,10 @@ impl Recorder {
         ((now - self.started_at) / MILLISECOND).unsigned_abs()
     }
 
+    fn wall(&self, ms: u64) -> WallMs {
+        self.wall_at_start.unwrap_or(0).saturating_add_unsigned(ms)
+    }
+
     /// The driver calls this after each input, so it also dates what that input has brought.
     pub fn set_wall_clock(&mut self, now: Time, unix_us: i64) {
         let at_start = unix_us.saturating_sub(now - self.started_at).div_euclid(MILLISECOND);
@@ -194,7 +199,7 @@ impl Recorder {
             return;
         }
         let (ms, sealed) = (self.ms(now), self.out.map_or(0, |head| head.next));
-        let wall = self.wall_at_start.unwrap_or(0).saturating_add_unsigned(ms);
+        let wall = self.wall(ms);
         let mut entry = Noted { number: self.next, start: self.start, ms, wall, fact, nodes: nodes.clone() };
         let mut open = self.unsaved.iter_mut().rev().take(JOINABLE).take_while(|earlier| earlier.number >= sealed);
         if self.weight > self.weight_max {
@@ -239,11 +244,13 @@ impl Recorder {
         self.out = Some(Head { lacks: self.head.lacks.or(Some(GapCause::FullDisk)), ..self.head });
     }
 
-    /// The rows of the next span, if one is due. A device's record is short, and needs none.
+    /// The rows of the next span, if one is due, or else the dropping of an archived one. A device's record is short, and needs none.
     fn write_index(&mut self, disk: &dyn Disk, devices: u64) -> Result<Vec<Write>, DiskError> {
         let span_bytes = (devices * SPAN_BYTES_PER_DEVICE).clamp(SPAN_BYTES.start, SPAN_BYTES.end);
         let is_due = self.head.unindexed_bytes >= span_bytes && !self.is_of_device;
-        let Some(head) = self.out.as_mut().filter(|_| is_due) else { return Ok(Vec::new()) };
+        let Some(head) = self.out.as_mut().filter(|_| is_due) else {
+            return if self.head.indexed > 0 { archive::drop_first_span(disk) } else { Ok(Vec::new()) };
+        };
         let index = Indexing::from(disk, head.indexed, span_bytes)?;
         head.indexed = index.span.map_or(head.indexed, |span| span.last.saturating_add(1));
         head.unindexed_bytes = index.span.map_or(0, |_| head.unindexed_bytes.saturating_sub(index.bytes));

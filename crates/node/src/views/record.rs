@@ -3,11 +3,9 @@
 use echelon_api::{ApiError, ErrorCode, RecordLine, RecordPage, RecordQuery, Recorded};
 use echelon_crdt::{IdSet, Receipts};
 use echelon_incident::NodeId;
-use jiff::Timestamp;
-use jiff::fmt::temporal::Pieces;
-use jiff::tz::Offset;
 
 use super::{View, page_bytes};
+use crate::client::record::{DAY_MS, parse_time, time_text};
 use crate::client::{Outcome, bad_request};
 use crate::coding::{hex, parse_hex};
 use crate::disk::record::{Fact, Filter, GapCause, Noted, Record, Subject, WallMs};
@@ -16,30 +14,6 @@ use crate::disk::record::{Fact, Filter, GapCause, Noted, Record, Subject, WallMs
 const PAGE_LINES: usize = 2_000;
 /// About what a line takes as JSON, without its text.
 const LINE_BYTES: usize = 200;
-const DAY_MS: WallMs = 86_400_000;
-
-/// A date alone stands for the start of its day, plus `into_day`.
-pub fn parse_time(name: &str, text: &str, into_day: WallMs) -> Outcome<WallMs> {
-    let parse = || {
-        let pieces = Pieces::parse(text.trim())?;
-        if pieces.time_zone_annotation().is_some() {
-            return text.trim().parse().map(Timestamp::as_millisecond);
-        }
-        let offset = pieces.to_numeric_offset().unwrap_or(Offset::UTC);
-        let time = offset.to_timestamp(pieces.date().to_datetime(pieces.time().unwrap_or_default()))?;
-        Ok(time.as_millisecond() + if pieces.time().is_none() { into_day } else { 0 })
-    };
-    parse().map_err(|error: jiff::Error| {
-        bad_request(format!(
-            "{name} is {text:?}, which is no time ({error}); give one like 2027-08-14, 2027-08-14T15:30Z or 2027-08-14T08:30-07:00"
-        ))
-    })
-}
-
-pub fn time_text(wall: WallMs) -> String {
-    let nearest = if wall < 0 { Timestamp::MIN } else { Timestamp::MAX };
-    format!("{:.3}", Timestamp::from_millisecond(wall).unwrap_or(nearest))
-}
 
 /// Its `kind` and its text.
 fn describe_gap(cause: GapCause, since: WallMs) -> (&'static str, String) {
@@ -114,11 +88,7 @@ fn what(fact: &Fact, is_of_unit: bool) -> Recorded {
 
 impl View<'_> {
     pub(super) fn record(&self, query: &RecordQuery) -> Outcome<RecordPage> {
-        let record = self.saver.record().ok_or_else(|| {
-            let message =
-                format!("{} keeps no record; ask its division, a command post or a device", self.name(self.me));
-            ApiError::new(ErrorCode::WrongTier, message)
-        })?;
+        let record = self.own_record()?;
         let filter = self.record_filter(record, query)?;
         let (first, first_node) = match (&query.after, filter.subject) {
             (Some(cursor), _) => self.parse_record_cursor(cursor)?,

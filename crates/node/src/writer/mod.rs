@@ -3,6 +3,7 @@
 //!
 //! [`Drafting`] works them out for the next batch, and [`Writing`] gives them effect once that is saved.
 
+mod archive;
 mod areas;
 mod bans;
 mod cancellations;

@@ -114,6 +114,7 @@ impl Own {
             | ChangeUnit { .. }
             | RetireUnit { .. }
             | Ban(_)
+            | Archive(_)
             | Warrant(_)
             | ClearMayday { .. }
             | Say { .. }

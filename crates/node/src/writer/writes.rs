@@ -65,6 +65,7 @@ impl Drafting<'_> {
                 self.draft_retirement(draft, name, retirement.gone).map(Reply::UnitRetired)
             }
             Request::Warrant(warrant) => self.draft_warrant(draft, warrant).map(Reply::Warranted),
+            Request::Archive(asked) => self.draft_archiving(draft, asked).map(Reply::Archived),
             Request::Ban(ban) => self.draft_ban(draft, ban).map(Reply::Banned),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer).map(Reply::Answered),

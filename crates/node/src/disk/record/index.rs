@@ -42,6 +42,10 @@ fn key(part: u8, id: &[u8], last: u64) -> Vec<u8> {
     Table::RecordIndex.key(&[&[part], id, &last.to_be_bytes()].concat())
 }
 
+pub fn archive_key() -> Vec<u8> {
+    key(b'a', &[], 0)
+}
+
 pub fn span_key(last: u64) -> Vec<u8> {
     key(b's', &[], last)
 }

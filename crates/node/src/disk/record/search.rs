@@ -7,6 +7,7 @@ use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
 
 use super::Recorder;
+use super::archive::archived;
 use super::facts::{Fact, Noted, Subject, WallMs};
 use super::index::{Span, by_shelf, scan, scan_log, shelf_key, span_key, subject_key, visitor_key};
 use crate::disk::Saver;
@@ -78,6 +79,9 @@ impl Record<'_> {
         let shelves = filter.nodes.as_ref().map(|nodes| Vec::from_iter(by_shelf(nodes).into_keys()));
         let shelves = shelves.filter(|shelves| shelves.len() <= SHELVES_MAX);
         let mut search = Search { disk: self.disk, filter, shelves, visit, next: first, room: SEARCH_BYTES };
+        if let Some(gap) = archived(self.disk)?.filter(|gap| gap.number >= first) {
+            search.offer(gap, 0);
+        }
         while search.room > 0
             && let Some(span) = search.next_span()?
         {

@@ -1,0 +1,54 @@
+//! Drops the start of the record, once a client has a copy. One row says where the record now begins, and the rows before that go
+//! a span at a time.
+
+use super::facts::{Fact, GapCause, Noted, WallMs};
+use super::index::{Indexing, Span, archive_key, scan, span_key};
+use super::search::Record;
+use crate::disk::{Table, get, put};
+use crate::{Disk, DiskError, Write};
+
+/// The gap that stands for all that has been archived. It has the number and the time of the last of that.
+pub(super) fn archived(disk: &dyn Disk) -> Result<Option<Noted>, DiskError> {
+    get(disk, &archive_key())
+}
+
+impl Record<'_> {
+    /// The time now, by the wall clock.
+    pub fn wall(self, now: echelon_crdt::Time) -> WallMs {
+        self.recorder.wall(self.recorder.ms(now))
+    }
+
+    /// The row that drops as many spans as have no line at `before` or later, and the time of the last line in those.
+    pub fn archive(self, before: WallMs) -> Result<Option<(Write, WallMs)>, DiskError> {
+        let (mut whole, mut last) = (None::<Span>, None);
+        let first = archived(self.disk)?.map_or(0, |gap| gap.number.saturating_add(1));
+        scan(self.disk, [first, u64::MAX].map(span_key), |span: Span, _| {
+            let latest = whole.map_or(span.latest, |earlier| earlier.latest.max(span.latest));
+            (latest < before).then(|| whole = Some(Span { latest, ..span })).is_some()
+        })?;
+        let Some(Span { last: number, latest: wall, .. }) = whole else { return Ok(None) };
+        super::index::scan_log(self.disk, number, |entry, _| last.replace(entry).is_some())?;
+        let (fact, nodes) = (Fact::Gap { cause: GapCause::Archived, since: WallMs::MIN }, Default::default());
+        Ok(last.map(|last| (put(archive_key(), &Noted { number, wall, fact, nodes, ..last }), wall)))
+    }
+}
+
+/// Deletes the rows of the first span, if that has been archived.
+pub(super) fn drop_first_span(disk: &dyn Disk) -> Result<Vec<Write>, DiskError> {
+    let (Some(gap), mut first) = (archived(disk)?, None) else { return Ok(Vec::new()) };
+    scan(disk, [0, gap.number.saturating_add(1)].map(span_key), |span: Span, _| first.replace(span).is_some())?;
+    let Some(span) = first else { return Ok(Vec::new()) };
+    let (mut index, mut keys) = (Indexing::default(), Vec::new());
+    let log = [0, span.last.saturating_add(1)].map(|number| Table::Record.nth(number));
+    disk.scan(&log[0], &log[1], &mut |key, _| {
+        keys.push(key.to_vec());
+        true
+    })?;
+    scan(disk, log, |entry, bytes| {
+        index.add(entry, bytes);
+        true
+    })?;
+    index.span = Some(span);
+    keys.extend(index.into_rows().into_iter().map(|(Write::Put { key, .. } | Write::Delete { key })| key));
+    Ok(keys.into_iter().map(|key| Write::Delete { key }).collect())
+}

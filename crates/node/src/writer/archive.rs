@@ -1,0 +1,24 @@
+//! Drops old lines of the record.
+
+use echelon_api::{Archived, Archiving};
+
+use super::{Draft, Drafting};
+use crate::client::record::{DAY_MS, parse_time, time_text};
+use crate::client::{Outcome, bad_request};
+
+impl Drafting<'_> {
+    /// The last day's lines stay, so none can come between a client's copy and this call, and a slip can't erase a fresh accident.
+    pub(super) fn draft_archiving(&self, draft: &mut Draft, Archiving { to }: &Archiving) -> Outcome<Archived> {
+        let (record, before) = (self.own_record()?, parse_time("to", to, DAY_MS)?);
+        let latest = record.wall(self.now) - DAY_MS;
+        if before > latest {
+            return Err(bad_request(format!(
+                "the last day's lines stay on the node; give a time before {}",
+                time_text(latest)
+            )));
+        }
+        let (write, through) = record.archive(before)?.unzip();
+        draft.own.writes.extend(write);
+        Ok(Archived { through: through.map(time_text) })
+    }
+}
