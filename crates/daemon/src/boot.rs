@@ -131,7 +131,7 @@ impl Boot {
         Ok(())
     }
 
-    fn node_on(&self, disk: impl Disk + 'static) -> Result<Node, StartError> {
+    fn node_on(&self, disk: impl Disk + Send + 'static) -> Result<Node, StartError> {
         Node::new(self.incident.clone(), self.credentials.clone(), Box::new(disk), random_bytes(), clock::now())
     }
 

@@ -44,7 +44,7 @@ pub struct DiskError(pub String);
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
 /// Reads what earlier batches wrote. A batch that is still out is seen whole or not at all.
-pub trait Disk: Send {
+pub trait Disk {
     /// Visits the keys in `from..to` in byte order.
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), DiskError>;
 }

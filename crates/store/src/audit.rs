@@ -5,6 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use echelon_node::LONG_READS_AT_START;
 use rusqlite::{Connection, InterruptHandle};
 
 use crate::{StoreError, rows};
@@ -22,9 +23,17 @@ pub struct Audit {
 
 impl Audit {
     /// Gives the verdict if it comes within `patience`. A later one that is bad makes the store suspect.
-    pub fn begin(db: Connection, patience: Duration, is_suspect: Arc<AtomicBool>) -> Result<Self, StoreError> {
+    pub fn begin(
+        connect: impl Fn() -> Result<Connection, StoreError>,
+        patience: Duration,
+        is_suspect: Arc<AtomicBool>,
+    ) -> Result<Self, StoreError> {
+        let db = connect()?;
+        let tables = LONG_READS_AT_START.into_iter().filter(|_| patience.is_zero());
+        let scouts = Result::<Vec<_>, StoreError>::from_iter(tables.map(|table| Ok((table, connect()?))))?;
         let (interrupt, (sender, verdict)) = (db.get_interrupt_handle(), mpsc::channel());
         let thread = thread::Builder::new().name("audit".into()).spawn(move || {
+            read_ahead(scouts);
             let result = rows::verify(&db);
             is_suspect.fetch_or(matches!(result, Err(StoreError::Damaged(_))), Ordering::Relaxed);
             // No one may be waiting any more.
@@ -36,6 +45,17 @@ impl Audit {
         }
         Ok(audit)
     }
+}
+
+/// Brings each table into the kernel's cache before the node comes to it. Their pages are scattered, so one reader would wait for each in turn.
+fn read_ahead(scouts: Vec<(u8, Connection)>) {
+    thread::scope(|scope| {
+        for (table, db) in scouts {
+            // Only speed is at stake.
+            let _ = thread::Builder::new()
+                .spawn_scoped(scope, move || rows::scan(&db, &mut vec![table], &[table + 1], &mut |_, _| true));
+        }
+    });
 }
 
 impl Drop for Audit {

@@ -118,7 +118,7 @@ impl Store {
         let audit = match patience {
             Some(patience) if bytes >= audit::STORE_BYTES_MIN => {
                 let patience = if bytes > audit::AWAITED_BYTES_MAX { Duration::ZERO } else { patience };
-                Some(Audit::begin(format::connect(&path, load)?, patience, is_suspect.clone())?)
+                Some(Audit::begin(|| format::connect(&path, load), patience, is_suspect.clone())?)
             }
             _ => rows::verify(&db).map(|()| None)?,
         };

@@ -22,7 +22,7 @@ impl Reader {
         if format::is_blank(&db)? {
             return Err(StoreError::Disk("the store has yet to be made".into()));
         }
-        Audit::begin(connect()?, patience, Arc::default())?;
+        Audit::begin(connect, patience, Arc::default())?;
         let seal = rows::read_seal(&db)?;
         // Only a commit that has been synced is witnessed.
         if last.is_none_or(|last| last.seal.commits < seal.commits) {

@@ -74,7 +74,7 @@ struct Judge<'a> {
     /// The first line of each kind for each id: about each node, and about any.
     firsts: FxHashMap<(Recorded, &'a str, Option<NodeId>), &'a Line>,
     /// The earliest and the latest that each start can have begun, in ms of the history, if its lines' times are true.
-    starts: FxHashMap<&'a str, (i64, i64)>,
+    starts: FxHashMap<&'a str, [(i64, &'a Line); 2]>,
     findings: &'a mut Findings,
 }
 
@@ -87,13 +87,19 @@ impl<'a> Judge<'a> {
     /// What the line tells of was learned between these times.
     fn date(&mut self, line: &'a Line, from: Micros, to: Micros) {
         let slack = GRAIN_MS + ms(self.facts.setup.header.clocks.doubt(line.ms as u64));
-        let (earliest, latest) = self.starts.entry(&line.start).or_insert((i64::MIN, i64::MAX));
-        (*earliest, *latest) = ((*earliest).max(ms(from) - line.ms - slack), (*latest).min(ms(to) - line.ms));
+        let bounds = [ms(from) - line.ms - slack, ms(to) - line.ms].map(|bound| (bound, line));
+        let [earliest, latest] = self.starts.entry(&line.start).or_insert(bounds);
+        *earliest = std::cmp::max_by_key(*earliest, bounds[0], |bound| bound.0);
+        *latest = std::cmp::min_by_key(*latest, bounds[1], |bound| bound.0);
     }
 
     fn times(&mut self) {
-        for (start, (earliest, latest)) in std::mem::take(&mut self.starts) {
-            let fault = || format!("has times in the start {start} that are {} ms off", earliest - latest);
+        let tree = &self.facts.setup.tree;
+        let name =
+            |it: &Line| format!("{:?} {} {:?} at {} ms", it.what, it.id, it.about.map(|node| tree.name(node)), it.ms);
+        for [(earliest, early), (latest, late)] in std::mem::take(&mut self.starts).into_values() {
+            let fault =
+                || format!("has {} too early, or {} too late, by {} ms", name(early), name(late), earliest - latest);
             self.check(Promise::TrueAge, earliest <= latest, fault);
         }
     }
@@ -227,6 +233,12 @@ impl<'a> Judge<'a> {
         for Write { call, value } in &tree.calls {
             let what = match value.change {
                 TreeChange::AddUnit { .. } => Recorded::UnitAdded,
+                // A retirement sends back a unit that had moved there unknown to its post, by no change of its own.
+                TreeChange::MoveUnit { .. }
+                    if tree.calls.iter().any(|it| it.call.sent == call.sent && !it.value.listed.is_empty()) =>
+                {
+                    continue;
+                }
                 TreeChange::MoveUnit { .. } => Recorded::UnitMoved,
                 TreeChange::ReplaceRelay { .. } => Recorded::RelayReplaced,
                 TreeChange::Retire { .. } => Recorded::UnitRetired,

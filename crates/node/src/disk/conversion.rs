@@ -13,6 +13,7 @@ use echelon_crdt::{Card, Incarnation, Sample, Track, TrackId, Values};
 use echelon_incident::layout::{self, Decode, Encode};
 use echelon_incident::{Catalogue, Credentials, Incident, NodeId, ReadingKind};
 
+use super::attic::{AllTracks, forget_sums};
 use super::catalogue::{Accepted, Entries, entries, is_enrolled_from, parse_entries, put_catalogue, read_catalogue};
 use super::criticals::CriticalRow;
 use super::inherited::Naming;
@@ -53,7 +54,7 @@ pub fn convert_catalogue(
         return Ok(Conversion::default());
     }
     let is_extended = present.0.starts_with(&saved.0) && present.1.starts_with(&saved.1);
-    let renamed = &incident.settings.renamed;
+    let (renamed, disk) = (&incident.settings.renamed, &AllTracks(disk));
     let mut converting =
         Converting { disk, saved, new, renamed, accepted: &accepted, done: Conversion::default(), fits: true };
     if is_extended && (accepted.has_linked || converting.keys(Table::Originals)?.is_empty()) {
@@ -81,6 +82,7 @@ impl Converting<'_> {
         // Summaries come again from the units that make them.
         let dropped = [self.keys(Table::Originals)?, self.keys(Table::Summaries)?].concat();
         self.done.writes = dropped.into_iter().map(|key| Write::Delete { key }).collect();
+        self.done.writes.append(&mut forget_sums(self.disk)?);
         let inherited = &self.accepted.inherited;
         let is_old = |track| inherited.is_unnamed(track);
         self.table(Table::Criticals, |map, key, CriticalRow { event, .. }: &mut CriticalRow| {

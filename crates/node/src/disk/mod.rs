@@ -4,6 +4,7 @@
 //! lazily. Events and the inbox are read from the disk, and are not kept in memory. What a disk refuses or stalls on is
 //! shown from memory, and only receipts wait for it.
 
+mod attic;
 mod batch;
 mod catalogue;
 mod commands;
@@ -31,6 +32,7 @@ mod tokens;
 mod tracks;
 mod unsaved;
 
+pub use attic::{AllTracks, Attic, LONG_READS_AT_START, PastRow};
 use batch::Batch;
 pub use batch::{Effect, OwnWrites};
 pub use catalogue::check_catalogue;

@@ -31,8 +31,19 @@ impl Write {
             // No one is enrolled until it is gone.
             return key.first() == Some(&(OpenRevocations as u8));
         }
-        self.puts_in([History, Tracks, Summaries, Format, Meta, Catalogue, Starts, ReplyOrder, Record, RecordIndex])
-            == Some(false)
+        self.puts_in([OldTracks, Pasts, Resting]) == Some(false)
+            && self.puts_in([
+                History,
+                Tracks,
+                Summaries,
+                Format,
+                Meta,
+                Catalogue,
+                Starts,
+                ReplyOrder,
+                Record,
+                RecordIndex,
+            ]) == Some(false)
             && !self.reply().is_some_and(|reply| is_of_telemetry(&reply))
     }
 

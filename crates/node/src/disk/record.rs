@@ -244,17 +244,19 @@ impl Recorder {
         self.out = Some(Head { lacks: self.head.lacks.or(Some(GapCause::FullDisk)), ..self.head });
     }
 
-    /// The rows of the next span, if one is due, or else the dropping of an archived one. A device's record is short, and needs none.
+    /// The rows of the next span, if one is due, and the dropping of an archived one. A device's record is short, and has none.
     fn write_index(&mut self, disk: &dyn Disk, devices: u64) -> Result<Vec<Write>, DiskError> {
+        let Some(head) = self.out.as_mut().filter(|_| !self.is_of_device) else { return Ok(Vec::new()) };
+        let mut writes = if head.indexed > 0 { archive::drop_first_span(disk)? } else { Vec::new() };
+        let behind = self.head.unindexed_bytes;
         let span_bytes = (devices * SPAN_BYTES_PER_DEVICE).clamp(SPAN_BYTES.start, SPAN_BYTES.end);
-        let is_due = self.head.unindexed_bytes >= span_bytes && !self.is_of_device;
-        let Some(head) = self.out.as_mut().filter(|_| is_due) else {
-            return if self.head.indexed > 0 { archive::drop_first_span(disk) } else { Ok(Vec::new()) };
-        };
-        let index = Indexing::from(disk, head.indexed, span_bytes)?;
-        head.indexed = index.span.map_or(head.indexed, |span| span.last.saturating_add(1));
-        head.unindexed_bytes = index.span.map_or(0, |_| head.unindexed_bytes.saturating_sub(index.bytes));
-        Ok(index.into_rows())
+        if behind >= span_bytes {
+            let index = Indexing::from(disk, head.indexed)?;
+            head.indexed = index.span.map_or(head.indexed, |span| span.last.saturating_add(1));
+            head.unindexed_bytes = index.span.map_or(0, |_| head.unindexed_bytes.saturating_sub(index.bytes));
+            writes.append(&mut index.into_rows());
+        }
+        Ok(writes)
     }
 
     fn write_head(&self) -> Option<Write> {

@@ -12,6 +12,7 @@ use echelon_crdt::{
 use echelon_incident::layout::{self, Decode};
 use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology, TreeChange};
 
+use super::attic::{AllTracks, forget_sums};
 use super::catalogue::{Entries, check_catalogue};
 use super::criticals::mark_plain_events;
 use super::layouts::Stored;
@@ -34,7 +35,8 @@ pub fn mend_salvaged(
     credentials: &Credentials,
     disk: &dyn Disk,
 ) -> Result<Vec<Write>, StartError> {
-    let mut mending = Mending { disk, incident, tree: &incident.tree, writes: Vec::new(), ledger: Ledger::default() };
+    let (writes, disk) = (forget_sums(disk)?, &AllTracks(disk));
+    let mut mending = Mending { disk, incident, tree: &incident.tree, writes, ledger: Ledger::default() };
     // An older format stays too, as the node's first start has steps to take on it.
     let found = get::<u32>(disk, &Table::Format.key(&[])).ok().flatten();
     let format = found.filter(|&found| found > 0).map_or_else(|| mending.lost_format(credentials.node), Ok)?;

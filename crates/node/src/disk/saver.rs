@@ -6,6 +6,7 @@ use echelon_crdt::{EventId, Incarnation, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::layout::Decode;
 use echelon_incident::{NodeId, Tier};
 
+use super::attic::Attic;
 use super::batch::Batch;
 use super::catalogue::Accepted;
 use super::layouts::Stored;
@@ -13,7 +14,6 @@ use super::record::Recorder;
 use super::schema::{Counts, InboxLine, Logged, Meta, Row, Table, critical_key, get};
 use super::shown::HeldReply;
 use super::unsaved::UnsavedCriticals;
-use crate::replica::Replica;
 use crate::{Disk, DiskError};
 
 /// With more rows than this to save, as when its roster first comes, a device waits no longer than a unit.
@@ -22,7 +22,7 @@ const LAZY_ROWS_MAX: usize = 256;
 const HISTORY_MAX: usize = 32_768;
 
 pub struct Saver {
-    pub(super) disk: Box<dyn Disk>,
+    pub(super) disk: Box<dyn Disk + Send>,
     pub(super) incarnation: Incarnation,
     /// Its ledger is that of the last batch saved.
     pub meta: Meta,
@@ -56,12 +56,13 @@ pub struct Saver {
     /// Replies that show rows in `dirty`.
     pub(super) replies: Vec<HeldReply>,
     pub(super) out: Option<Batch>,
+    pub attic: Attic,
     /// `None` on the tiers that keep no record.
     pub recorder: Option<Box<Recorder>>,
 }
 
 impl Saver {
-    pub fn new(disk: Box<dyn Disk>, incarnation: Incarnation, meta: Meta, tier: Tier) -> Self {
+    pub fn new(disk: Box<dyn Disk + Send>, incarnation: Incarnation, meta: Meta, tier: Tier) -> Self {
         Self {
             disk,
             incarnation,
@@ -84,11 +85,12 @@ impl Saver {
             lines: VecDeque::new(),
             replies: Vec::new(),
             out: None,
+            attic: Attic::default(),
             recorder: None,
         }
     }
 
-    pub fn replace_disk(&mut self, disk: Box<dyn Disk>) -> Box<dyn Disk> {
+    pub fn replace_disk(&mut self, disk: Box<dyn Disk + Send>) -> Box<dyn Disk + Send> {
         self.unread = None;
         std::mem::replace(&mut self.disk, disk)
     }
@@ -102,6 +104,11 @@ impl Saver {
     }
 
     pub fn mark(&mut self, now: Time, row: Row) {
+        if let Row::Track(id) = row
+            && self.attic.recalled.remove(&id)
+        {
+            self.dirty.insert(Row::Past(id.device));
+        }
         self.dirty.insert(row);
         self.refused.remove(&row);
         let wait = if self.dirty.len() > LAZY_ROWS_MAX { SECOND } else { self.lazy_for };
@@ -130,25 +137,12 @@ impl Saver {
         !self.is_dirty(row) && !self.out.as_ref().is_some_and(|batch| batch.rows.contains(&row))
     }
 
-    /// From memory, or else from the disk.
-    pub fn track(&self, replica: &Replica, id: TrackId) -> Result<Option<Track>, DiskError> {
-        match replica.tracks().get(&id) {
-            Some(track) => Ok(Some(track.clone())),
-            None => Ok(self.get::<(TrackId, Track)>(&Row::Track(id).key())?.map(|(_, track)| track)),
-        }
-    }
-
     /// Those of a unit's streams that are saved.
     pub fn sweeps_by(&self, unit: NodeId) -> Result<Vec<std::sync::Arc<echelon_crdt::Sweep>>, DiskError> {
         let mut all = Vec::new();
         let visit = |(stream, sweep): (echelon_crdt::StreamId, _)| all.extend((stream.issuer == unit).then_some(sweep));
         Table::Sweeps.each(&*self.disk, |_| true, visit)?;
         Ok(all)
-    }
-
-    /// Visits the saved tracks from this one on, until `visit` returns false.
-    pub fn scan_tracks(&self, from: TrackId, mut visit: impl FnMut(TrackId, Track) -> bool) -> Result<(), DiskError> {
-        Table::Tracks.scan(&*self.disk, &Row::Track(from).key(), |(id, track), _| visit(id, track))
     }
 
     /// Visits the saved tracks of one device.

@@ -15,8 +15,8 @@ use crate::counters::Counters;
 use crate::disk::{
     Batch, Effect, FORMAT_VERSION, Ledger, Logged, OwnWrites, Row, Table, put, put_clearing, put_receipts, write_mayday,
 };
-use crate::replica::Replica;
 use crate::replica::repack::repack;
+use crate::replica::{Replica, Resting};
 use crate::telemetry::AllPeaks;
 use crate::{Output, Write};
 use echelon_crdt::Incarnation;
@@ -149,6 +149,9 @@ impl Saving<'_> {
             writes.extend(ledger.append_critical(self.incarnation, id, sample));
         }
         writes.append(&mut self.saver.sort_out_plain_events(&batch.rows, &self.replica.maydays));
+        if draft.acknowledgments.is_empty() && !(self.saver.is_failing || self.saver.has_held_back) {
+            writes.append(&mut self.move_to_attic(&batch.rows));
+        }
         writes
     }
 
@@ -161,6 +164,9 @@ impl Saving<'_> {
             Row::Command(id) => write_command(replica, id),
             Row::Summary(id) => replica.summaries.get(&id).map(|summary| put(key, &(id, &summary.totals))),
             Row::Track(id) => replica.tracks().get(&id).map(|track| put_track(id, track, &self.peaks.get(id, track))),
+            Row::Resting(radio) => Some(Write::Put { key, value: replica.resting.pack(Resting::block_of(radio), &[]) }),
+            Row::OldEnrolment(_) => None,
+            Row::Past(device) => Some(super::attic::put_past(device, None)),
             Row::Mayday(id) => write_mayday(replica, id),
             Row::Clearing(id) => replica.maydays.unsaved().get(&id).map(|clearing| put_clearing(id, clearing)),
             Row::Catalogue => {

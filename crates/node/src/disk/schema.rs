@@ -52,6 +52,12 @@ pub enum Table {
     Summaries = b'S',
     Sweeps = b'W',
     Tracks = b'T',
+    /// The next four are the attic: the tracks that no start reads, and by device their sum.
+    OldTracks = b't',
+    Pasts = b'P',
+    /// The enrolments of radios that have gone home, and in blocks what memory keeps of those radios.
+    OldEnrolments = b'a',
+    Resting = b'p',
     /// By track and number: the start that saved it, and the event.
     Criticals = b'K',
     /// The critical events in order of arrival.
@@ -182,6 +188,12 @@ pub enum Row {
     Receipts(CommandId),
     Summary(NodeId),
     Track(TrackId),
+    /// Marking it says that the sum of the device's old tracks is unknown.
+    Past(NodeId),
+    /// The block of resting radios that has this one.
+    Resting(NodeId),
+    /// Marking it deletes it.
+    OldEnrolment(AmendmentId),
     Mayday(EventId),
     Clearing(EventId),
     MaydaysAdopted,
@@ -216,6 +228,9 @@ impl Row {
             Self::Sweep(stream) => Table::Sweeps.key(&command(stream.command(0))),
 
             Self::Track(id) => Table::Tracks.key(&track_bytes(id)),
+            Self::Resting(radio) => Table::Resting.key(&crate::replica::Resting::block_of(radio).to_be_bytes()),
+            Self::OldEnrolment(id) => Table::OldEnrolments.key(&Self::Amendment(id).key()[1..]),
+            Self::Past(device) => Table::Pasts.key(&device.0.to_be_bytes()),
             Self::Mayday(id) => Table::Maydays.key(&event_bytes(id)),
             Self::Clearing(id) => Table::Clearings.key(&event_bytes(id)),
             Self::Memo(id, row) => row.key(id),

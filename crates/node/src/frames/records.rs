@@ -76,6 +76,7 @@ impl Records<'_> {
                 };
                 sample.map(|sample| Item::Critical { track: id.track, number: id.number, sample })
             }
+            Key::Amendment(id) => saver.amendment(replica, id)?.map(Item::Amendment),
             Key::Clearing(id) => saver.clearing(&replica.maydays, id)?.map(|clearing| Item::Clearing { id, clearing }),
             Key::Holdings(track, is_answer) => {
                 let held = saver.track(replica, track)?.unwrap_or_default().criticals;
@@ -135,7 +136,6 @@ impl Records<'_> {
                     is_settled: summary.is_settled,
                 }
             }
-            Key::Amendment(id) => Item::Amendment(replica.amendments.records().get(&id)?.clone()),
             Key::TreeChange(id) => Item::TreeChange {
                 change: replica.tree().change(id)?.change.clone(),
                 age: age(replica.tree_changed_at.get(&id).copied()),
@@ -154,7 +154,12 @@ impl Records<'_> {
             Key::LaterDates(first) => dates_item(replica, now, first, false, exchange.interest.is_device()),
             Key::Gap(stream) => exchange.gap_item(replica, stream)?,
             Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
-            Key::Critical(_) | Key::Mayday(_) | Key::Clearing(_) | Key::Holdings(..) | Key::Start(_) => return None,
+            Key::Critical(_)
+            | Key::Mayday(_)
+            | Key::Amendment(_)
+            | Key::Clearing(_)
+            | Key::Holdings(..)
+            | Key::Start(_) => return None,
             Key::Track(_) | Key::Past(..) | Key::Cleared(..) => return None,
         })
     }

@@ -22,7 +22,7 @@ use crate::change::Changes;
 use crate::client::Replies;
 use crate::counters::Counters;
 use crate::disk::Saver;
-use crate::peer::{Peers, Sessions};
+use crate::peer::{Key, Peers, Sessions};
 use crate::presence::Presence;
 use crate::recovery::Progress;
 use crate::replica::Replica;
@@ -73,7 +73,7 @@ impl Node {
     pub fn new(
         incident: Arc<Incident>,
         credentials: Credentials,
-        disk: Box<dyn Disk>,
+        disk: Box<dyn Disk + Send>,
         seed: [u8; 32],
         now: Micros,
     ) -> Result<Self, StartError> {
@@ -169,7 +169,7 @@ impl Node {
     }
 
     /// `disk` must have the same rows as the one that this gives back.
-    pub fn replace_disk(&mut self, disk: Box<dyn Disk>) -> Box<dyn Disk> {
+    pub fn replace_disk(&mut self, disk: Box<dyn Disk + Send>) -> Box<dyn Disk + Send> {
         self.saver.replace_disk(disk)
     }
 
@@ -193,7 +193,9 @@ impl Node {
 
     fn finish_batch(&mut self, now: Micros, result: Result<(), ApiError>) {
         self.advance(now);
-        for effect in self.saver().finish_batch(result) {
+        let effects = self.saver().finish_batch(result);
+        self.saver.finish_moving(self.now, &mut self.replica, |id| self.peers.is_pending(Key::Track(id)));
+        for effect in effects {
             self.writer().apply(effect);
             self.pass_on_changes();
         }

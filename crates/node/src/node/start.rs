@@ -1,5 +1,7 @@
 //! Reads a disk back at a start. Nothing read is taken as current, and no time in it as known.
 
+mod tracks;
+
 use std::sync::Arc;
 
 use echelon_crdt::{
@@ -8,13 +10,13 @@ use echelon_crdt::{
 use echelon_incident::{Amendment, Credentials, Held, Incident, NodeId, Tier, TreeChange};
 
 use crate::disk::{
-    CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, TrackRow,
-    check_catalogue, get, read_maydays, sound,
+    Attic, CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, check_catalogue,
+    get, read_maydays, sound,
 };
 use crate::replica::{Published, Replica, Silences};
 use crate::writer::{LateEntries, Own};
 
-use crate::telemetry::{AllPeaks, Peaks, Recent};
+use crate::telemetry::{AllPeaks, Recent};
 use crate::{Disk, DiskError, StartError};
 
 /// How many chunks of its history a device offers again, in case it was stopped before they had all gone.
@@ -37,15 +39,15 @@ impl From<DiskError> for StartError {
 pub fn read_back(
     incident: &Arc<Incident>,
     credentials: &Credentials,
-    disk: Box<dyn Disk>,
+    disk: Box<dyn Disk + Send>,
     incarnation: Incarnation,
 ) -> Result<Found, StartError> {
     let (me, tier) = (credentials.node, incident.tree.tier(credentials.node));
     let mut meta = read_meta(&*disk, credentials)?;
     check_catalogue(&*disk, incident)?;
     let incident = &read_tree(&*disk, incident, credentials)?;
-    let mut recent = Recent::new(tier);
-    let mut replica = read_replica(&*disk, incident, me, meta.clock, &mut recent.peaks)?;
+    let (mut recent, mut attic) = (Recent::new(tier), Attic::default());
+    let mut replica = read_replica(&*disk, incident, me, meta.clock, &mut recent.peaks, &mut attic)?;
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
 
     let (mut own, mut unproved) = (Own::new(meta.clock), Vec::new());
@@ -102,6 +104,7 @@ pub fn read_back(
     let format = get::<u32>(&*disk, &Table::Format.key(&[]))?;
     let clock = meta.clock;
     let mut saver = Saver::new(disk, incarnation, meta, tier);
+    saver.attic = attic;
     saver.open_record(me, tier, format.is_none())?;
     if saver.meta.ledger.counts != with_meta {
         // An event has been saved since, which proves them as well as their receipts would have.
@@ -154,6 +157,7 @@ fn read_replica(
     me: NodeId,
     clock: Time,
     all_peaks: &mut AllPeaks,
+    attic: &mut Attic,
 ) -> Result<Replica, StartError> {
     let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
@@ -172,7 +176,8 @@ fn read_replica(
         |&(radio, _)| tree.is_device(radio),
         |(radio, count)| _ = replica.notes.unconfirmed.insert(radio, count),
     )?;
-    let (mut last_device, mut last_with_peaks) = (None, None);
+    replica.is_loading = true;
+    let asleep = tracks::read_resting(disk, &mut replica)?;
     Table::Amendments.each(
         disk,
         |amendment: &Arc<Amendment>| amendment.is_well_formed(incident),
@@ -183,23 +188,9 @@ fn read_replica(
         |row| sound::card(incident, row),
         |(device, card): (NodeId, Card)| _ = replica.join_card(device, &card),
     )?;
-    Table::Tracks.each(
-        disk,
-        |row: &TrackRow| sound::track(incident, &row.record),
-        |TrackRow { record: (id, mut track), peaks }| {
-            // Only those of each device's last start that has any.
-            if !peaks.0.is_empty() && Some((id.device, track.rank)) >= last_with_peaks {
-                last_with_peaks = Some((id.device, track.rank));
-                all_peaks.recall(clock, id, Peaks::from_saved(peaks, &track));
-            }
-            track.snapshot.forget_times();
-            if let Some(last) = last_device.replace(id.device).filter(|&last| last != id.device) {
-                replica.fold_past(last);
-            }
-            replica.load_track(id, track);
-        },
-    )?;
-    last_device.into_iter().for_each(|last| replica.fold_past(last));
+    *attic = tracks::read_tracks(disk, &mut replica, asleep, clock, all_peaks)?;
+    replica.is_loading = false;
+    replica.retree(tree.clone());
     Table::Commands.each(
         disk,
         |row: &CommandRow| sound::command(tree, row.id, &row.entry),

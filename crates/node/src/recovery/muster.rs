@@ -59,6 +59,7 @@ fn digest(replica: &Replica, side: &Interest, issuer: NodeId) -> [u8; 8] {
         amendment.retires().iter().chain([&id.device]).any(|radio| radios.contains(radio.0))
             || side.is_witness_of(replica, amendment)
     });
+    let resting = radios.runs().flat_map(|run| replica.resting.enrolments(run));
     let around = side.surroundings(tree).with_visitors(replica);
     let changes =
         tree.changes().iter().filter(|held| around.nearness(&held.change).is_some_and(|it| it != Nearness::Far));
@@ -66,7 +67,7 @@ fn digest(replica: &Replica, side: &Interest, issuer: NodeId) -> [u8; 8] {
         entry.body.as_ref().is_some_and(|body| body.token.is_some()) && side.wants_body(replica, id, entry)
     });
     let hashes = moves
-        .chain(amendments.map(|(id, _)| fingerprint(&(id.device, id.tag))))
+        .chain(amendments.map(|(&id, _)| id).chain(resting).map(|id| fingerprint(&(id.device, id.tag))))
         .chain(changes.map(|held| fingerprint(&(held.change.id(), around.share_of(held)))))
         .chain(tries.map(|(id, _)| fingerprint(id)));
     hashes.fold(0, u64::wrapping_add).to_le_bytes()

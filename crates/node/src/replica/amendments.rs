@@ -3,6 +3,7 @@
 mod clashes;
 mod voided;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -75,6 +76,25 @@ impl Amendments {
     /// Those that enrol or revoke this very id.
     pub fn of(&self, device: NodeId) -> impl Iterator<Item = &Arc<Amendment>> {
         self.under(device).filter(|amendment| amendment.ban().is_none())
+    }
+
+    /// If the radio has just one amendment, which enrols it and replaces no one.
+    pub fn lone_enrolment(&self, radio: NodeId) -> Option<(&Arc<Amendment>, &Newcomer)> {
+        let mut all = self.of(radio);
+        let amendment = all.next().filter(|first| all.next().is_none() && first.heritage().is_none())?;
+        let is_plain = |newcomer: &&Newcomer| newcomer.replaces.is_empty() && !self.shut_out.contains(radio.0);
+        Some((amendment, amendment.newcomer().filter(is_plain)?))
+    }
+
+    /// Those enrolments of resting radios are on the disk alone from now on.
+    pub(super) fn leave_to_disk(&mut self, id: AmendmentId) {
+        self.enrolled.insert(id.device.0);
+        if let Some(name) = self.records.remove(&id).and_then(|it| Some(name::lower(&it.newcomer()?.name)))
+            && let Entry::Occupied(mut radios) = self.by_name.entry(name)
+        {
+            radios.get_mut().remove(id.device.0);
+            radios.get().is_empty().then(|| radios.remove());
+        }
     }
 
     pub fn bans_by(&self, node: NodeId) -> impl Iterator<Item = (AmendmentId, &Ban)> {
@@ -163,9 +183,20 @@ impl Amendments {
 }
 
 impl Replica {
+    /// In memory, or on the disk alone.
+    pub fn holds_amendment(&self, id: AmendmentId) -> bool {
+        self.amendments.records.contains_key(&id) || self.amendment_ids(id.device).any(|held| held == id)
+    }
+
+    /// Likewise, those that enrol or revoke this very id.
+    pub fn amendment_ids(&self, device: NodeId) -> impl Iterator<Item = AmendmentId> {
+        let resting = self.resting.get(device).and_then(|rest| rest.enrolment_id());
+        self.amendments.of(device).map(|amendment| amendment.id()).chain(resting)
+    }
+
     /// Returns whether it is news. Its signature has been checked.
     pub fn join_amendment(&mut self, amendment: &Arc<Amendment>) -> bool {
-        if self.amendments.records.contains_key(&amendment.id()) {
+        if self.holds_amendment(amendment.id()) {
             return false;
         }
         if amendment.ban().is_some() {
@@ -226,7 +257,10 @@ impl Replica {
     }
 
     pub fn listing(&self, node: NodeId) -> Option<Listing<'_>> {
-        self.tree().listing(node).or_else(|| Some(self.amendments.newcomer(node)?.listing()))
+        self.tree()
+            .listing(node)
+            .or_else(|| Some(self.amendments.newcomer(node)?.listing()))
+            .or_else(|| self.listing_at_rest(node))
     }
 
     pub fn name(&self, node: NodeId) -> String {
@@ -244,7 +278,9 @@ impl Replica {
         let listed = listed.iter().map(|(node, name)| (*node, name.as_str()));
         let newcomers = self.amendments.records.values().filter_map(|amendment| amendment.newcomer());
         let enrolled = newcomers.map(|newcomer| (newcomer.device, newcomer.name.as_str()));
-        let mut nodes = name::matching(name, listed.chain(enrolled).chain(self.tree().added_names()));
+        let resting =
+            self.resting.within(0..u32::MAX).filter_map(|rest| Some((NodeId(rest.device), rest.enrolment?.1)));
+        let mut nodes = name::matching(name, listed.chain(enrolled).chain(resting).chain(self.tree().added_names()));
         nodes.sort_by_key(|&node| (self.is_serving(node), self.amendments.generation(node)));
         nodes
     }

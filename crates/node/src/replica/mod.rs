@@ -14,6 +14,7 @@ mod memos;
 mod outsiders;
 mod past;
 pub(crate) mod repack;
+mod resting;
 mod retree;
 mod silences;
 mod start_order;
@@ -41,8 +42,8 @@ pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_c
 pub use maydays::{Call, Cleared, Maydays, is_sound_clearing};
 pub use memos::{Filed, LogPoint, Memos, OPEN_MEMOS_MAX};
 use outsiders::Outsiders;
-use past::Past;
-pub use past::{FEW_STARTS, Unfolding};
+pub use past::{FEW_STARTS, Hashing, Past, Sum, Unfolding, hash_of_latest, replaced};
+pub use resting::{Rest, Resting};
 pub use silences::Silences;
 use start_order::StartsHeard;
 use std::cell::RefCell;
@@ -109,6 +110,7 @@ pub struct Replica {
     pub starts_heard: StartsHeard,
     /// The devices whose tracks are all on disk alone.
     dropped: IdSet,
+    pub resting: Resting,
     /// The visitors whose cards an earlier start had dropped, until they come again.
     pub past_visitors: IdSet,
     pub maydays: Maydays,
@@ -117,6 +119,8 @@ pub struct Replica {
     pub summaries: BTreeMap<NodeId, Published>,
     /// A read may have to work its extremes out again.
     rollup: RefCell<Rollup>,
+    /// While a start reads its disk. It works the totals out once, afterwards.
+    pub is_loading: bool,
 
     commands: CommandLog,
     /// On a unit, those that it has only from a device or as hearsay. A restart does not make them its own.
@@ -164,6 +168,8 @@ impl Replica {
             pasts: BTreeMap::new(),
             starts_heard: StartsHeard::new(now),
             dropped: IdSet::default(),
+            resting: Resting::default(),
+            is_loading: false,
             past_visitors: IdSet::default(),
             sweeps: Sweeps::new(),
             commands: CommandLog::new(),
@@ -403,6 +409,9 @@ impl Replica {
 
     /// Brings one device's part in the totals up to date.
     fn recount(&mut self, device: NodeId) {
+        if self.is_loading {
+            return;
+        }
         let row = self.row(device, &self.rollup.borrow());
         match row {
             Some(member) => self.rollup.get_mut().set(&self.incident.tree, device, member),

@@ -1,10 +1,13 @@
 //! A device's earlier starts, folded into one record. Their tracks stay on disk, and come back when they are needed.
 
+mod sums;
+
 use std::ops::Range;
 
 use echelon_crdt::{IdSet, SECOND, Sighting, Snapshot, Time, Track, TrackId, fingerprint};
 use echelon_incident::NodeId;
 use smallvec::SmallVec;
+pub use sums::{Hashing, Sum, hash_of_latest};
 
 use super::Replica;
 use super::start_order::Ranks;
@@ -46,7 +49,7 @@ fn sighting(id: TrackId, Track { rank, snapshot, .. }: &Track) -> Option<Sightin
 }
 
 /// Of a device's starts in order, those whose every value a later one has replaced. The rest are one for each value at most.
-fn replaced<'a>(starts: impl DoubleEndedIterator<Item = (TrackId, &'a Track)>) -> Vec<TrackId> {
+pub fn replaced<'a>(starts: impl DoubleEndedIterator<Item = (TrackId, &'a Track)>) -> Vec<TrackId> {
     let (mut later, mut replaced) = (Past::default(), Vec::new());
     for (id, track) in starts.rev() {
         replaced.extend((later.starts > 0 && later.covers(&track.snapshot)).then_some(id));
@@ -64,6 +67,11 @@ pub struct Unfolding {
 }
 
 impl Unfolding {
+    /// `past` has only starts whose every value has been replaced.
+    pub fn after(past: Past) -> Self {
+        Self { past, kept: Vec::new() }
+    }
+
     pub fn add(&mut self, id: TrackId, mut track: Track) {
         track.snapshot.forget_times();
         self.kept.push((id, track));
@@ -85,7 +93,7 @@ impl Past {
         self.latest.readings.overlay(&snapshot.readings);
     }
 
-    fn fold(&mut self, id: TrackId, track: &Track) {
+    pub fn fold(&mut self, id: TrackId, track: &Track) {
         self.add(track);
         self.ranks.add(track.rank);
         self.located = sighting(id, track).or(self.located);
@@ -174,9 +182,20 @@ impl Replica {
         }
     }
 
+    /// Whether this is a unit, and the device has started so often that a start should not read all its tracks.
+    pub fn has_long_past(&self, device: NodeId) -> bool {
+        let folded = self.pasts.get(&device).map_or(0, |past| past.starts);
+        !self.is_of_device() && folded + self.tracks.range(TrackId::all_of(device)).count() > FEW_STARTS + 1
+    }
+
+    /// Takes the sum of a device's old tracks at a start, before its others.
+    pub fn load_past(&mut self, device: NodeId, past: Past) {
+        self.pasts.extend((past.starts > 0).then_some((device, past)));
+    }
+
     /// Takes a track from the disk at a start, after the cards.
     pub fn load_track(&mut self, id: TrackId, track: Track) {
-        if !self.tree().contains(self.me, id.device) && self.cards.get(&id.device).is_none() {
+        if self.is_stranger(id.device) {
             self.past_visitors.insert(id.device.0);
         }
         self.tracks.insert(id, track);
@@ -186,25 +205,36 @@ impl Replica {
 
     /// For a device that is no longer below this node. The tracks must have been saved.
     pub fn drop_tracks(&mut self, device: NodeId) {
+        self.forget_tracks(device);
+        self.dropped.insert(device.0);
+    }
+
+    pub(super) fn forget_tracks(&mut self, device: NodeId) {
         self.pasts.remove(&device);
         self.starts_heard.forget(device);
-        self.dropped.insert(device.0);
+        self.dropped.remove(device.0);
         self.tracks.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
     }
 
     /// The devices whose tracks are all on disk alone.
-    pub fn dropped_devices(&self) -> &IdSet {
-        &self.dropped
+    pub fn dropped_devices(&self) -> IdSet {
+        IdSet::union([&self.dropped, &self.resting.asleep])
     }
 
     /// Whether the device was once below this node, and has been compacted away.
     pub fn has_dropped(&self, device: NodeId) -> bool {
-        self.dropped.contains(device.0)
+        self.dropped.contains(device.0) || (self.is_asleep(device) && self.is_stranger(device))
+    }
+
+    fn is_stranger(&self, device: NodeId) -> bool {
+        !self.tree().contains(self.me, device) && self.cards.get(&device).is_none()
     }
 
     /// Whether any of the device's newest values may be in a track that is on disk alone.
     pub fn needs_unfolding(&self, device: NodeId) -> bool {
-        self.pasts.get(&device).is_some_and(|past| past.has_newest) || self.dropped.contains(device.0)
+        self.pasts.get(&device).is_some_and(|past| past.has_newest)
+            || self.dropped.contains(device.0)
+            || self.is_asleep(device)
     }
 
     /// Takes all of a device's tracks that were on disk alone.
@@ -212,6 +242,7 @@ impl Replica {
         let differed_at = self.pasts.remove(&device).and_then(|past| past.differed_at);
         self.pasts.extend((past.starts > 0).then_some((device, Past { differed_at, ..past })));
         self.dropped.remove(device.0);
+        self.resting.asleep.remove(device.0);
         self.tracks.extend(kept);
         self.recount(device);
     }

@@ -44,9 +44,9 @@ impl StartsHeard {
 /// The ranks of some of a device's starts. Two share one only if they ran on different disks, and no one has put those in order.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Ranks {
-    taken: IdSet,
+    pub taken: IdSet,
     /// Once for each start but the first that has it.
-    shared: Vec<u32>,
+    pub shared: Vec<u32>,
 }
 
 impl Ranks {

@@ -149,8 +149,8 @@ impl Replicating<'_> {
             let changes = self.incident.tree.changes_to_start_in(device);
             changes.iter().for_each(|change| exchange.outbox.mark(Class::Roster, Key::TreeChange(change.id())));
         }
-        for amendment in self.replica.amendments.of(device) {
-            exchange.outbox.mark(Class::Urgent, Key::Amendment(amendment.id()));
+        for id in self.replica.amendment_ids(device) {
+            exchange.outbox.mark(Class::Urgent, Key::Amendment(id));
         }
         if self.incident.tree.is_device(peer) && !self.is_device && self.replica.cards().get(&device).is_some() {
             exchange.outbox.mark(Class::Roster, Key::Card(device));

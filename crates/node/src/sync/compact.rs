@@ -26,6 +26,7 @@ impl Replicating<'_> {
         self.state.compact_at = self.now + PERIOD;
         let is_level = self.is_acting_post() || self.peers.is_level_with_upstream();
         self.fold_tracks(is_level);
+        self.saver.attic.gone = self.replica.ready_to_rest();
         if is_level {
             self.drop_foreign_roster();
             self.drop_foreign_commands();
@@ -57,7 +58,13 @@ impl Replicating<'_> {
             let is_ours =
                 tracks.pop_if(|_| !is_foreign).is_none_or(|latest| device != self.me || latest == self.own_track);
             if is_ours && tracks.iter().all(|&id| self.is_at_rest(Row::Track(id), Key::Track(id))) {
-                if is_foreign { self.replica.drop_tracks(device) } else { self.replica.fold_past(device) }
+                self.replica.fold_past(device);
+                if !tracks.is_empty() && self.replica.has_long_past(device) {
+                    self.saver.attic.restarted.insert(device.0);
+                }
+                if is_foreign {
+                    self.replica.drop_tracks(device);
+                }
             }
         }
     }

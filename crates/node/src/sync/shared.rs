@@ -4,13 +4,13 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, EventId, IdSet, MemoId, Receipts, Snapshot, StreamId, fingerprint};
-use echelon_incident::{NodeId, Topology};
+use echelon_crdt::{CommandId, Entry, EventId, IdSet, MemoId, Receipts, StreamId, fingerprint};
+use echelon_incident::{AmendmentId, NodeId, Topology};
 
 use super::dates::lacks_date;
 use super::mayday_ages::block_of;
 use crate::peer::{Key, Part};
-use crate::replica::{Filed, Interest, Nearness, Replica};
+use crate::replica::{Filed, Interest, Nearness, Replica, hash_of_latest};
 use crate::telemetry::Carriage;
 use crate::wire::Section;
 
@@ -292,9 +292,18 @@ impl Listing<'_> {
     fn amendments(&mut self, section: Section) {
         let Self { replica, interest, .. } = *self;
         let named = LazyCell::new(|| interest.enrolled_in_roll_calls(replica));
-        for (&id, amendment) in
-            replica.amendments.records().iter().filter(|_| matches!(section, Section::Roster | Section::History))
-        {
+        let id_at = |place: u64| place.saturating_sub(AMENDMENTS).min(u32::MAX.into()) as u32;
+        let ids = id_at(self.places.start)..id_at(self.places.end.max(self.places.start));
+        for id in replica.resting.enrolments(ids.clone()).take_while(|_| section == Section::Roster) {
+            self.add(AMENDMENTS + u64::from(id.device.0), Key::Amendment(id), || {
+                interest
+                    .is_near(replica.tree(), id.device, replica.crew_of(id.device))
+                    .then(|| fingerprint(&(id.device, id.tag)))
+            });
+        }
+        let [first, end] = [ids.start, ids.end].map(|device| AmendmentId { device: NodeId(device), tag: 0 });
+        let held = replica.amendments.records().range(first..end);
+        for (&id, amendment) in held.take_while(|_| matches!(section, Section::Roster | Section::History)) {
             self.add(AMENDMENTS + u64::from(id.device.0), Key::Amendment(id), || {
                 let is_named = || section == Section::History && named.contains(id.device.0);
                 let is_shared = interest.section_of(replica, amendment).map_or_else(is_named, |of| of == section);
@@ -392,16 +401,23 @@ impl Listing<'_> {
                 self.add(place, Key::Past(device, is_holdings), || Some(FULL));
                 continue;
             }
+            let is_carried = |id, snapshot: &_| self.link.is_some_and(|link| link.sees_to(id, snapshot));
+            if let Some(hashes) =
+                self.places.contains(&place).then(|| replica.hashes_asleep(device, is_holdings, is_carried)).flatten()
+            {
+                hashes
+                    .into_iter()
+                    .for_each(|hash| self.add(place, Key::Past(device, is_holdings), || (hash != 0).then_some(hash)));
+                continue;
+            }
             let past = || Some(replica.past(device).digests[usize::from(is_holdings)]).filter(|&digest| digest != 0);
             self.add(place, Key::Past(device, is_holdings), past);
             if self.places.contains(&place)
                 && let Some((id, track)) = replica.tracks_in_order(device).pop()
             {
                 if !is_holdings {
-                    let Snapshot { telemetry, criticals, fix, guess, .. } = &track.snapshot;
                     let is_carried = self.link.is_some_and(|link| link.sees_to(id, &track.snapshot));
-                    let state = (!is_carried).then(|| (telemetry, criticals, fix.map(|fix| fix.point), guess));
-                    self.add(place, Key::Track(id), || Some(fingerprint(&(id, track.rank, state))));
+                    self.add(place, Key::Track(id), || Some(hash_of_latest(id, track, is_carried)));
                 } else if !track.criticals.is_empty() {
                     self.add(place, Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
                 }

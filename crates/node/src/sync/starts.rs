@@ -11,7 +11,7 @@ use super::Replicating;
 use crate::DiskError;
 use crate::disk::{Row, Saver};
 use crate::peer::{Class, Key};
-use crate::replica::{FEW_STARTS, Unfolding};
+use crate::replica::FEW_STARTS;
 
 /// With more of a device's starts than this in memory, they are paged out without waiting for a compaction.
 const CROWDED: usize = 2 * FEW_STARTS;
@@ -94,17 +94,8 @@ impl Replicating<'_> {
         if !self.replica.needs_unfolding(device) {
             return true;
         }
-        let mut unfolding = Unfolding::default();
-        let read = self.saver.each_track(device, |id, track| {
-            if !self.replica.tracks().contains_key(&id) {
-                unfolding.add(id, track);
-            }
-        });
-        match read {
-            Ok(()) => self.replica.unfold(device, unfolding),
-            Err(_) => self.counters.disk_errors += 1,
-        }
-        read.is_ok()
+        let read = self.saver.unfolding(self.now, self.replica, device).inspect_err(|_| self.counters.disk_errors += 1);
+        read.map(|unfolding| self.replica.unfold(device, unfolding)).is_ok()
     }
 
     /// Brings a start into memory if it is on disk, and says whether it may be changed now.
@@ -117,6 +108,9 @@ impl Replicating<'_> {
             return true;
         }
         let held = self.replica.tracks().range(TrackId::all_of(id.device)).count();
+        if held > AS_READINGS_MAX && self.replica.has_long_past(id.device) {
+            self.saver.attic.restarted.insert(id.device.0);
+        }
         if held >= CROWDED {
             self.state.crowded.0.insert(id.device);
             self.saver.save_soon(self.now);
@@ -132,6 +126,9 @@ impl Replicating<'_> {
 
     fn recall_track(&mut self, id: TrackId) -> bool {
         let saved = self.saver.track(self.replica, id).inspect_err(|_| self.counters.disk_errors += 1);
+        if matches!(saved, Ok(Some(_))) && self.saver.attic.is_used {
+            self.saver.attic.recalled.insert(id);
+        }
         saved.map(|saved| saved.into_iter().for_each(|track| self.replica.recall(id, track))).is_ok()
     }
 

@@ -116,8 +116,7 @@ impl Disk for Counted {
 }
 
 #[test]
-#[should_panic(expected = "bug 216")]
-fn open_a_start_reads_no_more_rows_after_many_starts_of_a_device() {
+fn a_start_reads_no_more_rows_after_many_starts_of_a_device() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     let [early, late] = [5, 30].map(|starts| {
         for _ in 0..starts {

@@ -1,5 +1,7 @@
 //! A season that passes every cap on commands, one after another, leaves the main job as it was.
 
+mod attic;
+
 use crate::long_items::long_text;
 use crate::support::*;
 use echelon_api::NewCommand;

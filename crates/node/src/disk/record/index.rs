@@ -141,11 +141,11 @@ pub struct Indexing {
 
 impl Indexing {
     /// The span that begins at the entry `first`.
-    pub fn from(disk: &dyn Disk, first: u64, span_bytes: u64) -> Result<Self, DiskError> {
+    pub fn from(disk: &dyn Disk, first: u64) -> Result<Self, DiskError> {
         let mut index = Self::default();
         scan_log(disk, first, |entry, bytes| {
             index.add(entry, bytes);
-            index.bytes < span_bytes && index.copied < COPIES_BYTES_MAX
+            index.bytes < SPAN_BYTES.end && index.copied < COPIES_BYTES_MAX
         })?;
         Ok(index)
     }

@@ -46,7 +46,8 @@ impl Replica {
             return vec![self.name(node)];
         }
         let newcomers = self.amendments.of(node).filter_map(|amendment| amendment.newcomer());
-        BTreeSet::from_iter(newcomers.map(|newcomer| newcomer.name.clone())).into_iter().collect()
+        let resting = self.listing_at_rest(node).map(|listing| listing.name.to_owned());
+        BTreeSet::from_iter(newcomers.map(|newcomer| newcomer.name.clone()).chain(resting)).into_iter().collect()
     }
 
     /// Those that a roll call gives it. A name that has gone from a shared id to a radio on the roster is that radio's.

@@ -19,6 +19,8 @@ impl Replica {
         (*enrolled, *retired, *shut_out, *contested, *by_name, *successors) = Default::default();
         void.iter().for_each(|id| _ = records.remove(id));
         std::mem::take(records).into_values().for_each(|amendment| self.amendments.insert(amendment));
+        void.iter().for_each(|&id| self.resting.drop_enrolment(id));
+        self.resting.enrolments(0..u32::MAX).for_each(|id| self.amendments.leave_to_disk(id));
         self.amendments.follow_tree(&tree);
         let Amendments { retired, retired_by, .. } = &mut self.amendments;
         retired_by.retain(|radio, _| retired.contains(radio.0));

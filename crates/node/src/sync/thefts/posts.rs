@@ -90,6 +90,13 @@ impl Replicating<'_> {
             |claim: &TreeChange| claim.claimant().is_some_and(|key| unsigned.iter().any(|it| it.key() == Some(key)));
         let changes = Vec::<&Arc<TreeChange>>::from_iter(all().filter(|it| unsigned.contains(it) || is_orphan(it)));
         let records = self.replica.amendments.records().values();
+        // All of these are plain enrolments, so one tells whether any is to be checked.
+        let resting = self
+            .replica
+            .resting
+            .enrolments(0..u32::MAX)
+            .filter_map(|id| self.saver.amendment(self.replica, id).ok()?);
+        let records = records.cloned().chain(resting.take_while(|it| amendments(it)));
         let amendments =
             Vec::from_iter(records.filter(|it| amendments(it) && !it.is_genuine(&incident)).map(|it| it.id()));
         if changes.is_empty() && amendments.is_empty() {
@@ -99,6 +106,9 @@ impl Replicating<'_> {
             (Vec::from_iter(changes.iter().map(|it| it.id())), self.replica.amendments.retired().clone());
         let moved = IdSet::union(changes.iter().filter(|it| it.is_move()).map(|it| self.replica.placed_in(it.unit)));
         self.list_unit_leavers(&moved);
+        for &id in amendments.iter().filter(|id| self.replica.resting.get(id.device).is_some()) {
+            [Row::Resting(id.device), Row::OldEnrolment(id)].into_iter().for_each(|row| self.saver.mark(self.now, row));
+        }
         self.replica.take_back(before.without(&ids), &amendments);
         let back = retired.minus(self.replica.amendments.retired());
         self.replica.notes.newest_at_retirement.retain(|radio, _| !back.contains(radio.0));
