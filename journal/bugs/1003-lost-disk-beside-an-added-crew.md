@@ -31,3 +31,7 @@ A request for a key is padded to 208 B, so that on IP the answer is no longer th
 
 ## Test
 The three of `units::lost_radios`. The first two failed before the fix, and the third pins the limit.
+
+## A second reading
+A second reader, a model, accepted the proof only for a radio whose address no node knows. In the pinned test its old crew does, and could pass that on. That is not built.
+It also found the bench too lenient. A holder whose radio refuses an added crew for 30 s walks to a founding one, even if the added crew had heard that radio. So the swarm would miss a relapse of the case that is fixed. The directed tests would not.

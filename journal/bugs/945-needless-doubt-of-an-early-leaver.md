@@ -21,7 +21,8 @@ A log of the date that each hop gave the order showed two causes. Both of our gu
 A radio asks for a closer date when a cancellation's bounds straddle its start, as it does for a standing order, and waits for that for 5 s at most. A unit's answer to a radio now has the ages of cancelled orders too.
 
 For the second cause the checker was wrong. It excused an order that came round a break only if the radio had no path, and a path may run through another radio. It now also accepts the doubt where the crew's uplink
-has been down since the issue, and a radio that had been shown the order has had a link to that crew.
+has been down since the issue, and a radio of its team that had been shown the order could be heard by it.
+At first a radio of any team would do, which a second reader rejected. No history tests that edge.
 
 ## What failed
 An earlier excuse in the checker had no traced cause, and a second reader, a model, did not accept it.

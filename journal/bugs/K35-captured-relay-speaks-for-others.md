@@ -69,3 +69,6 @@ A replacement's is about 170 B. A node reads the clearing from its disk when a c
 ## Test
 `clearings::forged`. Two of its tests were expected failures. A third requires what is left, in place of one that wanted it impossible. `open_bounds::open_a_captured_relay_cannot_confirm_for_a_device_that_is_off` shows the limit.
 `new_relays::a_post_names_what_a_stolen_relay_signed_before_anyone_knew` has the doubt. Lies about ages and order have no such test.
+
+## A second reading
+A second reader, a model, accepted the proofs for a relay's own orders, its own unit's clearings, and ages. Clearings for the next crew, and the order of what it passes on, are trade-offs against air time, and are not proved.

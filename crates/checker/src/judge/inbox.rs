@@ -88,18 +88,18 @@ fn may_lack_age(truth: &Truth, order: &Order, device: NodeId, at: Micros) -> boo
             .any(|&crew| was_carried_to(truth, order, crew, at) || was_carried_round(truth, order, crew, at))
 }
 
-/// Whether a crew's uplink has been down since the issue, and a device that had the command has had a link to that crew.
+/// Whether a crew's uplink has been down since the issue, and a device of its team that had the command could be heard by it.
 fn was_carried_round(truth: &Truth, order: &Order, crew: NodeId, at: Micros) -> bool {
+    let Some(team) = truth.tree_at(at).parent(crew) else { return false };
     let faults = &truth.facts.faults;
     let has_brought_it = |other: NodeId| {
-        let mut entries = truth.facts.inboxes[other.0 as usize].appearances.iter();
-        let entry = entries.find(|entry| entry.id == order.id && entry.earliest <= at);
-        let was_unseen =
-            truth.facts.inboxes[other.0 as usize].doubted.contains_key(&(order.id, "maybe_unseen".to_owned()));
-        !was_unseen && entry.is_some_and(|entry| faults.one_way(other, crew).touches(entry.earliest, at))
+        let inbox = &truth.facts.inboxes[other.0 as usize];
+        let entry = inbox.appearances.iter().find(|entry| entry.id == order.id && entry.earliest <= at);
+        let in_range = || faults.one_way(other, crew).and(&truth.placements.maybe_in(other, team));
+        !inbox.doubted.contains_key(&(order.id, "maybe_unseen".to_owned()))
+            && entry.is_some_and(|entry| in_range().touches(entry.earliest, at))
     };
-    truth.tree_at(at).parent(crew).is_some_and(|team| !faults.two_way(crew, team).covers(order.sent, at))
-        && truth.devices().any(has_brought_it)
+    !faults.two_way(crew, team).covers(order.sent, at) && truth.devices().any(has_brought_it)
 }
 
 /// Whether a device that had the command has come to a crew's team, which is outside the target and so was not sent it.

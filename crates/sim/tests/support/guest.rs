@@ -59,7 +59,12 @@ impl Guest {
 impl Client for Guest {
     fn call(&mut self, request: Request) -> Result<Reply, ApiError> {
         self.solo.node.handle_request(self.solo.now, 0, request);
-        self.drain().expect("a call that doesn't wait is answered once the disk has been written")
+        // A device's read of its crew's positions waits for an answer, which can't come here.
+        let reply = self.drain().or_else(|| {
+            self.solo.now += 3 * echelon_sim::SECOND;
+            self.drain().filter(|reply| !matches!(reply, Ok(other) if !matches!(other, Reply::Positions(_))))
+        });
+        reply.expect("a call that doesn't wait is answered once the disk has been written")
     }
 }
 
