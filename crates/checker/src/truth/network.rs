@@ -27,6 +27,21 @@ struct Epochs {
     labels: Vec<Vec<u32>>,
 }
 
+/// When only a thief ran for `unit`, and `other` surely had the news. `path` gives when that could come to it from a post.
+fn shut_out(facts: &Facts, [unit, other]: [NodeId; 2], path: impl Fn(NodeId) -> Spans) -> Spans {
+    let unknown = |(_, theft): (NodeId, Call)| {
+        let keeps = [theft.node, other].iter().all(|&it| !facts.faults.of(it).lost_disk_within(theft.sent, NEVER));
+        let path = path(theft.node).within(theft.done, NEVER).minus(&facts.faults.degraded());
+        let long = path.iter().find(|&(from, to)| keeps && to - from >= GRACE);
+        Spans::of(theft.sent, long.map_or(NEVER, |(from, _)| from + GRACE))
+    };
+    if facts.faults.of(unit).stolen.iter().next().is_none() {
+        return Spans::default();
+    }
+    let unknown = facts.thefts().filter(|theft| theft.0 == unit).map(unknown);
+    unknown.fold(facts.faults.of(unit).dead.clone(), |dead, unknown| dead.minus(&unknown))
+}
+
 impl Epochs {
     /// `usable` gives when a link counts and, for a unit and itself, when that unit does.
     fn new(tree: &Chart, links: &[Link], usable: impl Fn(NodeId, NodeId) -> Spans) -> Self {
@@ -69,21 +84,9 @@ impl Epochs {
     }
 
     /// Takes out of a link's time that in which only a thief ran at one end, and the other end surely had the news.
-    fn unless_shut_out(&self, facts: &Facts, [a, b]: [NodeId; 2], mut open: Spans) -> Spans {
-        for (unit, other) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
-            let unknown = |(_, theft): (NodeId, Call)| {
-                let keeps =
-                    [theft.node, other].iter().all(|&it| !facts.faults.of(it).lost_disk_within(theft.sent, NEVER));
-                let path = self.joined(theft.node, other).within(theft.done, NEVER).minus(&facts.faults.degraded());
-                let long = path.iter().find(|&(from, to)| keeps && to - from >= GRACE);
-                Spans::of(theft.sent, long.map_or(NEVER, |(from, _)| from + GRACE))
-            };
-            let unknown = facts.thefts().filter(|theft| theft.0 == unit).map(unknown).reduce(|all, one| all.or(&one));
-            if let Some(unknown) = unknown {
-                open = open.minus(&facts.faults.of(unit).dead.clone().minus(&unknown));
-            }
-        }
-        open
+    fn unless_shut_out(&self, facts: &Facts, [a, b]: [NodeId; 2], open: Spans) -> Spans {
+        let ends = [[a, b], [b, a]].into_iter().filter(|_| a != b);
+        ends.fold(open, |open, ends| open.minus(&shut_out(facts, ends, |post| self.joined(post, ends[1]))))
     }
 
     /// For each unit, the last moment from which news of it could be at `to` during `epoch`, relayed and stored on the
@@ -229,7 +232,12 @@ impl<'a> Network<'a> {
             let mut contacts = Vec::new();
             let mut stand = |crew: NodeId, when: &Spans| {
                 for (relay, in_team) in &self.teams[crew.0 as usize] {
-                    contacts.push((*relay, self.facts.faults.any_way(device, *relay).and(in_team).and(when)));
+                    let open = self.facts.faults.any_way(device, *relay).and(in_team).and(when);
+                    // A radio need not be told of a theft while it is with another team.
+                    let path = |post| {
+                        in_team.clone().and(when).and(&self.device_path(device, placement, post, Certainty::Surely))
+                    };
+                    contacts.push((*relay, open.minus(&shut_out(self.facts, [*relay, device], path))));
                 }
             };
             for (start, end, crews) in &placement.timeline {

@@ -112,3 +112,19 @@ fn a_thief_can_carry_news_while_the_new_relay_is_off_but_only_until_it_is_known(
     fresh_at(s(90), false).breaks(&[Promise::TrueAge], "had no news of it");
     fresh_at(s(130), true).breaks(&[Promise::TrueAge], "had no news of it");
 }
+
+#[test]
+fn a_thief_can_carry_a_radio_s_news_only_until_that_radio_knows() {
+    let is_false_if_off_from = |off| {
+        let change = TreeChange::ReplaceRelay { unit: "d2-s1-c1".into(), stolen: true };
+        let (mut history, at) = (History::of(Plot { changes: vec![(s(60), change)], ..Plot::default() }), s(200));
+        ["d2-s1-c1", "d2-s1-c2"].into_iter().for_each(|crew| history.restart(crew, off, at + s(1), Disk::Kept));
+        // So the strike team may not know.
+        history.restart("d2-s1", s(61), s(62), Disk::Empty);
+        history.read_again("ic", at, |reply| matches!(reply, echelon_api::Reply::Summary(it) if it.unit == "d2"));
+        alter!(history, "ic", at..at + s(1), Summary(summary) => summary.events = 0);
+        let examples = &history.report().promises[&Promise::TrueAge].examples;
+        examples.iter().any(|it| it.contains("no news of d2-s1-c1-u1"))
+    };
+    assert_eq!([s(63), s(170)].map(is_false_if_off_from), [false, true]);
+}

@@ -49,6 +49,8 @@ fn a_single_resource_leaves_a_revoked_post_that_has_no_spare() {
 #[test]
 fn the_authority_shuts_a_stolen_post_out_and_all_that_it_retired_or_revoked_comes_back() {
     let mut ground = Ground::new(21_800);
+    ground.refused("unit add ic3 --deputy", "the deputy is named ic2");
+    ground.refused("unit add ic2 --deputy --under Alpha", "cannot be used with");
     ground.ok(&format!("unit add ic2 --deputy --address {}:21810", host()));
     ground.ok("enrol a3 --crew Ash");
     ground.start("ic2 a3");
