@@ -244,10 +244,10 @@ impl Recorder {
         self.out = Some(Head { lacks: self.head.lacks.or(Some(GapCause::FullDisk)), ..self.head });
     }
 
-    /// The rows of the next span, if one is due, and the dropping of an archived one. A device's record is short, and has none.
+    /// The rows of the next span, if one is due, and the dropping of archived ones. A device's record is short, and has none.
     fn write_index(&mut self, disk: &dyn Disk, devices: u64) -> Result<Vec<Write>, DiskError> {
         let Some(head) = self.out.as_mut().filter(|_| !self.is_of_device) else { return Ok(Vec::new()) };
-        let mut writes = if head.indexed > 0 { archive::drop_first_span(disk)? } else { Vec::new() };
+        let mut writes = if head.indexed > 0 { archive::drop_first_spans(disk)? } else { Vec::new() };
         let behind = self.head.unindexed_bytes;
         let span_bytes = (devices * SPAN_BYTES_PER_DEVICE).clamp(SPAN_BYTES.start, SPAN_BYTES.end);
         if behind >= span_bytes {

@@ -4,7 +4,8 @@ mod judged;
 
 use echelon_api::Recorded::*;
 use echelon_api::{
-    Answer, Clearing, ErrorCode, EventClass, NewCommand, NewEvent, RecordLine, RecordQuery, Recorded, Request, body_of,
+    Answer, Archiving, Clearing, ErrorCode, EventClass, NewCommand, NewEvent, RecordLine, RecordQuery, Recorded,
+    Request, body_of,
 };
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
 use serde_json::json;
@@ -190,4 +191,40 @@ fn a_query_that_cannot_be_meant_is_refused() {
         let refusal = cluster.call("ic", Request::Record(query(filters))).unwrap_err();
         assert!(refusal.message.contains(cause), "{refusal}");
     }
+}
+
+#[test]
+fn archiving_drops_only_lines_that_the_copy_has_and_leaves_a_gap_and_no_rows() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.kill("d1");
+    for number in 0..200 {
+        cluster.at("ic").issue(long_notice(DEVICE, number));
+        cluster.run_for(if number % 20 == 0 { 2 * MINUTE } else { SECOND });
+    }
+    let archiving = Request::Archive(Archiving { to: "2027-08-14T00:18".to_owned() });
+    assert_eq!(cluster.at("ic").refusal(archiving.clone()), ErrorCode::BadRequest, "they are not a day old");
+    cluster.set_wall_clock("ic", 2 * 86_400);
+    let (all, copy) =
+        (read(&mut cluster, "ic", json!({})), read(&mut cluster, "ic", json!({"to": "2027-08-14T00:18"})));
+    // Each key of the log, the spans, the shelves and the subjects ends in the number of an entry.
+    let least = |cluster: &Cluster, table: &str| {
+        let keys = cluster.disk("ic").into_keys().filter(|key| key.starts_with(table.as_bytes()));
+        keys.map(|key| u64::from_be_bytes(*key.last_chunk().unwrap())).min().unwrap()
+    };
+    let bytes = |cluster: &Cluster| -> usize {
+        cluster.disk("ic").iter().filter(|(key, _)| b"Ee".contains(&key[0])).map(|(_, value)| value.len()).sum()
+    };
+    let before = bytes(&cluster);
+    cluster.call("ic", archiving).unwrap();
+    let kept = read(&mut cluster, "ic", json!({}));
+    assert_eq!(kept[0].kind.as_deref(), Some("archived"));
+    assert!(all.ends_with(&kept[1..]) && copy.starts_with(&all[..all.len() + 1 - kept.len()]));
+
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(10 * MINUTE);
+    assert!(read(&mut cluster, "ic", json!({})).starts_with(&kept));
+    assert!(bytes(&cluster) * all.len() < before * (kept.len() + 20), "{} of {before} bytes are left", bytes(&cluster));
+    let dropped = (all.len() + 1 - kept.len()) as u64;
+    let firsts = ["E", "es", "en", "ei"].map(|table| least(&cluster, table));
+    assert!(dropped > 100 && firsts.iter().all(|first| first + 10 > dropped), "{firsts:?} after {dropped} lines");
 }

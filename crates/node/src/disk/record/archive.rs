@@ -1,8 +1,8 @@
 //! Drops the start of the record, once a client has a copy. One row says where the record now begins, and the rows before that go
-//! a span at a time.
+//! a few spans at a time.
 
 use super::facts::{Fact, GapCause, Noted, WallMs};
-use super::index::{Indexing, Span, archive_key, scan, span_key};
+use super::index::{Indexing, SPAN_BYTES, Span, archive_key, scan, span_key};
 use super::search::Record;
 use crate::disk::{Table, get, put};
 use crate::{Disk, DiskError, Write};
@@ -33,22 +33,25 @@ impl Record<'_> {
     }
 }
 
-/// Deletes the rows of the first span, if that has been archived.
-pub(super) fn drop_first_span(disk: &dyn Disk) -> Result<Vec<Write>, DiskError> {
-    let (Some(gap), mut first) = (archived(disk)?, None) else { return Ok(Vec::new()) };
-    scan(disk, [0, gap.number.saturating_add(1)].map(span_key), |span: Span, _| first.replace(span).is_some())?;
-    let Some(span) = first else { return Ok(Vec::new()) };
-    let (mut index, mut keys) = (Indexing::default(), Vec::new());
-    let log = [0, span.last.saturating_add(1)].map(|number| Table::Record.nth(number));
-    disk.scan(&log[0], &log[1], &mut |key, _| {
-        keys.push(key.to_vec());
-        true
-    })?;
-    scan(disk, log, |entry, bytes| {
-        index.add(entry, bytes);
-        true
-    })?;
-    index.span = Some(span);
-    keys.extend(index.into_rows().into_iter().map(|(Write::Put { key, .. } | Write::Delete { key })| key));
+/// Deletes the rows of the first spans that have been archived, up to the size of one large span.
+pub(super) fn drop_first_spans(disk: &dyn Disk) -> Result<Vec<Write>, DiskError> {
+    let Some(gap) = archived(disk)? else { return Ok(Vec::new()) };
+    let (mut keys, mut next, mut bytes) = (Vec::new(), 0, 0);
+    while bytes < SPAN_BYTES.end {
+        let mut first = None;
+        scan(disk, [next, gap.number.saturating_add(1)].map(span_key), |span: Span, _| first.replace(span).is_some())?;
+        let Some(span) = first.filter(|span| (next..u64::MAX).contains(&span.last)) else { break };
+        let (mut index, log) = (Indexing::default(), [next, span.last + 1].map(|number| Table::Record.nth(number)));
+        disk.scan(&log[0], &log[1], &mut |key, _| {
+            keys.push(key.to_vec());
+            true
+        })?;
+        scan(disk, log, |entry, bytes| {
+            index.add(entry, bytes);
+            true
+        })?;
+        (next, bytes, index.span) = (span.last + 1, bytes + index.bytes, Some(span));
+        keys.extend(index.into_rows().into_iter().map(|(Write::Put { key, .. } | Write::Delete { key })| key));
+    }
     Ok(keys.into_iter().map(|key| Write::Delete { key }).collect())
 }
