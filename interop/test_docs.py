@@ -13,6 +13,7 @@ ROOT = Path(__file__).parent.parent
 PAGES = [
     "docs/areas.md",
     "docs/messages.md",
+    "docs/record.md",
     "README.md",
     *(
         f"docs/{name}.md"

@@ -27,13 +27,12 @@ just written, on 32 shared cores:
 | before | 50 s | 51 |
 | after | 32 s | 73 |
 
-What is left is the reading of the tracks, which still grows with the season. With catching up on top, such a start can miss the 60 s. K21 is open.
+A start no longer reads the tracks of old starts. On a whole season that took it [from 61 s to 5.4 s](../day-120.md), where 2 s are asked for. K21 is open.
 
 For K10, a write is refused only if the commit that wipes it out has been synced. Otherwise the answer is the new error `outcome_unknown`, which the clients treat like a lost reply.
 That holds too for a file system that finds only at a sync that it is full. It replaces an expected failure which wanted the write gone, as no program can make a disk forget what it has written while every sync fails.
 
 ## What failed
-- K20: saving each device's folded past, so that a start reads one row for it, is the next step. It changes the records and the compaction, and was not built.
 - K21: a salvage at once would lose for good what a bus reset gives back in seconds. Taking maydays meanwhile needs a second store, and a merge of the two.
 - K10: no record of the refusal can be saved on that disk. Holding the reply until the wipe is synced would hang every write on a file system that finds at a
   sync that it is full.
@@ -42,5 +41,5 @@ That holds too for a file system that finds only at a sync that it is full. It r
 A large store runs for a while before its check has ended. Rows that are read meanwhile are checked, but one that is missing is not yet noticed. The log can't start again during the check.
 
 ## Test
-`a_large_store_takes_commits_while_it_is_checked_and_its_damage_is_still_found` in `crates/store/tests/damage.rs`, and `crates/store/tests/refused_write.rs`. Expected to fail:
-`hostile_disk::open_a_start_reads_no_more_rows_after_many_starts_of_a_device`, and `open_a_sector_that_never_reads_again_keeps_no_mayday_waiting` in `crates/cli/tests/failing_disks.rs`.
+`a_large_store_takes_commits_while_it_is_checked_and_its_damage_is_still_found` in `crates/store/tests/damage.rs`, and `crates/store/tests/refused_write.rs`. `hostile_disk::a_start_reads_no_more_rows_after_many_starts_of_a_device` and `season::attic` cover the tracks. Expected to fail:
+`open_a_sector_that_never_reads_again_keeps_no_mayday_waiting` in `crates/cli/tests/failing_disks.rs`.
