@@ -19,6 +19,7 @@ All three have the first three changes below, and the loads differ, so the table
 - A store of over 32 MiB no longer holds the start for 5 s of its check.
 - Each retired unit was tried against every retirement, at each change to the tree. Making the season's tree had not ended after 6 minutes, and takes 90 s with an index.
 - Long sets of ids are joined and subtracted in one pass, and most names are rejected without being folded. Neither was measured alone.
+- `status` tried each move of a retired unit against every change. With an index it takes 0.10 s, in place of the 2.3 s above.
 - The *attic* (`disk/attic.rs`) moves old tracks to a table that no start reads, with one sum for each device.
 - A radio that has gone home *rests*: memory keeps its listing, and the hashes that comparisons need. Nothing changes on the air.
 

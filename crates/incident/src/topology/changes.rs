@@ -1,6 +1,6 @@
 //! How a topology takes changes, what a post puts in a new one, and what the changes say beside who is whose parent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Topology;
@@ -252,9 +252,13 @@ impl Topology {
 
     /// The changes that have lost to another, which their posts had not seen. Each stays until a later change settles it.
     pub fn losers(&self) -> impl Iterator<Item = &Arc<TreeChange>> {
-        self.changes().iter().map(|it| &it.change).filter(|change| match &change.act {
+        let mut seen_by = BTreeMap::<Version, Vec<&Retirees>>::new();
+        for (retirement, retirees) in self.changes().iter().filter_map(|it| Some((&it.change, it.change.retirees()?))) {
+            retirement.seen.iter().for_each(|&version| seen_by.entry(version).or_default().push(retirees));
+        }
+        self.changes().iter().map(|it| &it.change).filter(move |change| match &change.act {
             Act::Move { .. } if self.is_retired(change.unit) => {
-                self.retirements_of(change.unit).all(|retirement| !retirement.seen.contains(&change.version()))
+                !seen_by.get(&change.version()).into_iter().flatten().any(|it| it.units.contains(change.unit.0))
             }
             Act::Move { parent, .. } => self.parent(change.unit) != Some(*parent) && self.is_placed(*parent),
             Act::Address(address) => !self.is_retired(change.unit) && self.address(change.unit) != Some(address),
