@@ -44,11 +44,11 @@ class OperationsTest(IncidentTest):
             schema = part["content"]["application/json"]["schema"]
             jsonschema.validate(value, schema | {"components": document["components"]})
 
-        def call(node, method, path, body=None, id=""):
+        def call(node, method, path, body=None, id="", query=""):
             operation = document["paths"][path][method]
             if body is not None:
                 check(body, operation["requestBody"])
-            status, text = self.http(node, method.upper(), path.replace("{id}", id), body)
+            status, text = self.http(node, method.upper(), path.replace("{id}", id) + query, body)
             self.assertIn(str(status), operation["responses"], text)
             check(json.loads(text), operation["responses"][str(status)])
             return json.loads(text)
@@ -61,6 +61,9 @@ class OperationsTest(IncidentTest):
         eventually(lambda: call(DEVICE, "get", "/v1/inbox")["entries"])
         call(DEVICE, "post", "/v1/commands/{id}/reply", {"reply": "accepted"}, order)
         eventually(lambda: call("ic", "get", "/v1/positions")["features"])
+        message = call(DEVICE, "post", "/v1/messages", {"to": "ic", "text": "Spot fire"})["id"]
+        eventually(lambda: call("ic", "get", "/v1/messages")["messages"])
+        ids = {"/v1/messages/{id}": message, "/v1/units/{id}/deeds": "ic"}
         for path, operations in document["paths"].items():
             if "get" in operations and path not in [
                 "/v1/stream",
@@ -69,7 +72,13 @@ class OperationsTest(IncidentTest):
                 "/v1/map/tile",
                 "/v1/record",
             ]:
-                call("ic", "get", path, id=order)
+                call(
+                    "ic",
+                    "get",
+                    path,
+                    id=ids.get(path, order),
+                    query="?lat=1&lon=2" if path == "/v1/nearest" else "",
+                )
         call("ic", "post", "/v1/commands/{id}/cancel", id=order)
         check(
             json.loads(self.http("ic", "GET", "/v1/inbox")[1]), document["components"]["responses"]["Refusal"]

@@ -64,6 +64,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The comparison as a state machine](comparison-as-a-machine.md)
 - [A roll call that waits only for what it needs](muster.md)
 - [The record of who was told what](the-record.md)
+- [Catching up on all tiers at once](catching-up-at-once.md)
+- [Cursors against the comparison](cursors.md)
 
 ## Rosters and clients
 
@@ -105,6 +107,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Turns and broadcasts on a net](turns.md)
 - [Timers on a net](net-timers.md)
 - [The swarm on nets, and the limit on a round](net-swarm.md)
+- [Where a net's air goes](net-air.md)
 
 ## The test bench
 
