@@ -33,3 +33,5 @@ About 3 B for each cancelled order in a radio's dates. A radio that has lost its
 ## Test
 `ended_orders::lost_entries::a_radio_that_was_only_cut_off_confirms_unseen_what_was_given_and_cancelled_meanwhile`, and for the checker
 `an_order_may_be_unseen_if_a_radio_that_had_it_has_carried_it_round_a_crews_broken_uplink`.
+
+The first of those also passes with the wait taken out, so it does not show the fault. No test does, and the fix rests on the log alone.

@@ -188,6 +188,10 @@ impl Listing<'_> {
     /// `hash` is `None` for a record that is not shared.
     fn add(&mut self, place: u64, key: Key, hash: impl FnOnce() -> Option<u64>) {
         if self.places.contains(&place) {
+            // This list is a small node's peak of memory, which would jump by a fifth each time that it doubled.
+            if self.records.len() == self.records.capacity() {
+                self.records.reserve_exact(16 + self.records.len() / 8);
+            }
             self.records.extend(hash().map(|hash| Record { place, hash, key }));
         }
     }
