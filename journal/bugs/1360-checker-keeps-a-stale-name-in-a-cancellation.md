@@ -25,3 +25,6 @@ The rule is looser, by that one case.
 
 ## Test
 `a_name_may_drop_out_of_a_cancellation_only_if_it_was_stale_and_the_device_had_gone_before_the_issue`, among the checker's histories. It still flags a name that a current read gave, and a device that left just after the issue.
+
+## A second reading
+A second reader, a model, rejected this excuse: the fault was the node's, and is [1265](1265-cancellation-drops-an-early-name.md). The change to the checker and its test are reverted.

@@ -235,7 +235,10 @@ impl<'a> Judge<'a> {
                 TreeChange::AddUnit { .. } => Recorded::UnitAdded,
                 // A retirement sends back a unit that had moved there unknown to its post, by no change of its own.
                 TreeChange::MoveUnit { .. }
-                    if tree.calls.iter().any(|it| it.call.sent == call.sent && !it.value.listed.is_empty()) =>
+                    if tree.calls.iter().any(|it| {
+                        (it.call.node, it.call.sent) == (call.node, call.sent)
+                            && matches!(it.value.change, TreeChange::Retire { .. })
+                    }) =>
                 {
                     continue;
                 }

@@ -198,25 +198,6 @@ fn a_cancellation_is_pending_for_a_target_that_is_cut_off_without_the_command() 
 }
 
 #[test]
-fn a_name_may_drop_out_of_a_cancellation_only_if_it_was_stale_and_the_device_had_gone_before_the_issue() {
-    // `MOVER` leaves at 70 s.
-    for (issued, stale, is_wrong) in [(s(75), true, false), (s(75), false, true), (JUST_BEFORE_THE_MOVE, true, true)] {
-        let mut history = History::new();
-        let command = history.issue(issued, &entry(Applied, "x"), "d2-s1", 3600);
-        let mut naming = roll_call(s(80), "ic", &command, [&[], &[MOVER], &[]]);
-        if let Entry::Read { outcome: Outcome::Reply(Reply::RollCall(roll)), .. } = &mut naming.entry {
-            roll.stale = stale;
-        }
-        // No call has cancelled it, so no one can have confirmed that.
-        let command = Command { state: CommandState::Cancelled, ..command };
-        history.add([naming, roll_call(s(82), "ic", &command, [&[], &TEAM, &[]])]);
-        let examples = &history.report().promises[&TrueAcknowledgments].examples;
-        let dropped = format!("had {MOVER} 0 times as pending its cancellation");
-        assert_eq!(examples.iter().any(|example| example.contains(&dropped)), is_wrong, "{examples:#?}");
-    }
-}
-
-#[test]
 fn a_past_visitor_from_another_division_is_a_target_only_if_its_hosts_news_can_have_been_held_up() {
     const HOST: &str = "d1-s2-c1";
     for is_held_up in [false, true] {

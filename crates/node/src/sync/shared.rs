@@ -157,7 +157,8 @@ pub fn shared(
     match section {
         Section::Orders => {
             // A small node shares nearly all that it holds, and a list that doubles as it grows would set its peak of memory.
-            if replica.commands().len() <= FEW_COMMANDS {
+            // A part of the section is listed while many probes are out, and needs far less.
+            if replica.commands().len() <= FEW_COMMANDS && listing.places == (0..u64::MAX) {
                 let rungs: usize = replica.receipts.values().map(|receipts| receipts.rungs().count()).sum();
                 listing
                     .records

@@ -58,12 +58,14 @@ impl Guest {
 
 impl Client for Guest {
     fn call(&mut self, request: Request) -> Result<Reply, ApiError> {
-        self.solo.node.handle_request(self.solo.now, 0, request);
         // A device's read of its crew's positions waits for an answer, which can't come here.
-        let reply = self.drain().or_else(|| {
+        let may_wait = matches!(request, Request::Positions(_));
+        self.solo.node.handle_request(self.solo.now, 0, request);
+        let mut reply = self.drain();
+        if may_wait && reply.is_none() {
             self.solo.now += 3 * echelon_sim::SECOND;
-            self.drain().filter(|reply| !matches!(reply, Ok(other) if !matches!(other, Reply::Positions(_))))
-        });
+            reply = self.drain();
+        }
         reply.expect("a call that doesn't wait is answered once the disk has been written")
     }
 }

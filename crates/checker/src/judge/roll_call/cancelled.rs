@@ -30,12 +30,9 @@ impl Replay<'_> {
             return;
         }
         if pending == 0 {
-            // As while it stands, a stale read may have named one that had gone before the issue.
-            let may_be_target = self.named_as_current.contains(&device)
-                || self.doubted_as_current.contains(&device)
-                || truth.seemed_bound(order, device).touches(order.sent, at);
             let is_known = applied > 0
-                || (may_be_target && (self.was_named(roll, device) || self.was_in(RollList::Maybe, roll, device)))
+                || self.was_named(roll, device)
+                || self.was_in(RollList::Maybe, roll, device)
                 || (self.is_whole(roll) && self.was_listed(device));
             findings.check(Promise::TrueAcknowledgments, !is_known || self.may_have_saved(roll, device), || {
                 format!("{}, though it can't have said that it has that", what())

@@ -77,7 +77,6 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
                 listed_at: HashMap::new(),
                 applied_since: BTreeMap::new(),
                 named_as_current: HashSet::new(),
-                doubted_as_current: HashSet::new(),
                 totals: Counts::default(),
                 last: None,
                 is_complete: false,
@@ -111,7 +110,6 @@ struct Replay<'a> {
     applied_since: BTreeMap<NodeId, Micros>,
     /// Those whom a read that was not stale is known to have named.
     named_as_current: HashSet<NodeId>,
-    doubted_as_current: HashSet<NodeId>,
     totals: Counts,
     /// Unless a read differs from this one in kind, only its changes need a look.
     last: Option<&'a Roll>,
@@ -239,8 +237,6 @@ impl<'a> Replay<'a> {
             if list != RollList::Maybe {
                 self.named_at.entry(device).and_modify(extend).or_insert((at, at));
                 self.named_as_current.extend((!naming.stale).then_some(device));
-            } else {
-                self.doubted_as_current.extend((!naming.stale).then_some(device));
             }
         }
         self.judge_counts(roll, findings);
