@@ -221,6 +221,9 @@ impl Recorder {
 
     fn push(&mut self, entry: Noted) {
         (self.next, self.weight) = (self.next + 1, self.weight + entry.weight());
+        if self.unsaved.len() == self.unsaved.capacity() {
+            self.unsaved.reserve_exact(self.unsaved.len() / 8 + 1);
+        }
         self.unsaved.push_back(entry);
     }
 
@@ -236,6 +239,7 @@ impl Recorder {
             own.into_iter().for_each(|(fact, nodes)| self.note(now, fact, &nodes));
         }
         (self.drafted, self.untimed) = (first..self.next, self.next);
+        self.unsaved.shrink_to_fit();
         self.out.insert(Head { inbox, lacks: None, ..self.head }).append(self.unsaved.iter())
     }
 

@@ -94,11 +94,21 @@ impl Saving<'_> {
         draft.needs_meta |= !self.saver.lines.is_empty();
         let is_full = is_due || is_first || criticals > 0 || draft.needs_meta || draft.ledger.history_bytes > cap;
         let mut batch = Batch { criticals, ..Batch::default() };
-        let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap) } else { Vec::new() };
-        writes.append(&mut self.write_lines(&mut batch));
-        if is_full || !self.replica.is_of_device() {
-            writes.append(&mut self.write_record(&draft));
+        if is_full {
+            self.saver.due = self.now + CLOCK_PERIOD;
+            self.saver.note_heard_capabilities(self.replica, self.me);
+            (batch.rows, batch.history) = self.saver.take_unsaved(self.now, &draft.writes);
+            repack(&mut batch.rows);
+            batch.history.shrink_to_fit();
         }
+        let mut told = self.write_lines(&mut batch);
+        if is_full || !self.replica.is_of_device() {
+            told.extend(self.write_record(&draft));
+        }
+        told.shrink_to_fit();
+        // A large batch is a node's peak of memory, so its list is made once, with room for all of it.
+        let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap, told.len()) } else { Vec::new() };
+        writes.extend(told);
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
@@ -121,12 +131,14 @@ impl Saving<'_> {
         self.outputs.push_back(Output::Persist(writes));
     }
 
-    fn write_replica(&mut self, batch: &mut Batch, draft: &mut OwnWrites, history_cap: u64) -> Vec<Write> {
+    fn write_replica(
+        &mut self,
+        batch: &mut Batch,
+        draft: &mut OwnWrites,
+        history_cap: u64,
+        others: usize,
+    ) -> Vec<Write> {
         let saver = &mut self.saver;
-        saver.due = self.now + CLOCK_PERIOD;
-        saver.note_heard_capabilities(self.replica, self.me);
-        (batch.rows, batch.history) = saver.take_unsaved(self.now, &draft.writes);
-        repack(&mut batch.rows);
         batch.replies = std::mem::take(&mut saver.replies);
         if !saver.has_held_back && std::mem::take(&mut saver.has_hole) {
             self.counters.history_trims += 1;
@@ -138,7 +150,7 @@ impl Saving<'_> {
             draft.ledger.counts.chunks - saver.meta.ledger.counts.chunks + chunks_of(&batch.history).count() as u64;
         let mut writes = self.trim_history(&mut draft.ledger, cap, added as usize);
         let events = batch.history.len().div_ceil(CHUNK_ENTRIES_MAX) + 2 * self.saver.criticals.len();
-        writes.reserve_exact(batch.rows.len() + events + draft.writes.len() + OTHER_WRITES);
+        writes.reserve_exact(batch.rows.len() + events + draft.writes.len() + others + OTHER_WRITES);
         writes.extend(batch.rows.iter().map(|&row| self.write_row(row)));
         let stand_ins = self.saver.stand_ins(&batch.rows, self.replica);
         for chunk in chunks_of(&batch.history).chain(chunks_of(&stand_ins)) {

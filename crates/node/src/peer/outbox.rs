@@ -325,8 +325,14 @@ impl Outbox {
     }
 
     pub fn owe_receipts(&mut self, class: Class, id: CommandId, rung: u8, devices: &IdSet) {
+        let before = self.receipts.len();
         if !devices.is_empty() && self.receipts.entry((id, rung)).or_default().join(devices) {
             self.mark(class, Key::Receipts(id, rung));
+        }
+        // A backlog comes in order, which leaves the trees half empty. They are packed four times for each doubling.
+        let owed = self.receipts.len();
+        if owed > before.max(15) && owed.is_multiple_of(owed.next_power_of_two() / 8) {
+            self.repack();
         }
     }
 

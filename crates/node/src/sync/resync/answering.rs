@@ -62,6 +62,12 @@ impl Replicating<'_> {
             let withheld = owed.extract_if(.., |record| may_have_ended(record.key));
             exchange.resync.marks.owe(probe.section, withheld.map(|record| record.key));
         }
+        if verdict.differs != 0 && probe.section == Section::Orders && probe.span() == (0..u64::MAX) {
+            // A peer that has been away must drop what is over before it takes in the rest, and its probes would find that last.
+            let is_from_above = |key: &Key| matches!(key, Key::Sweep(stream) if exchange.interest.is_under(&self.incident.tree, stream.issuer));
+            let sweeps = Vec::from_iter(records.iter().map(|record| record.key).filter(is_from_above));
+            sweeps.into_iter().for_each(|key| exchange.outbox.mark(Class::Roster, key));
+        }
         let is_of_many_cards = probe.section == Section::Roster && !probe.leaf;
         if is_of_many_cards && is_refilling && exchange.resync.is_peer_filled() == Some(true) {
             // It is to send its slice, and not to search for what the others have brought so far.

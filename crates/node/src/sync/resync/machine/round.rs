@@ -235,7 +235,10 @@ impl Round {
         let probe = self.asked.remove(&verdict.probe)?;
         let proof = self.proofs.get_mut(probe.section as usize).filter(|_| verdict.is_early);
         let is_early = proof.map(|proof| proof.is_needed = true).is_some();
-        let records = if verdict.differs == 0 { Vec::new() } else { shared(probe.section, probe.span()) };
+        // A range that is only to be split needs no list yet.
+        let settled = probe.findings(verdict).filter(|finding| finding.is_final).map(|finding| finding.range.clone());
+        let span = settled.reduce(|first, last| first.start..last.end);
+        let records = span.map(|span| shared(probe.section, span)).unwrap_or_default();
         let differing = verdict.differs.count_ones() as usize;
         let is_dense = differing > 1 && 4 * differing >= 3 * probe.ranges().count();
         let mut lacked = Vec::new();
