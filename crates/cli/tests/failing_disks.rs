@@ -188,19 +188,8 @@ fn a_damaged_store_of_another_node_is_left_alone() {
     assert!(fs::read(other.join("store/node.sqlite")).unwrap() == bytes);
 }
 
-/// Runs the calling test again in a mount namespace of its own, where this returns true.
 fn may_mount() -> bool {
-    const INSIDE: &str = "ECHELON_TEST_MAY_MOUNT";
-    if std::env::var_os(INSIDE).is_some() {
-        return true;
-    }
-    let (scratch, mut unshare) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
-    unshare.args(["--user", "--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
-    unshare.args(["--exact", std::thread::current().name().unwrap()]).env(INSIDE, "1").env("TMPDIR", scratch.path());
-    let ran = unshare.output().unwrap();
-    let printed = String::from_utf8([ran.stdout, ran.stderr].concat()).unwrap();
-    assert!(ran.status.success() && printed.contains("1 passed"), "{printed}");
-    false
+    common::is_unshared(&["--mount"])
 }
 
 fn mount_small_disk(incident: &Incident, node: &str) {

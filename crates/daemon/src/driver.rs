@@ -14,15 +14,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use echelon_api::{Reply, Request};
-use echelon_incident::{Incident, NodeId, Topology};
-use echelon_node::{Address, Disk, DiskError, Node, Output, RadioId, RequestId};
+use echelon_incident::{Incident, NodeId};
+use echelon_node::{Address, Disk, DiskError, Micros, Node, Output, RadioId, RequestId};
 use echelon_store::StoreError;
 pub use hosting::Hosting;
 pub use modems::{ModemAddress, ModemAddresses, Modems};
 pub use radio::{Radio, is_not_up};
 pub use room::Room;
 pub use switch::Switch;
-use switch::To;
+use switch::{KNOCK_EVERY, Sought, To};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tracing::{info, warn};
 
@@ -51,6 +51,7 @@ pub struct Driver {
     pub room: Room,
     mismatches: MismatchLog,
     waiting: HashMap<RequestId, Responder>,
+    knock_at: Micros,
     unsent: u64,
     commits: u64,
     commits_failed: u64,
@@ -80,6 +81,7 @@ impl Driver {
             room: Room::default(),
             mismatches: MismatchLog::default(),
             waiting: HashMap::new(),
+            knock_at: 0,
             unsent: 0,
             commits: 0,
             commits_failed: 0,
@@ -104,6 +106,7 @@ impl Driver {
                 self.switch.address().into_iter().for_each(&self.announce);
             }
             self.carry_out(&mut node, &storage);
+            self.knock_if_due(&node);
             self.modems.flush(now());
             if let Some(hosting) = &mut self.hosting {
                 hosting.follow(node.tree(), &self.switch, &self.addresses)?;
@@ -202,9 +205,7 @@ impl Driver {
         node.set_wall_clock(at, unix_us);
         while let Some(output) = node.poll_output(now()) {
             match output {
-                Output::Send { peer, heard_at, bytes } => {
-                    self.send(node.tree(), peer, heard_at.map(Address::socket), bytes)
-                }
+                Output::Send { peer, heard_at, bytes } => self.send(node, peer, heard_at.map(Address::socket), bytes),
                 Output::Frame { role, bytes } => self.modems.queue(role, bytes),
                 Output::Persist(batch) => {
                     if let Err(refusal) = storage.submit(batch) {
@@ -233,9 +234,25 @@ impl Driver {
         }
     }
 
+    /// It has no timer of its own, as the node wakes every second anyway.
+    fn knock_if_due(&mut self, node: &Node) {
+        if self.knock_at <= now() {
+            self.knock_at = now() + KNOCK_EVERY;
+            for unit in node.silent_callers() {
+                self.switch.knock(unit, Vec::from_iter(self.addresses.to_dial(node.tree(), unit)));
+            }
+        }
+    }
+
     /// A datagram that can't leave is, to the node, one more that the radio lost.
-    fn send(&mut self, tree: &Topology, peer: NodeId, heard_at: Option<SocketAddr>, bytes: Vec<u8>) {
-        let to = heard_at.map(To::Answer).or_else(|| self.addresses.to_dial(tree, peer).map(To::Dial));
+    fn send(&mut self, node: &Node, peer: NodeId, heard_at: Option<SocketAddr>, bytes: Vec<u8>) {
+        let tree = node.tree();
+        let sought = || Sought {
+            host: tree.host_of(peer),
+            listed: Vec::from_iter(self.addresses.to_dial(tree, peer)),
+            last_heard_at: node.last_heard_at(peer).map(Address::socket),
+        };
+        let to = heard_at.map_or_else(|| To::Dial(sought()), To::Answer);
         if let Err(error) = self.switch.send(tree, peer, to, bytes) {
             self.unsent += 1;
             if self.unsent.is_power_of_two() {

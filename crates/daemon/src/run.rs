@@ -120,7 +120,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
             warn!(%error, "commands on this machine will need --api to find this node");
         }
     };
-    let switch = Switch::new(boot.credentials.node, radio);
+    let switch = Switch::new(&boot.incident, boot.credentials.node, radio);
     let mut driver =
         Driver::new(switch, modems, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
     driver.room = Room::on(folder.data());

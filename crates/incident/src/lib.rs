@@ -3,6 +3,7 @@
 pub mod address;
 mod amendment;
 mod ban;
+mod callers;
 mod catalogue;
 mod channels;
 mod deputy;

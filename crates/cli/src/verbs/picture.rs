@@ -100,7 +100,7 @@ fn link_row(link: &LinkStatus) -> [String; 9] {
         link.peer.clone(),
         link.role.clone(),
         yes_or_no(link.up),
-        age(link.silent_ms),
+        link.silent_ms.map_or_else(|| "not opened".to_owned(), |ms| age(Some(ms))),
         link.rtt_ms.map_or_else(|| "unknown".to_owned(), |ms| format!("{ms} ms")),
         percent(link.loss_out),
         percent(link.loss_in),

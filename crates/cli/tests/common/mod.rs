@@ -48,6 +48,21 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// Runs the calling test again in namespaces of its own, where this returns true.
+pub fn is_unshared(namespaces: &[&str]) -> bool {
+    const INSIDE: &str = "ECHELON_TEST_IS_UNSHARED";
+    if std::env::var_os(INSIDE).is_some() {
+        return true;
+    }
+    let (scratch, mut unshare) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
+    unshare.args(["--user", "--map-root-user"]).args(namespaces).arg(std::env::current_exe().unwrap());
+    unshare.args(["--exact", std::thread::current().name().unwrap()]).env(INSIDE, "1").env("TMPDIR", scratch.path());
+    let ran = unshare.output().unwrap();
+    let printed = String::from_utf8([ran.stdout, ran.stderr].concat()).unwrap();
+    assert!(ran.status.success() && printed.contains("1 passed"), "{printed}");
+    false
+}
+
 impl Incident {
     pub fn empty() -> Self {
         Self { running: BTreeMap::new(), bound: BTreeMap::new(), home: TempDir::new().unwrap() }

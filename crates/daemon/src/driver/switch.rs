@@ -2,6 +2,7 @@
 //!
 //! The host's switch has the sockets. Datagrams pass between nodes by queues that drop what they have no room for, as a radio does.
 
+mod knocks;
 mod names;
 
 use std::collections::BTreeMap;
@@ -11,10 +12,12 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use echelon_incident::address::Dialled;
-use echelon_incident::{NodeId, Topology};
+use echelon_incident::{Incident, NodeId, Topology};
 use echelon_node::{Envelope, Micros};
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
+pub use self::knocks::KNOCK_EVERY;
+use self::knocks::{Leads, knock, knocker};
 use self::names::Names;
 use super::Radio;
 use crate::clock::now;
@@ -26,7 +29,16 @@ const RECEIVES_MAX: usize = 16;
 pub enum To {
     /// Where a datagram came from.
     Answer(SocketAddr),
-    Dial(Dialled),
+    Dial(Sought),
+}
+
+/// A unit that is silent, and all the places where it may be.
+pub struct Sought {
+    /// The one whose process it runs in.
+    pub host: NodeId,
+    pub listed: Vec<Dialled>,
+    /// Behind NAT it has no other address.
+    pub last_heard_at: Option<SocketAddr>,
 }
 
 enum Datagram {
@@ -68,14 +80,25 @@ pub struct Switch {
     /// Only the host has it.
     radio: Option<Radio>,
     names: Names,
+    leads: Leads,
+    fingerprint: [u8; 32],
     queues: Queues,
     queue: Receiver<Datagram>,
 }
 
 impl Switch {
-    pub fn new(host: NodeId, radio: Radio) -> Self {
+    pub fn new(incident: &Incident, host: NodeId, radio: Radio) -> Self {
         let queues = Queues::default();
-        Self { me: host, host, radio: Some(radio), names: Names::default(), queue: queues.add(host), queues }
+        Self {
+            me: host,
+            host,
+            radio: Some(radio),
+            names: Names::default(),
+            leads: Leads::default(),
+            fingerprint: incident.fingerprint(),
+            queue: queues.add(host),
+            queues,
+        }
     }
 
     pub fn for_hosted(&self, unit: NodeId) -> Self {
@@ -84,6 +107,8 @@ impl Switch {
             host: self.host,
             radio: None,
             names: Names::default(),
+            leads: Leads::default(),
+            fingerprint: self.fingerprint,
             queue: self.queues.add(unit),
             queues: self.queues.clone(),
         }
@@ -99,18 +124,21 @@ impl Switch {
         self.radio.as_mut().is_some_and(|radio| radio.retry(now))
     }
 
-    /// `to` is `None` if the peer has no known address.
-    pub fn send(&mut self, tree: &Topology, peer: NodeId, to: Option<To>, bytes: Vec<u8>) -> io::Result<()> {
+    /// Asks a unit to dial this process where the knock comes from. Many can't be reached, so a failure is no news.
+    pub fn knock(&mut self, host: NodeId, listed: Vec<Dialled>) {
+        let bytes = knock(&self.fingerprint, self.host, host);
+        let _ = self.put_out(To::Dial(Sought { host, listed, last_heard_at: None }), bytes);
+    }
+
+    pub fn send(&mut self, tree: &Topology, peer: NodeId, to: To, bytes: Vec<u8>) -> io::Result<()> {
         let inner = match to {
-            Some(To::Answer(address)) => inner_node(address),
+            To::Answer(address) => inner_node(address),
             _ => (tree.host_of(peer) == self.host).then_some(peer),
         };
         if let Some(node) = inner {
             self.queues.pass(node, Datagram::In(inner_address(self.me), bytes));
             return Ok(());
         }
-        let unknown = "no command post has said where it is, and it has no address in addresses.txt";
-        let to = to.ok_or_else(|| io::Error::other(unknown))?;
         // An answer to a stranger names this node as its peer.
         self.put_out(to, if peer != self.me && tree.is_hosted(peer) { Envelope::around(peer, &bytes) } else { bytes })
     }
@@ -118,8 +146,20 @@ impl Switch {
     fn put_out(&mut self, to: To, bytes: Vec<u8>) -> io::Result<()> {
         match (&mut self.radio, to) {
             (Some(radio), To::Answer(address)) => radio.answer(address, &bytes)?,
-            (Some(radio), To::Dial(dialled)) => {
-                self.names.resolve(now(), dialled)?.map_or(Ok(()), |address| radio.dial(address, &bytes))?;
+            (Some(radio), To::Dial(Sought { host, listed, last_heard_at })) => {
+                let mut tried = self.leads.spend(host, bytes.len());
+                let mut outcomes = Vec::from_iter(tried.iter().map(|&address| radio.answer(address, &bytes)));
+                for dialled in listed {
+                    outcomes.push(self.names.resolve(now(), dialled).and_then(|found| {
+                        let found = found.filter(|address| !tried.contains(address));
+                        tried.extend(found);
+                        found.map_or(Ok(()), |address| radio.dial(address, &bytes))
+                    }));
+                }
+                let last = last_heard_at.filter(|address| !tried.contains(address));
+                outcomes.extend(last.map(|address| radio.answer(address, &bytes)));
+                let unknown = "no command post has said where it is, and it has no address in addresses.txt";
+                outcomes.into_iter().reduce(Result::or).unwrap_or_else(|| Err(io::Error::other(unknown)))?;
             }
             (None, to) => self.queues.pass(self.host, Datagram::Out(to, bytes)),
         }
@@ -135,7 +175,10 @@ impl Switch {
     ) -> Poll<()> {
         let sort = |from, bytes: &[u8]| match Envelope::open(bytes) {
             Some((unit, packet)) if unit != self.me => self.queues.pass(unit, Datagram::In(from, packet.to_vec())),
-            _ => take(from, bytes),
+            _ => match knocker(&self.fingerprint, self.host, bytes) {
+                Some(unit) => self.leads.note(unit, from),
+                None => take(from, bytes),
+            },
         };
         let mut outcome = self.radio.as_mut().map_or(Poll::Pending, |radio| radio.poll_receive(context, buffer, sort));
         for _ in 0..RECEIVES_MAX {

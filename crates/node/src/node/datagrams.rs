@@ -18,6 +18,20 @@ impl Node {
         self.endpoint.add_radio(settings)
     }
 
+    /// The units that should have a link open to this one, and have none. It may be that they can't dial it.
+    pub fn silent_callers(&self) -> Vec<NodeId> {
+        let is_up = |id: NodeId| {
+            let session = self.endpoint.session(id).filter(|session| session.has_heard());
+            self.peers.get(&id).is_some_and(|peer| peer.is_up(self.now, session.map(|it| it.confirmed_at())))
+        };
+        self.incident.callers_of(self.me).into_iter().filter(|&id| !is_up(id)).collect()
+    }
+
+    /// Where a neighbour's last genuine datagram came from, unless that was on a net.
+    pub fn last_heard_at(&self, peer: NodeId) -> Option<Address> {
+        self.endpoint.address_of(peer).filter(|address| address.station().is_none())
+    }
+
     pub(super) fn receive_datagram(&mut self, from: Address, bytes: &[u8]) {
         let incoming = self.endpoint.receive(self.now, from, bytes);
         self.take_incoming(incoming);

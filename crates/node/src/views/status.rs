@@ -47,6 +47,9 @@ impl View<'_> {
                 received_bytes,
             }
         };
+        let (callers, unopened) = (self.incident.callers_of(self.me), Peer::default());
+        let awaited = callers.iter().filter(|&&id| !self.peers.contains_key(&id) && !tree.is_retired(id));
+        let peers = self.peers.iter().chain(awaited.map(|id| (id, &unopened)));
         let drains = self.endpoint.drains();
         let sizes = self
             .replica
@@ -77,7 +80,7 @@ impl View<'_> {
                 .map(superior)
                 .collect(),
             posts: self.posts(),
-            links: self.peers.iter().filter(|&(&id, _)| tree.host_of(id) != tree.host_of(self.me)).map(link).collect(),
+            links: peers.filter(|&(&id, _)| tree.host_of(id) != tree.host_of(self.me)).map(link).collect(),
             nets: self.nets(),
             counters: self
                 .counters
