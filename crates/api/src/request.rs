@@ -21,8 +21,6 @@ pub enum Request {
     Events(EventsQuery),
     /// `PUT /v1/capabilities`
     SetCapabilities(Capabilities),
-    /// `PUT /v1/duty`
-    SetDuty(Duty),
     /// `PUT /v1/placement`
     Place(Placement),
     /// `GET /v1/roster`
@@ -132,13 +130,6 @@ pub struct NewEvent {
 #[serde(deny_unknown_fields)]
 pub struct Placement {
     pub crew: String,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Duty {
-    /// False for off shift. Such a device still gets orders, and is awaited like any other.
-    pub on: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]

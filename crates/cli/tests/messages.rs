@@ -26,12 +26,3 @@ fn a_lookout_warns_the_crew_and_command_hears_why_one_is_unable() {
     incident.ok(&format!("orders {id} --wait accepted"));
     incident.ok(&format!("cancel --wait {id}"));
 }
-
-#[test]
-fn one_who_is_off_shift_is_marked_and_still_gets_an_order() {
-    let incident = Incident::whole();
-    assert!(incident.ok(&format!("duty off --node {DEVICE}")).contains("Saved: off shift"));
-    incident.until("roster", |roster| roster["members"][0]["off_shift"] == true);
-    assert_eq!(incident.ok("roster").matches("off shift").count(), 1);
-    assert!(incident.ok(&format!("status --node {DEVICE}")).contains("Off shift"));
-}

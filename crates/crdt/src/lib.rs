@@ -6,7 +6,6 @@
 mod answer;
 mod audience;
 mod command;
-mod duty;
 mod gaps;
 mod guess;
 mod layout;
@@ -27,7 +26,6 @@ mod visits;
 pub use answer::Said;
 pub use audience::{Area, Audience, Ground};
 pub use command::{Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Sweep, Sweeps};
-pub use duty::{Duty, Shift};
 pub use echelon_incident::IdSet;
 pub use gaps::{Gap, Gaps};
 pub use guess::Guess;

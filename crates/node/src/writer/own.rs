@@ -105,7 +105,6 @@ impl Own {
         match request {
             Emit { .. }
             | SetCapabilities(_)
-            | SetDuty(_)
             | Place(_)
             | Issue { .. }
             | Cancel { .. }

@@ -22,7 +22,6 @@ mod criticals;
 mod current;
 mod custody;
 mod deputy;
-mod duty;
 mod ended_orders;
 mod enrol;
 mod event_limits;

@@ -335,14 +335,6 @@ impl<'a> Listener<'a> {
                 None => self.handset.notes.say(words::NO_SUCH_ROOM),
             };
         }
-        if let Some(duty) = words::duty(text) {
-            let subject = format!("{:?} shift", self.handset.uid());
-            if self.is_overtaken(&subject, mark, now) {
-                return self.post("NOT PASSED ON: word of your shift came late. Your newer one stands.".into());
-            }
-            self.gateway.marks.send_modify(|marks| marks.note(&subject, mark, now));
-            return self.send(Errand::SetDuty(duty));
-        }
         let orders = self.gateway.feeds.orders.borrow();
         let (text, reason) = words::split_reason(text);
         match words::answer(text, &orders) {
