@@ -36,9 +36,9 @@ renumber() { ip -n $1 -4 address flush dev wan; ip -n $1 address add 192.0.2.$2/
 const PATH: &str = "/usr/sbin:/usr/bin:/sbin:/bin";
 
 /// Only its team can dial Ash, and neither team can dial the other.
-const ROSTER: &str = "division,strike team,crew,device,kind,address,kbps
+const ROSTER: &str = "division,strike team,crew,device,kind,address
 ,,,,relay,192.0.2.1:17000
-Alpha,,,,relay,192.0.2.99:17000 alpha.example:17000,1000
+Alpha,,,,relay,alpha.example:17000
 Alpha,T1,,,relay,10.0.3.2:17000
 Alpha,T2,,,relay,10.0.4.2:17000
 Alpha,T1,Ash,,relay,ash.example:17000
@@ -110,19 +110,6 @@ fn orders_cross_nat_either_way_while_addresses_change() {
     for link in [field.link("T1", "T2"), field.link("T2", "T1")] {
         assert!(link["up"] == false && link["silent_ms"].is_null(), "{link}");
     }
-
-    field.0.refused("unit rate T1 0", "kbps is 0");
-    field.0.refused("unit address T1 a.example:1,224.0.0.1:1", "the address of a group");
-    field.0.ok("unit rate T1 256");
-    field.0.ok("unit add T3 --under Alpha --kbps 9.6 --listen 0.0.0.0:17000");
-    field.shell("nat T3 6");
-    field.start("T3", "T3");
-    eventually(|| (field.link("T3", "Alpha")["up"] == true).then_some(()));
-    eventually(|| {
-        let units = field.command_at("T3", "units --node T3").output().unwrap().stdout;
-        let units = String::from_utf8(units).unwrap();
-        [" 1000", " 256", " 9.6"].iter().all(|kbps| units.contains(kbps)).then_some(())
-    });
 
     field.shell("renumber natT1 13");
     field.assert_evacuates();

@@ -112,7 +112,6 @@ impl Directory for Incident {
         if self.tree.host_of(ends[0]) == self.tree.host_of(ends[1]) {
             return Some(KBPS_IN_A_PROCESS);
         }
-        let are_posts = ends.iter().all(|&end| self.tree.is_post(end));
-        if are_posts { Some(self.settings.posts_kbps) } else { self.link_kbps(ends) }
+        ends.iter().all(|&end| self.tree.is_post(end)).then_some(self.settings.posts_kbps)
     }
 }

@@ -114,17 +114,8 @@ impl<T> Endpoint<T> {
         }
     }
 
-    /// For handshakes from now on. Sessions that are open stay, and take any new rate.
+    /// For handshakes from now on. Sessions that are open stay.
     pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
-        for (&peer, link) in &mut self.links {
-            let [old, new] =
-                [&self.identity.directory, &directory].map(|it| it.kbps_between([self.identity.node, peer]));
-            let address = link.address.filter(|address| old != new && address.station().is_none());
-            if let Some((address, (session, channel))) = address.zip(link.on_air_mut()) {
-                channel.take_rate_of(&self.radios.channel_to(address, new));
-                session.set_radio(self.radios.towards(address, new).0);
-            }
-        }
         self.identity.directory = directory;
     }
 

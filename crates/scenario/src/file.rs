@@ -1,12 +1,11 @@
 //! A scenario file: its top level and its `[load]`.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::str::FromStr;
 
 use echelon_checker::history::{self, Header};
-use echelon_incident::{Settings, Shape, Tier, Tree};
+use echelon_incident::{Settings, Shape, Tree};
 use echelon_radio::LinkConditions;
 use serde::Deserialize;
 
@@ -33,8 +32,6 @@ pub struct Scenario {
     pub deputy: bool,
     /// The rate of the link between the posts.
     pub posts_kbps: f64,
-    /// The rate of each uplink in a tier, in place of `link`'s.
-    pub uplink_kbps: BTreeMap<Tier, f64>,
     pub link: LinkConditions,
     pub net: Option<Nets>,
     pub load: Load,
@@ -106,8 +103,6 @@ struct TopLevel {
     deputy: bool,
     posts_kbps: Option<f64>,
     #[serde(default)]
-    uplink_kbps: BTreeMap<Tier, f64>,
-    #[serde(default)]
     link: LinkConditions,
     net: Option<toml::Table>,
     #[serde(default)]
@@ -145,7 +140,6 @@ impl Scenario {
         Settings {
             neighbours: self.neighbours,
             posts_kbps: self.posts_kbps,
-            uplink_kbps: self.uplink_kbps.clone(),
             radio: self.link.radio(),
             net: self.net.as_ref().map(Nets::told),
             ..Settings::default()
@@ -189,14 +183,6 @@ impl Scenario {
         let link =
             self.link.validate().and_then(|()| Settings { radio: self.link.radio(), ..Settings::default() }.validate());
         link.map_err(|error| Error::Scenario(format!("[link]: {error}")))?;
-        let uplinks = Settings { uplink_kbps: self.uplink_kbps.clone(), ..Settings::default() };
-        uplinks.validate().map_err(|error| Error::Scenario(error.0))?;
-        if let Some(tier) = self.uplink_kbps.keys().find(|&&tier| self.net.iter().any(|net| net.carries(tier))) {
-            return Err(Error::Scenario(format!(
-                "uplink_kbps.{} is for a tier on nets; set `kbps` in [net]",
-                tier.name()
-            )));
-        }
         let posts_link = LinkConditions { kbps: self.posts_kbps, ..self.link };
         posts_link.validate().map_err(|error| Error::Scenario(format!("posts_kbps: {error}")))?;
         self.net.iter().try_for_each(Nets::validate).map_err(in_net)?;
@@ -244,7 +230,6 @@ impl FromStr for Scenario {
             seed: top.seed.unwrap_or(1),
             neighbours: top.neighbours.unwrap_or(true),
             deputy: top.deputy,
-            uplink_kbps: top.uplink_kbps,
             posts_kbps: top.posts_kbps.unwrap_or_else(|| Settings::default().posts_kbps),
             link: top.link,
             net: top.net.map(|keys| Nets::from_keys(keys, top.link)).transpose().map_err(in_net)?,

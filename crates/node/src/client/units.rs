@@ -64,7 +64,6 @@ impl Lookup<'_> {
             parent: tree.parent(unit).filter(|_| !tree.is_post(unit)).map(|parent| self.name(parent)),
             code: tree.is_added(unit).then(|| tree.code(unit)),
             address: tree.address(unit).map(str::to_owned),
-            kbps: self.incident.settings.kbps_of(tree, unit),
             also_under: tree.also_under(unit).map(|parent| self.name(parent)).collect(),
         }
     }

@@ -21,12 +21,8 @@ pub(super) fn noun(tier: Tier) -> &'static str {
 }
 
 pub(super) fn read_address(text: &str) -> Outcome<String> {
-    let address = text.trim().parse::<address::Addresses>().map(|address| address.to_string());
+    let address = text.trim().parse::<address::Dialled>().map(|address| address.to_string());
     address.map_err(|problem| bad_request(format!("{text:?} is no address of a relay; {problem}")))
-}
-
-pub(super) fn read_rate(kbps: Option<f64>) -> Outcome<Option<Act>> {
-    kbps.map(Act::rate).transpose().map_err(|problem| bad_request(problem.0))
 }
 
 impl Draft {
@@ -70,7 +66,6 @@ impl Drafting<'_> {
             )));
         };
         let address = new.address.as_deref().map(read_address).transpose()?;
-        let rate = read_rate(new.kbps)?;
         let next = |tier: &Tier| tier.below().filter(|&tier| tier != Tier::Device);
         let tiers = Vec::from_iter(std::iter::successors(Some(tier), next));
         let Some(&tier) = tiers.iter().find(|tier| new.tier.as_ref().is_none_or(|wanted| wanted == tier.name())) else {
@@ -81,9 +76,7 @@ impl Drafting<'_> {
         let unit = self.free_unit_id(tier)?;
         let (act, _) = self.credentials.for_new_unit(unit, berth.unit, &name, address);
         let tree = self.draft_berth(draft, &berth);
-        let addition = self.draft_tree_change(draft, unit, act);
-        let tree = tree.with_changes(rate.map(|rate| self.draft_tree_change(draft, unit, rate)));
-        Ok(self.added_in(&tree, &addition).expect("it is an addition"))
+        Ok(self.added_in(&tree, &self.draft_tree_change(draft, unit, act)).expect("it is an addition"))
     }
 
     /// That of a retired unit, or of a revoked radio, may be used again.
@@ -110,9 +103,8 @@ impl Drafting<'_> {
         let Act::Add { parent, name, address, .. } = &change.act else { return None };
         let tree = tree.with_changes([change.clone()]);
         let (_, credentials) = self.credentials.for_new_unit(change.unit, *parent, name, None);
-        let no_address = format!(
-            "{name} has no address, so it has links only to the units that it can dial, and no device can dial it."
-        );
+        let no_address =
+            format!("{name} has no address, so no one below or beside it can dial it over a link. Give it one.");
         Some(UnitAdded {
             unit: name.clone(),
             tier: tree.tier(change.unit).name().to_owned(),
@@ -161,19 +153,18 @@ impl Drafting<'_> {
         self.require_post()?;
         let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
         if *wanted == (UnitChange { direct: wanted.direct, ..UnitChange::default() }) {
-            return Err(bad_request("there is nothing to change; give the unit's new `parent`, `address` or `kbps`"));
+            return Err(bad_request("there is nothing to change; give the unit's new `parent`, or its new `address`"));
         }
         let berth =
             wanted.parent.as_deref().map(|parent| self.find_new_parent(unit, parent, wanted.direct)).transpose()?;
         let address = wanted.address.as_deref().map(read_address).transpose()?;
-        let rate = read_rate(wanted.kbps)?;
         if tree.is_post(unit) && unit != self.me {
-            let message = format!("neither post can give the other's address or rate; call {}", self.name(unit));
+            let message = format!("neither post can give the other's address; call {}", self.name(unit));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let tree = berth.as_ref().map_or_else(|| tree.clone(), |berth| self.draft_berth(draft, berth));
         let acts = berth.map(|berth| tree.act_to_move(unit, berth.unit)).into_iter().chain(address.map(Act::Address));
-        let changes = Vec::from_iter(acts.chain(rate).map(|act| self.draft_tree_change(draft, unit, act)));
+        let changes = Vec::from_iter(acts.map(|act| self.draft_tree_change(draft, unit, act)));
         Ok(self.unit_row(&tree.with_changes(changes), unit))
     }
 

@@ -225,7 +225,7 @@ impl Fact {
             }
             Act::Replace { .. } => Self::RelayReplaced { by },
             Act::Distrust { .. } => Self::RelayDistrusted { by },
-            Act::Claim { .. } | Act::Rate { .. } => return None,
+            Act::Claim { .. } => return None,
         };
         Some((fact, IdSet::of(unit.0)))
     }
