@@ -172,6 +172,16 @@ answered one beacon with a time from before its clock's jump and one from after.
 allowance is twice the largest. I deleted that one note and checked again: the allowance was 4.7 ms, and every promise held.
 A reading whose round trip is negative is now dropped, and an allowance of a second gives no verdict.
 
+## The question for a third run
+
+Does the main job keep its wait at 40,000 devices, on private links and with a deputy, when the machine of `ic` loses power at the peak, a
+quarter of the others are cut off, and one is replaced by an empty one? The target is 1 s to applied and 3 s to confirmed, at p99, for
+devices with a path.
+
+One machine can't say. Its 32 cores can time about 2,000 devices, and the incident has 44,822 processes. The simulator holds them all, but
+there computing takes no time, and no power cut meets a real disk. At 35 nodes a core the run needs 1,280 cores: 160 machines of eight,
+and one for each post.
+
 ## Open
 
 - With faults, positions at `ic` were 202 s old at p99, and 1,669 of 41,320 returns never had their picture in the run. My guess
