@@ -45,14 +45,14 @@ pub fn run(args: &UpArgs, net: Option<NetSettings>) -> Result<ExitCode> {
     let settings = existing
         .as_ref()
         .map_or_else(|| Settings { net, ..Settings::default() }, |dir| dir.incident().settings.clone());
-    let hosts = args.rig.hosts.resolve(&tree, &(&tree, &settings))?;
     let has_deputy = existing.as_ref().map_or(args.deputy, |dir| dir.incident().tree.deputy().is_some());
+    let chart = Chart::founded(tree.clone(), has_deputy);
+    let hosts = args.rig.hosts.resolve(&chart, &(&tree, &settings))?;
     ensure!(!has_deputy || hosts.is_none(), "an incident with a deputy runs on one machine; leave out --hosts");
     ensure!(
         hosts.is_none() || tree.units().all(|unit| !tree.is_hosted(unit) && !tree.child_ids(unit).is_empty()),
         "an incident whose roster skips tiers or has empty units runs on one machine; leave out --hosts"
     );
-    let chart = Chart::founded(tree.clone(), has_deputy);
     let share = hosts.as_ref().map_or_else(|| Share::whole_chart(&chart), |hosts| hosts.share.clone());
     let folders = Vec::from_iter(share.nodes().map(|node| NodeFolder::in_incident(&args.dir, &chart.name(node))));
     existing.iter().try_for_each(|_| check_nodes(&folders))?;
@@ -64,7 +64,7 @@ pub fn run(args: &UpArgs, net: Option<NetSettings>) -> Result<ExitCode> {
     }
     let dir = match (existing, hosts) {
         (Some(dir), _) => dir,
-        (None, Some(hosts)) => hosts.create_incident(&args.dir, &tree, settings)?,
+        (None, Some(hosts)) => hosts.create_incident(&args.dir, &tree, &chart, settings)?,
         (None, None) => {
             let given = has_deputy.then(|| local_deputy(&tree, BASE_PORT_DEFAULT)).into_iter().collect();
             IncidentDir::init_at(&args.dir, tree, &given, settings, BASE_PORT_DEFAULT)?

@@ -28,20 +28,26 @@ impl Share {
         Self { host: 0, hosts: 1, owners: chart.nodes().map(|_| 0).collect() }
     }
 
-    /// `ic` has the first host to itself, as its clients read the whole incident. The others take equal runs of crews
-    /// with their devices. A strike team's node sits half the list away from its crews and its division, so that every
-    /// unit's uplink crosses machines.
+    /// For an incident with no deputy.
     pub fn deal(tree: &Tree, hosts: HostId, host: HostId) -> Self {
+        Self::deal_chart(&tree.clone().into(), hosts, host)
+    }
+
+    /// `ic` has the first host to itself, as its clients read the whole incident. A deputy has the second, which it
+    /// shares only if there is no third. The others take equal runs of crews with their devices. A strike team's node
+    /// sits half the list away from its crews and its division, so that every unit's uplink crosses machines.
+    pub fn deal_chart(tree: &Chart, hosts: HostId, host: HostId) -> Self {
         assert!(host < hosts, "a host is one of the list");
-        let (others, crews) = (u64::from(hosts - 1), tree.ids_below(NodeId::IC, Tier::Crew));
+        let first = (tree.posts().count() as HostId).min(hosts - 1);
+        let (others, crews) = (u64::from(hosts - first), tree.ids(Tier::Crew));
         let owner = |node| {
-            if node == NodeId::IC || others == 0 {
-                return 0;
+            if let Some(post) = tree.posts().position(|post| post == node) {
+                return first.min(post as HostId);
             }
-            let crew = tree.ancestor(node, Tier::Crew).map_or_else(|| tree.ids_below(node, Tier::Crew).start, |c| c.0);
-            let place = u64::from(crew - crews.start) * others / crews.len() as u64;
+            let crew = tree.ancestor(node, Tier::Crew).or_else(|| tree.below(node, Tier::Crew).into_iter().min());
+            let place = u64::from(crew.map_or(0, |crew| crew.0 - crews.start)) * others / crews.len() as u64;
             let shift = if tree.tier(node) == Tier::Strike { others / 2 } else { 0 };
-            1 + ((place + shift) % others) as HostId
+            first + ((place + shift) % others) as HostId
         };
         Self { host, hosts, owners: tree.nodes().map(owner).collect() }
     }
@@ -92,6 +98,17 @@ mod tests {
             tree.nodes().for_each(|node| sizes[usize::from(share.owner(node))] += 1);
             let (least, most) = (sizes[1..].iter().min().unwrap(), sizes.iter().max().unwrap());
             assert!(most - least <= 14, "{least} to {most} nodes on {hosts} hosts");
+        }
+    }
+
+    #[test]
+    fn a_deputy_never_shares_the_machine_of_ic() {
+        let tree = Chart::founded(Tree::from_shape("2x2x2x2".parse().unwrap()), true);
+        for hosts in 2..=10 {
+            assert!(Share::deal_chart(&tree, hosts, 0).nodes().eq([NodeId::IC]));
+            let second = Share::deal_chart(&tree, hosts, 1);
+            assert!(second.has(tree.deputy().unwrap()));
+            assert_eq!(second.nodes().count() == 1, hosts > 2);
         }
     }
 }

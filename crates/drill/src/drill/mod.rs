@@ -72,7 +72,7 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     if tree.nodes().any(|node| may_jump(&scenario, &tree, node)) {
         FakeClock::prove(&args.libfaketime)?;
     }
-    if let Some(mut hosts) = args.rig.hosts.resolve(&scenario.tree(), &(&scenario, args.quiet_s))? {
+    if let Some(mut hosts) = args.rig.hosts.resolve(&tree, &(&scenario, args.quiet_s))? {
         if scenario.net.is_some() {
             bail!("nets can't span machines, so run them without --hosts");
         }

@@ -32,7 +32,7 @@ pub(super) fn run(args: &DrillArgs, scenario: &Scenario, hosts: &Hosts) -> Resul
     let header = scenario.header(settings.telemetry_cap_kib);
     let (dir, disk) = match IncidentDir::exists(&path) {
         true => (IncidentDir::open(&path)?, Disk::Kept),
-        false => (hosts.create_incident(&path, &scenario.tree(), settings)?, Disk::Empty),
+        false => (hosts.create_incident(&path, &scenario.tree(), &tree, settings)?, Disk::Empty),
     };
     eprintln!("host {} has {} nodes, in {}", share.host(), share.nodes().count(), path.display());
     let mut rig = site.launch(&dir, |node, plan| give_clock(args, scenario, &tree, node, plan))?;

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{AddressBook, Endpoints, IncidentDir};
 use echelon_incident::{Authority, Settings, Tree};
-use echelon_scenario::{HostId, Micros, START_UP_USUAL, Share};
+use echelon_scenario::{Chart, HostId, Ids, Micros, START_UP_USUAL, Share};
 pub(crate) use mesh::{Mesh, Radio};
 pub(crate) use pulse::{Pulse, Run, Standing, UNNOTED_MAX};
 pub(crate) use timekeeper::{Reading, Timekeeper};
@@ -53,7 +53,7 @@ pub(crate) struct Hosts {
 
 impl HostsArgs {
     /// `None` for a run on one machine. Hosts work together only if they have the same `plan`.
-    pub(crate) fn resolve(&self, tree: &Tree, plan: &impl Debug) -> Result<Option<Hosts>> {
+    pub(crate) fn resolve(&self, chart: &Chart, plan: &impl Debug) -> Result<Option<Hosts>> {
         let (Some(index), Some(secret_file)) = (self.host_index, &self.secret_file) else { return Ok(None) };
         let count = self.hosts.len();
         ensure!((2..=HOSTS_MAX).contains(&count), "--hosts needs from 2 to {HOSTS_MAX} machines, not {count}");
@@ -73,7 +73,7 @@ impl HostsArgs {
         );
         let plan = blake3::hash(format!("{} {count} {plan:?}", env!("CARGO_PKG_VERSION")).as_bytes());
         let plan = u64::from_le_bytes(*plan.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let share = Share::deal(tree, count as HostId, index);
+        let share = Share::deal_chart(chart, count as HostId, index);
         Ok(Some(Hosts { share, start_up: START_UP_USUAL, addresses, listen, secret, plan }))
     }
 }
@@ -87,7 +87,7 @@ fn look_up(entry: &str) -> Result<SocketAddr> {
 
 impl Hosts {
     /// Makes the incident's folder, with this host's nodes alone. A power cut leaves all of it or none.
-    pub fn create_incident(&self, path: &Path, tree: &Tree, settings: Settings) -> Result<IncidentDir> {
+    pub fn create_incident(&self, path: &Path, tree: &Tree, chart: &Chart, settings: Settings) -> Result<IncidentDir> {
         let parent = std::path::absolute(path)?.parent().context("an incident needs a folder of its own")?.to_owned();
         let draft = std::fs::create_dir_all(&parent).and_then(|()| tempfile::tempdir_in(&parent));
         let draft = draft.with_context(|| format!("can't make a folder in {}", parent.display()))?;
@@ -95,8 +95,11 @@ impl Hosts {
         // Each start gives the nodes their true addresses on the command line.
         let nowhere = SocketAddr::from(([127, 0, 0, 1], 0));
         let book = AddressBook::from_fn(tree, |_| nowhere);
+        let book = chart.deputy().into_iter().fold(book, |book, _| book.with_deputy(tree, nowhere));
         let dir = IncidentDir::create(draft.path(), tree.clone(), settings, authority, &book)?;
-        dir.add_nodes(self.share.nodes(), |_| Endpoints { listen: nowhere, api: nowhere })?;
+        let ids = Ids::new(chart);
+        let id = |slot| ids.id(slot).or(dir.incident().tree.deputy()).expect("hosts share out only founders");
+        dir.add_nodes(self.share.nodes().map(id), |_| Endpoints { listen: nowhere, api: nowhere })?;
         let publish = || {
             let disk = std::fs::File::open(&parent)?;
             nix::unistd::syncfs(&disk)?;

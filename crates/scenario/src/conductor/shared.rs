@@ -28,7 +28,6 @@ impl Scenario {
             _ => None,
         };
         let problem = self.steps.iter().zip(1..).find_map(problem);
-        let problem = problem.or_else(|| self.deputy.then(|| format!("`deputy = true` {ONLY_FOUNDERS}")));
         problem.filter(|_| !share.is_whole()).map_or(Ok(()), |problem| Err(Error::Scenario(problem)))
     }
 }
