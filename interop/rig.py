@@ -1,6 +1,7 @@
 """A small incident of real processes, on their default ports."""
 
 import json
+import signal
 import socket
 import subprocess
 import tempfile
@@ -38,6 +39,22 @@ class IncidentTest(unittest.TestCase):
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.addCleanup(self.stop_all)
         self.run_verb("init", "--shape", self.shape, "--kbps", str(self.kbps), *self.init_options)
+
+    def _callTestMethod(self, method: Callable[[], None]) -> None:
+        try:
+            method()
+        except Exception as error:
+            for name in self.running:
+                error.add_note(self.describe(name))
+            raise
+
+    def describe(self, name: str) -> str:
+        """What a process was doing, for the report of a failure."""
+        log = self.home / f"{name}.log"
+        lines = log.read_text().splitlines()[-8:] if log.exists() else []
+        self.running[name].send_signal(signal.SIGCONT)
+        status = self.attempt("status", "--node", name).stdout
+        return "\n".join([f"--- {name}, with exit code {self.running[name].poll()}", *lines, status])
 
     def attempt(self, *words: str) -> subprocess.CompletedProcess[str]:
         command = ["echelon", *words]
