@@ -35,8 +35,10 @@ class PytakTest(IncidentTest):
             [mayday] = eventually(lambda: self.read("maydays")["maydays"])
             self.assertEqual((mayday["device"], mayday["position"]), (DEVICE, {"lat": 39.1, "lon": -120.9}))
             self.assertIn("911 Alert from E7", mayday["text"])
-            [event] = eventually(lambda: self.read("events", "--class", "telemetry")["events"])
-            self.assertEqual((event["origin"], event["position"]), (DEVICE, mayday["position"]))
+            # A range may come first, and be listed beside the whole event.
+            for event in eventually(lambda: self.read("events", "--class", "telemetry")["events"]):
+                self.assertEqual((event["origin"], event["position"]), (DEVICE, mayday["position"]))
+                self.assertEqual((event["first"], event["last"]), (1, 1))
             self.run_verb("order", "evacuate", "ic", "Leave by the south road")
 
         await asyncio.to_thread(at_command)

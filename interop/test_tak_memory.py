@@ -114,6 +114,7 @@ class RestartTest(GatewayCase):
     def test_a_call_through_a_replacement_radio_is_no_repeat_of_the_old_radios(self) -> None:
         handset = self.in_contact()
         handset.send(handset.alert())
+        handset.expect_chat("MAYDAY saved")
         eventually(lambda: self.maydays("ic"))
         self.stop(GATEWAY)
         self.stop(DEVICE)

@@ -92,6 +92,7 @@ impl Memory {
 
     pub async fn keep(&self, gateway: &Gateway) {
         let Some(file) = &self.file else { return };
+        let had_home = has_home(file);
         let (uplink, feeds) = (&gateway.uplink, &gateway.feeds);
         let (mut errands, mut calls) = (uplink.errands.0.subscribe(), uplink.calls.0.subscribe());
         let (mut orders, mut maydays) = (feeds.orders.subscribe(), feeds.maydays.subscribe());
@@ -152,7 +153,7 @@ impl Memory {
             let bytes = serde_json::to_vec(&kept).expect("it has only text for keys");
             let hash = Some(blake3::hash(&bytes));
             if hash != written {
-                let (file, is_first) = (file.clone(), left_as.is_none());
+                let (file, is_first) = (file.clone(), !had_home && left_as.is_none());
                 let result = spawn_blocking(move || write(&file, &bytes, is_first)).await.expect("it never panics");
                 match &result {
                     Err(error) if !is_failing => warn!(error = format!("{error:#}"), "a restart would lose what waits"),
@@ -183,10 +184,15 @@ fn stamp(file: &Path) -> Option<Stamp> {
     fs::metadata(file).ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec()))
 }
 
-/// Only the first write makes the node's folder. Later, one that is missing has been moved aside for a restore.
+/// Whether the node's folder is there, in which the gateway has its own.
+fn has_home(file: &Path) -> bool {
+    std::path::absolute(file).is_ok_and(|file| file.ancestors().nth(2).is_none_or(Path::exists))
+}
+
+/// It makes the node's folder only if there has never been one. Otherwise that has been moved aside for a restore.
 fn write(file: &Path, bytes: &[u8], is_first: bool) -> Result<Stamp> {
     let folder = std::path::absolute(file)?.with_file_name("");
-    ensure!(is_first || folder.parent().is_none_or(Path::exists), "the folder above {} has gone", folder.display());
+    ensure!(is_first || has_home(file), "the folder above {} has gone", folder.display());
     files::make_folder(&folder)?;
     files::replace(file, bytes)?;
     stamp(file).with_context(|| format!("{} has gone", file.display()))
