@@ -20,4 +20,4 @@ A name is checked only for its form. To refuse one that the post can't find woul
 `192.0.2:1` is refused, because the system's resolver reads it as `192.0.0.2`.
 
 ## Not built
-Several addresses for one unit other than by its name, a link that the upper end opens, and a rate for each uplink. `--peer` and `init --deputy=` still take only IP addresses.
+Several addresses for one unit other than by its name, and a rate for each uplink: [Backhaul](backhaul.md) has their draft. `--peer` and `init --deputy=` still take only IP addresses.

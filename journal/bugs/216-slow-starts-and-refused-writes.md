@@ -42,7 +42,9 @@ A large store runs for a while before its check has ended. Rows that are read me
 
 ## Test
 `a_large_store_takes_commits_while_it_is_checked_and_its_damage_is_still_found` in `crates/store/tests/damage.rs`, and `crates/store/tests/refused_write.rs`. `hostile_disk::a_start_reads_no_more_rows_after_many_starts_of_a_device` and `season::attic` cover the tracks. Expected to fail:
-`open_a_sector_that_never_reads_again_keeps_no_mayday_waiting` in `crates/cli/tests/failing_disks.rs`.
+`open_a_sector_that_never_reads_again_keeps_no_mayday_waiting` in `crates/cli/tests/failing_disks.rs`, and
+`hostile_disk::open_a_start_reads_no_more_rows_after_many_units_have_come_and_gone`. That one counts rows and not seconds: a start still reads all that was ever added and retired.
+A new radio's slow joining has no test.
 
 ## A lead
 The first form of the test in `season::attic` required that no comparison repairs anything once old records have been put away. It saw three repairs, which were not traced, and no test requires that now.

@@ -103,8 +103,9 @@ impl Drafting<'_> {
         let Act::Add { parent, name, address, .. } = &change.act else { return None };
         let tree = tree.with_changes([change.clone()]);
         let (_, credentials) = self.credentials.for_new_unit(change.unit, *parent, name, None);
-        let no_address =
-            format!("{name} has no address, so no one below or beside it can dial it over a link. Give it one.");
+        let no_address = format!(
+            "{name} has no address, so it has links only to the units that it can dial, and no device can dial it."
+        );
         Some(UnitAdded {
             unit: name.clone(),
             tier: tree.tier(change.unit).name().to_owned(),

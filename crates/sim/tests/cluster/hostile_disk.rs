@@ -115,6 +115,13 @@ impl Disk for Counted {
     }
 }
 
+fn rows_that_ic_starts_by(cluster: &Cluster) -> usize {
+    let (read, credentials) = (Arc::default(), cluster.authority().credentials(cluster.id("ic")));
+    let disk = Box::new(Counted(cluster.disk("ic"), Arc::clone(&read)));
+    Node::new(cluster.incident().clone(), credentials, disk, [1; 32], 0).unwrap();
+    read.load(Ordering::Relaxed)
+}
+
 #[test]
 fn a_start_reads_no_more_rows_after_many_starts_of_a_device() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
@@ -124,10 +131,22 @@ fn a_start_reads_no_more_rows_after_many_starts_of_a_device() {
             cluster.at(DEVICE).emit(fix(34.0));
             cluster.run_for(20 * SECOND);
         }
-        let (read, credentials) = (Arc::default(), cluster.authority().credentials(cluster.id("ic")));
-        let disk = Box::new(Counted(cluster.disk("ic"), Arc::clone(&read)));
-        Node::new(cluster.incident().clone(), credentials, disk, [1; 32], 0).unwrap();
-        read.load(Ordering::Relaxed)
+        rows_that_ic_starts_by(&cluster)
+    });
+    assert!(late < early + 10, "bug 216: {early} rows, and then {late}");
+}
+
+#[test]
+#[should_panic(expected = "bug 216")]
+fn open_a_start_reads_no_more_rows_after_many_units_have_come_and_gone() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let [early, late] = [0..2, 2..30].map(|crews| {
+        for crew in crews.map(|number| format!("Crew {number}")) {
+            cluster.call("ic", addition(&crew, STRIKE)).unwrap();
+            cluster.call("ic", retirement(&crew, true)).unwrap();
+        }
+        cluster.run_for(2 * 3600 * SECOND);
+        rows_that_ic_starts_by(&cluster)
     });
     assert!(late < early + 10, "bug 216: {early} rows, and then {late}");
 }
