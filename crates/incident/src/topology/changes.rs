@@ -136,6 +136,25 @@ impl Topology {
         BTreeSet::from_iter(pairs.into_iter().flatten().map(|&(unit, _)| unit)).into_iter().filter(has_moved)
     }
 
+    /// The crews that seem to have come into a division with their founding team, though none of its moves took them along.
+    /// They had left it before, and that move, or word that they have saved it, has yet to come.
+    pub fn crews_not_brought_into(&self, division: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let has_come = move |&team: &NodeId| {
+            self.has_moved(team) && self.founding.has(team) && self.founding.parent(team) != Some(division)
+        };
+        let had_left = move |team, crew| {
+            let is_first_stay = self.founding.has(crew)
+                && self.founding.parent(crew) == Some(team)
+                && self.changes_of(crew).all(|it| it.parents().next() != Some(team) && it.parents().count() <= 2);
+            is_first_stay
+                && (self.parent(crew) == Some(team) || !self.contains(division, crew))
+                && !self.changes_of(team).any(|change| change.takes_along(crew))
+        };
+        let crews = |team| self.children(team).chain(self.moving_out_of(team));
+        let teams = self.children(division).filter(|&child| self.tier(child) == Tier::Strike).filter(has_come);
+        teams.flat_map(move |team| crews(team).filter(move |&crew| had_left(team, crew)))
+    }
+
     /// Whether any unit in a node's lineage has ever been moved.
     pub fn has_moved(&self, node: NodeId) -> bool {
         self.lineage(node).flat_map(|unit| self.changes_of(unit)).any(|change| change.is_move())

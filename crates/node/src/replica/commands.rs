@@ -110,7 +110,8 @@ impl Replica {
             None => members(target),
         };
         if self.tree().is_unit(target) && !entry.is_reassignment() && self.tree().may_command(id.issuer(), target) {
-            return members;
+            let gone = self.tree().crews_not_brought_into(id.issuer());
+            return gone.fold(members, |rest, crew| rest.minus(&self.members(crew)));
         }
         let candidates = IdSet::union([members, self.on_roster(&self.movers_of(entry))]);
         candidates.iter().filter(|&device| self.binds(id, entry, NodeId(device))).collect()

@@ -143,3 +143,21 @@ fn a_cancellation_awaits_one_who_was_named_for_a_crew_that_it_had_left() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.at("d2-s1").roll_call(&id).pending, [DEVICE]);
 }
+
+/// Bug 1204. The team's move concerns `d2`, so it is sent there ahead of the crew's.
+#[test]
+fn a_crew_that_had_left_a_team_is_in_no_roll_call_of_the_teams_next_division() {
+    let mut cluster = Cluster::changing("2x2x2x1", false, &[], 1);
+    let (id, outage) = (cluster.at("d2").evacuate("d2"), cluster.cut("d2"));
+    cluster.call("ic", transfer(CREW, "d1-s2")).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.run_for(SECOND);
+    cluster.mend(outage);
+    for _ in 0..600 {
+        cluster.run_for(SECOND / 10);
+        let roll = cluster.at("d2").roll_call(&id);
+        assert!(![roll.pending, roll.left, roll.maybe_left].concat().contains(&DEVICE.to_owned()));
+    }
+    assert_eq!(cluster.at("d2").roll_call(&id).applied, 5);
+}
