@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 1232: The checker calls three runs wrong in which the nodes seem to be right
 
@@ -18,7 +18,16 @@ The swarm with all five kinds of change, in about 240 seeds from 13001. The run 
 `judge/critical.rs` allows for the chains of saved moves alone.
 
 ## Fix
-None. Each would loosen a rule, and no second reader has checked this account.
+A second reader, a model, played the seeds again. In 13132 and 13180 the nodes are right. 13001 no longer draws its fault, so it was judged from the account above and the rule's text.
+
+| seed | the rule now |
+| --- | --- |
+| 13132 | A cancellation need not await one that was only ever in doubt, if it had left over 20 s before the issue and has not come back. The client had stopped reading, so it did not see the doubt end |
+| 13001 | A stay that began after the first read with the doubt keeps the name only once the issuer must have heard of it |
+| 13180 | The critical events of a retired unit may also end up along a move that it was never seen to save |
+
+## What failed
+At first the rule for 13132 excused anyone who had left before the issue. `no_one_gets_out_of_a_cancellation_by_way_of_a_doubt` failed, as its radio left only 5 s before. The test was kept, and the rule narrowed.
 
 ## Test
-None. The scenarios are beside this file, and each rests on one draw of the losses.
+`a_doubt_can_have_ended_before_a_cancellation_only_if_the_device_had_left_long_before` has both sides of the first edge. The other two rules have no history of their own. The three scenarios beside this file pass.

@@ -117,6 +117,15 @@ impl Critical<'_> {
         let crews = || truth.placements.of(device).crews_within(sample.sent, NEVER);
         let mut chains: Vec<Vec<_>> =
             eras.flat_map(|(.., tree)| crews().map(|crew| tree.lineage(crew).collect())).collect();
+        // No one watches a retired unit for the saving of its move, which is then in none of those trees.
+        for chain in chains.clone() {
+            for (tier, &unit) in chain.iter().enumerate().filter(|&(_, &unit)| !truth.tree.exists(unit)) {
+                let unseen = truth.chains().transfers(unit).iter().filter(|moved| moved.saved == NEVER);
+                chains.extend(
+                    unseen.map(|moved| chain[..=tier].iter().copied().chain(truth.tree.lineage(moved.to)).collect()),
+                );
+            }
+        }
         chains.sort_unstable();
         chains.dedup();
         // Nothing brings it back to a unit that lost its disk after the device had left.

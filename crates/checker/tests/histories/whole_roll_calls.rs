@@ -2,7 +2,7 @@
 
 use echelon_api::EntryType::Applied;
 use echelon_api::{
-    Answer, Command, CommandState, InboxEntry, Partial, Released, Reply, Request, Revocation, Revoked, RollCall,
+    Answer, Command, CommandState, Doubt, InboxEntry, Partial, Released, Reply, Request, Revocation, Revoked, RollCall,
 };
 use echelon_checker::Promise::{Converged, TrueAcknowledgments};
 use echelon_checker::history::{Disk, Entry, Micros, Outcome, Record};
@@ -198,4 +198,32 @@ fn the_row_of_one_who_is_released_says_what_the_lists_do() {
     };
     assert!(!with(true, Some(Answer::Accepted)));
     assert!(with(false, Some(Answer::Accepted)) && with(true, None) && with(true, Some(Answer::Unable)));
+}
+
+#[test]
+fn a_doubt_can_have_ended_before_a_cancellation_only_if_the_device_had_left_long_before() {
+    for (issued, is_wrong) in [(89, true), (92, false)] {
+        let (mut history, command) = movers_crew(s(issued));
+        let cancelled = Command { state: CommandState::Cancelled, ..command.clone() };
+        let request = Request::Cancel { id: "x".into(), key: None };
+        history.note(s(94), Entry::Paused { node: MOVER.into() });
+        history.add(write(s(97), "ic", request, Outcome::Reply(Reply::Cancelled(cancelled.clone()))));
+        history.note(s(99), Entry::Resumed { node: MOVER.into() });
+        history.add([doubting_mover(roll_call(s(93), "ic", &command, [&[], &[WITNESS], &[]]))]);
+        history.add([roll_call(s(98), "ic", &cancelled, [&[], &[WITNESS], &[]])]);
+        assert_eq!(says(&history, "can't have said that it has that"), is_wrong, "{issued}");
+    }
+}
+
+#[test]
+fn to_await_one_that_had_long_left_is_only_late_if_the_roll_call_doubts_that_very_device() {
+    for (doubted, is_late) in [(WITNESS, false), (MOVER, true)] {
+        let (mut history, command) = movers_crew(s(140));
+        history.add([changed(roll_call(s(141), "ic", &command, [&[], &[WITNESS, MOVER], &[]]), |roll| {
+            roll.command.doubts.push(Doubt::new("maybe_moved", "It may have left.").about([doubted.to_owned()]))
+        })]);
+        let report = history.report();
+        let found = report.promises[&TrueAcknowledgments].examples.iter().find(|it| it.contains("which was no target"));
+        assert_eq!(found.unwrap().starts_with("late:"), is_late);
+    }
 }

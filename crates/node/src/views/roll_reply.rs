@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use echelon_api::{Answer, LastSeen, Released, Reply, RollCall, RollCallQuery};
-use echelon_crdt::{CommandId, IdSet, Join, Receipts, fingerprint};
+use echelon_api::{Answer, Doubt, LastSeen, Released, Reply, RollCall, RollCallQuery};
+use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -124,6 +124,15 @@ impl View<'_> {
         given.filter(counts).map(|(radio, said)| (self.name(radio), said.reason.to_string())).collect()
     }
 
+    /// The pending who are targets only by where they were last heard. One that is cut off looks like one whose move is held up.
+    fn may_have_moved(&self, entry: &Entry, roll: &Roll) -> IdSet {
+        let (replica, tree) = (self.replica, &self.incident.tree);
+        if entry.cancel.is_some() || replica.units_named_by(entry).all(|unit| tree.is_top(unit)) {
+            return IdSet::default();
+        }
+        roll.pending.intersection(&replica.absent_in(self.me)).minus(&replica.devices_named_by(entry))
+    }
+
     /// Changes whenever the roll call may have, and costs far less.
     pub(super) fn roll_call_trigger(&self, name: &str) -> u64 {
         let id = self.parse_command_id(name);
@@ -140,7 +149,7 @@ impl View<'_> {
         let possible = id.and_then(|id| self.replicator.possible_targets(id));
         let doubted = entry.filter(|entry| entry.area().is_some());
         let doubted = doubted.map(|entry| (self.replica.doubted_outsiders(), self.replica.takes_first_word(entry)));
-        let counts = (self.replica.moves, self.revisions.status, state, answers, receipts);
+        let counts = (self.replica.moves, self.revisions.status, self.revisions.roster, state, answers, receipts);
         fingerprint(&(counts, possible, doubted, self.horizon()))
     }
 
@@ -157,7 +166,9 @@ impl View<'_> {
         let (stale, unheard) = self.staleness_of_order(id, entry);
         let (released, reasons) = (self.show_released(id, &roll), self.reasons(id, &roll));
         let partial = self.sight_of_roll_call(id, entry);
+        let silent = self.may_have_moved(entry, &roll);
         let next = digest(fingerprint(&(
+            &silent,
             &roll,
             &released,
             &reasons,
@@ -172,6 +183,11 @@ impl View<'_> {
             && *query.after.get_or_insert(next.clone()) == next
         {
             return Ok(None);
+        }
+        if !silent.is_empty() {
+            let text = "Radios that are out of contact are awaited where they were last heard. They may have left the target, even \
+                        before this order. Count them in until you have reached them.";
+            command.doubts.push(Doubt::new("maybe_moved", text).about(self.sorted_names(&silent)));
         }
         let call = RollCall {
             command,

@@ -3,6 +3,7 @@
 use echelon_incident::NodeId;
 
 use super::Replay;
+use super::standing::AGE_ERROR_MAX;
 use crate::facts::commands::Roll;
 use crate::findings::Findings;
 use crate::history::RollList;
@@ -30,9 +31,12 @@ impl Replay<'_> {
             return;
         }
         if pending == 0 {
+            // Times can yet rule out one that had left long before the issue.
+            let lacks_proof =
+                || truth.seemed_bound(order, device).touches(order.sent.saturating_sub(AGE_ERROR_MAX), at);
             let is_known = applied > 0
                 || self.was_named(roll, device)
-                || self.was_in(RollList::Maybe, roll, device)
+                || (self.was_in(RollList::Maybe, roll, device) && lacks_proof())
                 || (self.is_whole(roll) && self.was_listed(device));
             findings.check(Promise::TrueAcknowledgments, !is_known || self.may_have_saved(roll, device), || {
                 format!("{}, though it can't have said that it has that", what())

@@ -6,14 +6,14 @@ use echelon_incident::NodeId;
 use super::Replay;
 use crate::facts::Fate;
 use crate::facts::commands::Roll;
-use crate::findings::Findings;
+use crate::findings::{Breach, Findings};
 use crate::history::{Micros, RollList};
 use crate::report::Promise;
 use crate::spans::NEVER;
 use crate::time::{GRACE, SECOND};
 
 /// How far out a node's idea of a command's age may be.
-const AGE_ERROR_MAX: Micros = 20 * SECOND;
+pub(super) const AGE_ERROR_MAX: Micros = 20 * SECOND;
 
 impl Replay<'_> {
     /// No one is named twice, no target is left out, and no one else is named.
@@ -52,13 +52,33 @@ impl Replay<'_> {
             findings.check(Promise::TrueAcknowledgments, !vanished, || format!("{}, having named it before", what()));
             let is_dropped = roll.read.node == order.issuer
                 && [RollList::Maybe, RollList::Released].iter().all(|&list| !self.is_in(list, device))
-                && self.was_in(RollList::Maybe, roll, device)
-                && self.was_target(device, at);
+                && truth.is_owed(order, device)
+                && self.must_stay_in_doubt(roll, device);
             findings.check(Promise::TrueAcknowledgments, !is_dropped, || format!("{}, having had it in doubt", what()));
         } else if !roll.stale {
             let joined = !truth.is_one_act(order) && truth.seemed_bound(order, device).touches(order.sent, at);
             let is_right = joined || truth.listed(order, device) != Some(false);
-            findings.check(Promise::TrueAcknowledgments, is_right, || format!("{}, which was no target", what()));
+            let breach = if !is_right && self.said_may_have_moved(device, at) { Breach::Late } else { Breach::Wrong };
+            findings.check_as(breach, Promise::TrueAcknowledgments, is_right, || {
+                format!("{}, which was no target", what())
+            });
+        }
+    }
+
+    /// Whether the issuer had said by `at` that it could not know where a device was. News of the move is then only late.
+    fn said_may_have_moved(&self, device: NodeId, at: Micros) -> bool {
+        let rolls = self.truth.facts.commands.rolls.get(&(self.order.id, self.order.issuer));
+        rolls.into_iter().flatten().any(|roll| roll.read.at <= at && roll.maybe_moved.contains(&device))
+    }
+
+    /// Whether an earlier read had a device in doubt, and no proof can have ended that. A stay that began after that read
+    /// counts only once the issuer must have heard of it.
+    fn must_stay_in_doubt(&self, roll: &Roll, device: NodeId) -> bool {
+        let (truth, order) = (self.truth, self.order);
+        self.was_in(RollList::Maybe, roll, device) && {
+            let (first, _) = self.listed_at[&(device, RollList::Maybe)];
+            let heard = truth.knew_since(device, order.issuer, roll.read.at).max(first);
+            truth.surely_bound(order, device).touches(order.done, heard.min(order.expiry.0))
         }
     }
 
@@ -73,9 +93,9 @@ impl Replay<'_> {
     }
 
     /// Whether it was surely in reach while the command stood. Proof may yet come that ends a doubt about any other.
-    fn was_target(&self, device: NodeId, at: Micros) -> bool {
+    fn was_target(&self, device: NodeId) -> bool {
         let (truth, order) = (self.truth, self.order);
-        truth.is_owed(order, device) && truth.surely_bound(order, device).touches(order.done, at.min(order.expiry.0))
+        truth.is_owed(order, device) && truth.surely_bound(order, device).touches(order.done, order.expiry.0)
     }
 
     /// Whether a post or the issuer had ruled a device out, and has since lost the proof: it has restarted, or a later move has
@@ -90,7 +110,7 @@ impl Replay<'_> {
         let lacks_times = |node| is_blurred || has_started(node, order.sent);
         let node =
             self.last.map(|roll| roll.read.node).filter(|&node| node == order.issuer || truth.tree.is_post(node));
-        self.is_in(RollList::Maybe, device) && !self.was_target(device, NEVER) && node.is_some_and(lacks_times)
+        self.is_in(RollList::Maybe, device) && !self.was_target(device) && node.is_some_and(lacks_times)
     }
 
     /// At the check, a node has each device in the same list as the issuer. Below the issuer it answers for its own only.

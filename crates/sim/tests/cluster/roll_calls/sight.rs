@@ -263,3 +263,18 @@ fn an_order_says_how_many_devices_it_is_for() {
     });
     assert_eq!(devices, [0, 2, 1, 2].map(Some));
 }
+
+/// Bug 1580.
+#[test]
+fn a_roll_call_says_that_a_silent_radio_may_have_left_before_the_order() {
+    let mut cluster = with_a_newcomer_behind_a_ridge();
+    let doubted = |cluster: &mut Cluster, id: &str| {
+        let doubts = cluster.at("ic").roll_call(id).command.doubts.into_iter();
+        Vec::from_iter(doubts.filter(|doubt| doubt.code == "maybe_moved").flat_map(|doubt| doubt.names))
+    };
+    let [to_old_team, to_all, to_radio] = ["d1-s2", "ic", NEWCOMER].map(|target| cluster.at("ic").evacuate(target));
+    assert_eq!(doubted(&mut cluster, &to_old_team), [NEWCOMER], "its team-mate is pending too, but present");
+    for id in [to_all, to_radio] {
+        assert!(doubted(&mut cluster, &id).is_empty(), "no move takes it out of that target");
+    }
+}

@@ -1,0 +1,30 @@
+Status: partly fixed
+
+# 1580: A roll call awaits a radio that had left, and does not say that it can't know
+
+## Found by
+Seed 39 of `echelon sim --nets --swarm` ([1160](1160-crowded-nets-fall-behind.md)). One draw of [1261](1261-seeds-with-new-relays.md) had the same symptom, but does not recur.
+
+## How it showed
+A radio left its crew on an overloaded net. Over a minute later, the team gave that crew a notice. Its roll call was neither stale nor partial, and had the radio as `pending` for 139 s, and then as `left`.
+
+## Cause
+The radio's card had not got through. To the issuer, that is the same as a radio that is still in its crew and is cut off. Awaiting it is the safe side, but the reply gave that guess as fact.
+
+## Fix
+The roll call of an order to a unit has the doubt `maybe_moved`, which names the pending radios that are absent. An order to everyone, or to a radio by name, has none, as no move changes its targets.
+The checker counts such a name as late, and not as wrong, once the issuer's doubt has named it. In seed 39, that is 341 of 415 findings on roll calls.
+
+A radio can also be present while its card is held up. The issuer then has no sign of the move at all, and awaits it with no doubt.
+
+## What failed
+These were weighed, and not built.
+
+- Dropping the name once the card proves that it had left first. A roll call never loses a name, and its list only grows.
+- Doubting every pending radio. Each order would then start with a doubt, and people would learn to ignore it.
+
+## Cost
+Nothing on the air. A reply names each such radio twice, and a held read is looked at again when presence changes.
+
+## Test
+`roll_calls::sight::a_roll_call_says_that_a_silent_radio_may_have_left_before_the_order`, which failed without the fix, and the checker's `to_await_one_that_had_long_left_is_only_late_if_the_roll_call_doubts_that_very_device`.
