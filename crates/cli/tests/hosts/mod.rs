@@ -111,6 +111,20 @@ fn every_promise_holds_when_hosts_are_paused_killed_and_replaced() {
 }
 
 #[test]
+fn the_deputy_gives_orders_while_the_machine_of_ic_is_dead() {
+    let machines = Machines::new();
+    let scenario = "shape = '2x1x1x2'\ndeputy = true\nduration_s = 3600";
+    fs::write(machines.home.path("scenario.toml"), scenario).unwrap();
+    let mut hosts = [0, 1, 2].map(|host| machines.start(DRILL, host));
+    hosts.iter_mut().for_each(|host| host.until("the load", |host| host.output().contains("] load")));
+    hosts[0].stop(Signal::KILL);
+
+    std::os::unix::fs::symlink(&machines.folders("scratch", 1)[0], machines.home.path("incident")).unwrap();
+    let roll_call = machines.home.json("order evacuate ic Leave --wait --node ic2");
+    assert_eq!((&roll_call["targets"], &roll_call["applied"]), (&4.into(), &4.into()), "{roll_call:#}");
+}
+
+#[test]
 fn an_order_reaches_devices_on_other_hosts() {
     let machines = Machines::new();
     let folders = ["incident", "second", "third"].into_iter().zip(0..);
