@@ -182,9 +182,84 @@ One machine can't say. Its 32 cores can time about 2,000 devices, and the incide
 there computing takes no time, and no power cut meets a real disk. At 35 nodes a core the run needs 1,280 cores: 160 machines of eight,
 and one for each post.
 
+## The third run
+
+**The answer is yes, on one run, and every promise held.** The recovery afterwards is slow, and one order missed the target then.
+
+### Getting there
+
+The drill refused a deputy across hosts, because the deal went by the tree's ids and a deputy shifts every slot. It now deals slots, and gives
+`ic2` the second host. I weighed putting it among the crews to save a machine, and didn't: its clients read the whole incident, as `ic`'s do.
+The rehearsal was six hosts on loopback with 48 devices, in which `ic`'s host was killed and another was emptied. It had no partition.
+
+The run was `scenarios/machines-deputy.toml` on seed 9801, with the node of `40b7d5b8`, on 162 virtual machines of eight AMD EPYC cores. Their traffic
+went through tunnels that use those cores, and their speeds can differ by a factor of two. It cost 348 core-hours, of which the drill was about 150. The
+rest went on starting the machines and on leaving them idle before and after. The histories were kept on storage that the power cuts spared, and came to 2.5 GB. One machine judged them in 184 s.
+
+| seconds into the load | fault |
+| --- | --- |
+| 58 to 210 | `ic`'s machine has no power. That began under the full load, 8 s after an order, so no evacuation was under way |
+| 91 to 207 | 40 machines are cut off: four whole divisions, and two more divisions' nodes with half of their teams |
+| 123 to 171 | the machine with `d6`, 250 of its devices and five team nodes of `d16` is replaced by an empty one |
+
+The report listed no pause. It joins silences that overlap into one line, so I read the links' records too: links went down in bulk only at those times.
+
+### The waits
+
+Each order was to everyone. Times are in ms, for devices with a path.
+
+| while | issuer | orders | applied p50 | p99 | most | confirmed p50 | p99 | most |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| all is well | `ic` | 3 | 406 | 580 | 1,054 | 907 | 1,292 | 2,012 |
+| all is well | `ic2` | 2 | 375 | 516 | 836 | 878 | 1,223 | 1,223 |
+| `ic` is dead | `ic2` | 3 | 387 | 573 | 1,409 | 938 | 1,564 | 2,065 |
+| and a quarter are cut off | `ic2` | 2 | 383 | 603 | 957 | 908 | 1,572 | 2,023 |
+| and one is replaced | `ic2` | 4 | 391 | 584 | 4,637 | 971 | 1,578 | 8,400 |
+| all are back | `ic2` | 3 | 383 | 562 | 888 | 991 | 1,675 | 1,675 |
+| all are back | `ic` | 2 | 411 | 567 | 815 | 1,445 | **4,047** | 4,047 |
+
+I expected the worst order to be the deputy's first after the power cut, 4 s in, when the divisions had not yet given `ic` up. All 40,000 were
+confirmed in 1,473 ms. The deputy's orders and receipts never pass through `ic`, so there was nothing to fail over.
+
+The first row's confirmations are of two orders. The reply to the third was lost from the history with the power, as an outcome waits for the next call's
+flush. Its roll calls were kept, and show everyone in 1.6 s.
+
+### What was slow
+
+- **The miss is one order,** given 25 s after `ic` started again. Devices had it in 568 ms at p99. The first roll call that the client got was for a read sent 4.0 s
+  after the order, and it had all 40,000. So the time went before `ic` gave any roll call. I infer that it refused the earlier reads as `catching_up`,
+  but did not keep the failed reads. Its next order, 30 s later, was wholly confirmed in 1,445 ms.
+- **`ic` was catching up for 120 s,** by its own log, on the disk that it had kept. That broke no promise, as the divisions' backlogs of up to 127 kB extended the deadline.
+  The report's picture after a return is 273 s at the median, with 457 of 40,457 never seen. That is the time from the power cut until `ic` was ready, so
+  I take it to include the 152 s for which `ic` was dead.
+- **Receipts from behind the partition took 26 to 54 s after it healed.** Those devices had the six orders that they had missed in 3.5 s at p99. But the deputy listed nearly all of them as pending for
+  half a minute or more, and then gained them about a division at a time. A new order, 13 s after the heal, was confirmed by the same devices in 1.7 s. No measure in the report shows this: I found it in the
+  roll calls. My guess is that old receipts wait for a comparison, on uplinks that are full of held critical events. Those events took 31 s at the median and 89 s at p99.
+- **The slowest orders with only `ic` dead were the bench's.** The 144 devices that took over a second were on one machine, whose host was taking about two thirds of its processor time just then.
+- **The 4.6 s and 8.4 s** were for devices of the emptied machine, in an order 4 s after its start. Five took over a second to apply it.
+
+Critical events with a path took 481 ms at the median and 4,581 at p99, which was not traced. Positions were 15.6 s old at p99, where the second run had 202 s,
+but the faults differ, and a post that is catching up gives no samples.
+
+### The machines
+
+| | least | median | ninth decile | most |
+| --- | ---: | ---: | ---: | ---: |
+| CPU over the load, on the 160 that hold crews, % | 11 | 20 | 30 | 72 |
+| CPU in the busiest quarter second of an order, % | 43 | 59 | | 89 |
+| processor time taken by their own hosts, % | | 4 | 11 | 43 |
+| the emulator's lateness at p99, ms | | 16 | | 152 |
+
+`ic`'s machine used 12% after its return, and the deputy's 8%. A post took a third of one core, and a division a tenth. An order did not fill the median machine,
+which is the likely reason that it took 0.6 s here and 1.8 s at 112 nodes a core. The code changed too, and the two were not separated.
+
+A post peaked at 160 MiB, against a goal of 128. The report does not say which. A division peaked at 20 MiB, and a device at 2.5.
+
 ## Open
 
-- With faults, positions at `ic` were 202 s old at p99, and 1,669 of 41,320 returns never had their picture in the run. My guess
+- The third run's slow recovery, and a post's 160 MiB: see [above](#what-was-slow).
+- A host that loses power loses the outcome of its last write, however old that is.
+- In the second run, positions at `ic` were 202 s old at p99, and 1,669 of 41,320 returns never had their picture in the run. My guess
   is that divisions which carry others' teams spend their uplinks on repair. [K23](bugs/K23-large-incident-under-faults.md) has since shown them to be late, and not lost.
 - One division reached 66 MiB, against 32. It was probably the one that all others turn to while `ic` is dead.
 - A pause of a whole machine ends, in the history, any `pause` step that was in force on its nodes.
