@@ -24,7 +24,7 @@ def enrolled_count_at_once(facts: Facts, verdict: Verdict) -> None:
 
 def revoked_stay_uncounted(facts: Facts, verdict: Verdict) -> None:
     """Once a node knows, the radio is in none of its rosters, and in the roll calls only of earlier commands, as released.
-    By the end all know."""
+    A later command names it only if that reached it ahead of the news. By the end all know."""
     for call in facts.reads("roster"):
         for row in call.reply["members"]:
             if (radio := facts.radios.in_row(row)) in facts.radios.revocations:
@@ -40,10 +40,23 @@ def revoked_stay_uncounted(facts: Facts, verdict: Verdict) -> None:
                     issue.start < facts.radios.knew_since(issue.node, radio, issue.end)
                     for radio in facts.tree.radios_of(device)
                 )
-                verdict.expect(was_counted, call, "releases", device, "which was revoked before the issue")
+                verdict.expect(
+                    was_counted or _outran_revocation(facts, call, device),
+                    call,
+                    f"releases {device}, which was revoked before the issue",
+                )
             else:
                 is_counted = facts.radios.counted(device, call)
                 verdict.expect(not named or is_counted, call, "names the revoked", device)
+
+
+def _outran_revocation(facts: Facts, call: Call, device: str) -> bool:
+    """Whether the radio's own inbox had the command, which was issued before its crews knew."""
+    command = facts.commands[call.reply["id"]]
+    return any(
+        facts.inboxes[radio].taken(command.id) and command.issue.start < _shut_out_since(facts, radio)
+        for radio in facts.tree.radios_of(device)
+    )
 
 
 def _shut_out_since(facts: Facts, radio: str) -> float:
