@@ -28,14 +28,14 @@ fn polygons_in(geometry: Geometry) -> Vec<PolygonType> {
 impl TryFrom<GeoJson> for Area {
     type Error = String;
 
-    /// Altitudes are dropped, and so are the markers and lines that a map has beside its polygon.
+    /// Altitudes are dropped, and so are the markers, lines and empty shapes that a map has beside its polygon.
     fn try_from(given: GeoJson) -> Result<Self, String> {
         let geometries = match given {
             GeoJson::Geometry(geometry) => vec![geometry],
             GeoJson::Feature(feature) => Vec::from_iter(feature.geometry),
             GeoJson::FeatureCollection(all) => all.into_iter().filter_map(|feature| feature.geometry).collect(),
         };
-        match &Vec::from_iter(geometries.into_iter().flat_map(polygons_in))[..] {
+        match &Vec::from_iter(geometries.into_iter().flat_map(polygons_in).filter(|rings| !rings.is_empty()))[..] {
             [] => Err("the area has no polygon, and a point or a line encloses no one".to_owned()),
             [rings] => {
                 let point = |point: &geojson::Position| point.as_slice().first_chunk().copied();
@@ -112,6 +112,7 @@ mod tests {
             json!({"type": "Polygon", "bbox": [-121.5, 39.7, -121.4, 39.8], "coordinates": [high]}),
             feature(&json!({"type": "MultiPolygon", "coordinates": [[ring]]})),
             json!({"type": "GeometryCollection", "geometries": [plain]}),
+            json!({"type": "GeometryCollection", "geometries": [{"type": "Polygon", "coordinates": []}, plain]}),
             json!({"type": "FeatureCollection", "crs": crs, "features": ([&marker, &plain, &Value::Null].map(feature))}),
         ];
         for form in forms {

@@ -17,7 +17,7 @@ mod writer;
 
 pub use clock::now as uptime_micros;
 pub use driver::ModemAddress;
-pub use gps::GpsAddress;
+pub use gps::{GpsAddress, GpsReports};
 pub use http::client::{CallError, Client, Doubt};
 pub use map::MapFiles;
 pub use run::{Overrides, RunError, run};

@@ -86,7 +86,7 @@ fn describe_tiles(path: &Path) -> Result<TileSet, Cause> {
             file.query_row("SELECT value FROM metadata WHERE name = ?", [name], |row| row.get::<_, Option<String>>(0));
         value.optional().map(Option::flatten).map_err(not_mbtiles)
     };
-    if fact("format")?.as_deref() == Some("pbf") {
+    if matches!(fact("format")?.as_deref(), Some("pbf" | "mvt")) {
         return Err("it has vector tiles; export them as PNG, JPEG or WebP".into());
     }
     let zooms = "SELECT (SELECT min(zoom_level) FROM tiles), (SELECT max(zoom_level) FROM tiles)";
@@ -160,5 +160,24 @@ impl MapFiles {
 
     pub fn overlay(&self) -> Result<Option<Overlay>, MapError> {
         with(&self.overlay, "overlay", Overlay::read)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn vector_tiles_are_refused_under_each_of_their_names() {
+        for (format, is_vector) in [("jpg", false), ("pbf", true), ("mvt", true)] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let tables = format!(
+                "CREATE TABLE metadata AS SELECT 'format' AS name, '{format}' AS value;
+                 CREATE VIEW tiles AS SELECT 0 AS zoom_level, 0 AS tile_column, 0 AS tile_row, x'00' AS tile_data;"
+            );
+            Connection::open(&file).unwrap().execute_batch(&tables).unwrap();
+            let refusal = MapFiles { tiles: Some(file.path().into()), overlay: None }.check().err();
+            assert_eq!(refusal.map(|it| it.to_string().contains("vector")), is_vector.then_some(true), "{format}");
+        }
     }
 }

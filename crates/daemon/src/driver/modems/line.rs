@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use nix::libc::{CLOCAL, CREAD};
-use serial2::{SerialPort, Settings};
+use serial2::{KeepSettings, SerialPort};
 use socket2::SockRef;
 
 use super::ModemAddress;
@@ -69,16 +69,32 @@ fn dial(place: &str) -> io::Result<File> {
 }
 
 fn open_port(path: &Path, baud: u32) -> io::Result<File> {
-    let port = SerialPort::open(path, |mut settings: Settings| {
-        settings.set_raw();
-        settings.set_baud_rate(baud)?;
-        // A modem may show the channel's carrier on DCD, whose end would otherwise hang the port up.
-        settings.as_termios_mut().c_cflag |= CLOCAL | CREAD;
-        Ok(settings)
-    })?;
-    let file = File::from(OwnedFd::from(port));
+    // The settings are the port's own, so the lock comes first.
+    let file = File::from(OwnedFd::from(SerialPort::open(path, KeepSettings)?));
     match file.try_lock() {
-        Err(TryLockError::WouldBlock) => Err(io::Error::other("another program has the port")),
-        locked => Ok(locked.map(|()| file)?),
+        Err(TryLockError::WouldBlock) => return Err(io::Error::other("another program has the port")),
+        locked => locked?,
+    }
+    let port = SerialPort::from(OwnedFd::from(file));
+    let mut settings = port.get_configuration()?;
+    settings.set_raw();
+    settings.set_baud_rate(baud)?;
+    // A modem may show the channel's carrier on DCD, whose end would otherwise hang the port up.
+    settings.as_termios_mut().c_cflag |= CLOCAL | CREAD;
+    port.set_configuration(&settings)?;
+    Ok(OwnedFd::from(port).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_that_another_program_has_keeps_its_baud() {
+        let (_modem, port) = SerialPort::pair().unwrap();
+        let path = std::fs::read_link(format!("/proc/self/fd/{}", port.as_raw_fd())).unwrap();
+        let _first = open_port(&path, 115_200).unwrap();
+        assert_eq!(open_port(&path, 9_600).unwrap_err().to_string(), "another program has the port");
+        assert_eq!(port.get_configuration().unwrap().get_baud_rate().unwrap(), 115_200);
     }
 }
