@@ -1,14 +1,22 @@
 //! What the fuzz targets do with their input. Each panics if the node or the store goes wrong.
 //!
-//! `cargo +nightly fuzz run --fuzz-dir crates/fuzz --features libfuzzer wire`, or `records`, or `store`.
+//! docs/dev/testing.md says how to run them.
 
+mod air;
 mod bench;
+mod calls;
 mod disk;
 mod past;
 mod radio;
+mod seeds;
+mod texts;
 
+pub use air::air;
+pub use calls::calls;
 pub use disk::{records, store};
 pub use radio::wire;
+pub use seeds::{Target, seeds};
+pub use texts::texts;
 
 /// Cuts an input into steps: two bytes that say what to do, a length, and that many bytes.
 fn steps(mut input: &[u8]) -> impl Iterator<Item = ([u8; 2], &[u8])> {

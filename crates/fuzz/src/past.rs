@@ -7,6 +7,8 @@ use echelon_incident::{Credentials, Incident, NodeId};
 use echelon_sim::{Cluster, Image, SECOND, StartDisk};
 use serde_json::{from_value, json};
 
+use crate::calls::{SOUND_CALLS, request};
+
 pub const DEVICE: &str = "d1-s1-c1-u1";
 pub const CREW: &str = "d1-s1-c1";
 
@@ -35,6 +37,10 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
         for request in device_writes().into_iter().chain([answer]) {
             cluster.call(DEVICE, request).expect("the device takes it");
         }
+    }
+    for call in SOUND_CALLS {
+        let node = if call.starts_with('s') { DEVICE } else { "ic" };
+        cluster.call(node, request(call.as_bytes()).expect(call)).expect(call);
     }
     cluster.run_for(40 * SECOND);
     let incident = cluster.incident().clone();

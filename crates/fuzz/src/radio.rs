@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use echelon_crdt::IdSet;
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, TreeChange};
 use echelon_link::{Ask, Endpoint, Incoming, Time};
 use echelon_node::wire::{Advert, Attachment, Item, Signed, Statement};
 use echelon_node::{Micros, Output};
@@ -98,7 +98,7 @@ fn pump(solo: &mut Solo, neighbours: &mut [Neighbour]) {
     }
 }
 
-fn encode(item: &Item) -> Vec<u8> {
+pub fn encode(item: &Item) -> Vec<u8> {
     postcard::to_stdvec(item).expect("an item serialises")
 }
 
@@ -117,7 +117,7 @@ fn sign(item: &mut Item) -> Option<()> {
     let key = |unit: NodeId| Some(PAST.credentials.get(unit.0 as usize)?.signing_key());
     match item {
         Item::Command { id, header, signed: Signed::Body(body), .. } => {
-            let signature = Statement::Command(*id, header, &body.action, &body.text).sign(&key(id.issuer())?);
+            let signature = Statement::of_command(*id, header, body).sign(&key(id.issuer())?);
             Arc::make_mut(body).signature = signature;
         }
         Item::Command { id, header, signed: Signed::Cancel(cancel), .. } => {
@@ -125,6 +125,10 @@ fn sign(item: &mut Item) -> Option<()> {
         }
         Item::Sweep { stream, sweep } => {
             Arc::make_mut(sweep).signature = Statement::Sweep(*stream, &sweep.numbers).sign(&key(stream.issuer)?);
+        }
+        Item::TreeChange { change, .. } => {
+            let post = PAST.credentials.get(change.by.0 as usize)?;
+            *change = Arc::new(TreeChange::sign(&PAST.incident.tree, change.unit, change.act.clone(), post, &[]));
         }
         _ => {}
     }
