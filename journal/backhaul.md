@@ -22,6 +22,7 @@ A flood from 32 addresses can push the true knock out. That is a stated limit. S
 
 `crates/cli/tests/backhaul.rs` runs eight real processes, with two routers that masquerade with random ports. A crew's link can be opened only by its team. An evacuation must be confirmed by every device
 at the start, after a NAT's address changes, after two public addresses and their names change, and after each end of that link is killed. Names come from a hosts file, not a name server, and the devices send no load.
+With the knocks switched off, the test fails at its first wait.
 
 ## A draft that was withdrawn
 Commit `53257ce1` has rates for uplinks and several addresses for a unit. It was not tested in time for the release, and `e3beed90` reverts it.
@@ -34,4 +35,15 @@ Its form of the NAT test passes, with a dead first address and an added team tha
 Its unit tests were compiled and never run. It has no docs, `up` does not emulate its rates, and two posts' rival rates raise no doubt.
 
 ## What 1 Mbps gains
-This is not yet measured.
+These are of the withdrawn draft, and the release can't repeat them. Each column is one simulated run of `scenarios/division.toml` on seed 1, with 2,000 devices and about 480,000 events.
+The faster ones set `uplink_kbps.TIER = 1000`. Their links keep the radios' 30% loss and delay, so they have none of a satellite's long round trip.
+
+| p50 / p99, ms | all at 20 kbps | 1 Mbps from the division up | 1 Mbps from the teams up |
+| --- | ---: | ---: | ---: |
+| an evacuation is applied | 335 / 491 | 256 / 386 | 199 / 315 |
+| `ic` has a device's receipt | 807 / 1,377 | 629 / 718 | 513 / 582 |
+| `ic` has the last receipt | 988 / 1,743 | 811 / 1,206 | 657 / 1,141 |
+| `ic` has a critical event | 451 / 1,165 | 267 / 574 | 203 / 416 |
+| a position's age | 6,853 / 15,633 | 2,402 / 8,417 | 2,151 / 8,168 |
+| events that reach `ic` whole (a count) | 14,720 | 479,644 | 479,654 |
+| every promise held | yes | yes | yes |
