@@ -285,3 +285,40 @@ fn a_token_adds_five_bytes_to_an_order_and_its_absence_none() {
     // Its kind, its action, three for its empty text, and its signature.
     assert_eq!([None, Some([9; 4])].map(bytes), [69, 74]);
 }
+
+#[test]
+fn an_emptied_unit_refuses_another_list_under_a_key_that_it_has_got_back() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let [first, other] = [[DEVICE, MATE], [DEVICE, CREW]]
+        .map(|names| keyed(issue(NewCommand { targets: names.map(String::from).into(), ..notice("") }), "a"));
+    let id = id_of(&mut cluster, "ic", &first);
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_until_ready();
+    assert_eq!(cluster.at("ic").refusal(other), echelon_api::ErrorCode::Conflict);
+    assert_eq!(id_of(&mut cluster, "ic", &first), id);
+}
+
+#[test]
+fn each_of_two_writes_that_a_lost_disk_let_share_a_key_is_known_by_its_retry() {
+    let order = |text: &str| issue(NewCommand { text: text.to_owned(), ..evacuation("ic") });
+    let mayday = |text: &str| emit(NewEvent::mayday(text.to_owned(), None));
+    let texts = ["north", "south", "east"];
+    for (node, writes) in [("ic", texts.map(order)), (DEVICE, texts.map(mayday))] {
+        let (mut cluster, [first, second, third]) = (Cluster::ready("1x1x1x1", 1), writes.map(|it| keyed(it, "a")));
+        let first_id = id_of(&mut cluster, node, &first);
+        cluster.run_for(20 * SECOND);
+        cluster.cut(if node == "ic" { "d1" } else { node });
+        cluster.restart(node, StartDisk::Empty);
+        let ids = [first_id, id_of(&mut cluster, node, &second)];
+        for disk in [StartDisk::Kept, StartDisk::Empty, StartDisk::Kept] {
+            settle(&mut cluster);
+            assert_eq!([&first, &second].map(|write| id_of(&mut cluster, node, write)), ids);
+            // Nothing but its whole request finds an event whose key went with a disk.
+            if node == "ic" {
+                assert_eq!(cluster.at(node).refusal(third.clone()), echelon_api::ErrorCode::Conflict);
+            }
+            cluster.restart(node, disk);
+        }
+    }
+}
