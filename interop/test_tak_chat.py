@@ -34,3 +34,13 @@ class ChatTest(GatewayCase):
         chat = mate.expect_chat("South road")
         mate.send(mate.answer(chat, f"unable {number(chat)} the road is cut"))
         eventually(lambda: self.read("orders", order)["reasons"] == {MATE: "the road is cut"})
+
+    def test_an_answer_that_is_sent_to_a_unit_counts_in_the_roll_call(self) -> None:
+        handset = self.in_contact()
+        self.run_verb("say", CREW, "Hello", "--node", MATE)
+        from_crew = handset.expect_chat("Hello")
+        order = self.order("evacuate", "ic", "South road")
+        words = f"UNABLE {number(handset.expect_chat('South road'))} the road is cut"
+        handset.send(handset.answer(from_crew, words))
+        handset.expect_chat(f'DELIVERED to {CREW}: "{words}"')
+        eventually(lambda: self.read("orders", order)["reasons"] == {DEVICE: "the road is cut"})

@@ -329,12 +329,13 @@ impl<'a> Listener<'a> {
     }
 
     fn chat(&self, room: &str, text: &str, mark: Mark, now: Timestamp) {
-        if room != self.gateway.contact().uid {
-            return match super::chat::unit_of_room(self.gateway, room) {
-                Some(to) => self.send(Errand::Say(echelon_api::NewMessage { to, text: text.to_owned() })),
-                None => self.handset.notes.say(words::NO_SUCH_ROOM),
-            };
-        }
+        let unit = super::chat::unit_of_room(self.gateway, room);
+        let message = match unit.map(|to| Errand::Say(echelon_api::NewMessage { to, text: text.to_owned() })) {
+            Some(message) if room == crate::cot::write::Contact::everyone().uid => return self.send(message),
+            None if room != self.gateway.contact().uid => return self.handset.notes.say(words::NO_SUCH_ROOM),
+            // An order names its issuer, so people answer it there too.
+            message => message,
+        };
         let orders = self.gateway.feeds.orders.borrow();
         let (text, reason) = words::split_reason(text);
         match words::answer(text, &orders) {
@@ -347,8 +348,12 @@ impl<'a> Listener<'a> {
                 }
                 self.gateway.marks.send_modify(|marks| marks.note(&subject, mark, now));
                 self.send(Errand::Answer(order.clone(), reply, reason.map(str::to_owned)));
+                message.into_iter().for_each(|message| self.send(message));
             }
-            Err(refusal) => self.handset.notes.say(refusal),
+            Err(refusal) => match message {
+                Some(message) => self.send(message),
+                None => self.handset.notes.say(refusal),
+            },
         }
     }
 }
