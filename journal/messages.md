@@ -33,5 +33,4 @@ A subscription was weighed. It saves a byte for each answer, and needs state and
 Watching nine crew-mates all the time took a device's link from 227 B/s to 305 with a question every 5 s, and to 277 with one every 8 s.
 
 ## Off shift is not built
-It can't be a capability, as a radio on an empty disk would then write over its real ones. Telemetry's newest values end with each start. The best sketch is a memo with no words, which stays open while its device is off shift and names the starts whose words it
-replaces. If two words are in no known order, on shift wins, so that the holder is looked for.
+[Its two drafts](off-shift.md) are in the history.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 1205: After a lost disk, an idempotency key can be taken for another order
 
@@ -6,13 +6,15 @@ Status: open
 A model testing from outside, on real processes.
 
 ## How it showed
-`ic` gave an order with a key, lost its disk, and caught up. Another order with that key got 201, where it should get 409. The true retry of the first then got 409.
+`ic` gave an order with a key, at once lost its disk, and caught up. Another order with that key got 201. The true retry of the first then got 409.
 
 ## Cause
-By reading, an order's signature is marked by its key and its request together. So a node that has only the order knows a retry, but not the key alone.
+The first guess, that an order's mark covers its request, was wrong. The mark is the key alone, and a node that has the order back does refuse another. The script had not checked that the order was back, and it may never have left.
+
+Until it is back the node can't know the key, and must not hold up an evacuation to find out. The fault comes afterwards: the key's saved reply, or the first order with its mark, hides any other write under that key.
 
 ## Fix
-None. Both orders stand and neither is doubled, and it takes a client that uses one key for two orders.
+A request that does not match the saved reply is also looked for among the records, and against every order that has the mark. It costs no byte.
 
 ## Test
-None.
+`api_writes::retries::each_of_two_writes_that_a_lost_disk_let_share_a_key_is_known_by_its_retry`.

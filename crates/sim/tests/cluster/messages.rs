@@ -183,31 +183,21 @@ fn a_reason_goes_with_its_answer_and_outlives_a_lost_disk() {
 }
 
 #[test]
-fn a_receipt_outside_its_unit_s_division_is_stale_and_names_no_one() {
-    let (mut cluster, far_crew) = (Cluster::ready("2x1x2x2", 1), "d2-s1-c1");
+fn a_sender_in_another_division_gives_no_false_receipt() {
+    let mut cluster = Cluster::ready("2x1x2x2", 1);
     let join = |cluster: &mut Cluster, device, crew| {
         cluster.walk(device, crew);
         cluster.call(device, place(crew)).unwrap();
         cluster.run_for(MINUTE);
     };
-    join(&mut cluster, TEAM_MATE, CREW);
-    join(&mut cluster, MATE, "d1-s1-c2");
-    cluster.kill(TEAM_MATE);
+    cluster.kill(MATE);
     let id = say(&mut cluster, DEVICE, CREW, "Spot fire");
     cluster.run_for(10 * SECOND);
-    join(&mut cluster, DEVICE, far_crew);
-    // Its new units get the message with their next comparison.
-    for unit in [far_crew, "d2"] {
-        cluster.restart(unit, StartDisk::Kept);
-    }
-    cluster.run_for(MINUTE);
-    assert!(!cluster.at("d2").roster("d2").stale);
-    for node in [DEVICE, far_crew, "d2"] {
-        let Message { received, pending, stale, .. } = read(&mut cluster, node, &id);
-        assert_eq!((received, pending, stale), (Some(true), Some(Vec::new()), true), "{node}");
-    }
-    for node in [CREW, "d1", "ic"] {
-        let Message { pending, stale, .. } = read(&mut cluster, node, &id);
-        assert_eq!((pending, stale), (Some(vec![TEAM_MATE.to_owned()]), false), "{node}");
-    }
+    join(&mut cluster, DEVICE, "d2-s1-c1");
+    assert_eq!(read(&mut cluster, "ic", &id).pending, Some(vec![MATE.to_owned()]));
+    cluster.restart(MATE, StartDisk::Kept);
+    join(&mut cluster, MATE, "d1-s1-c2");
+    assert!(read(&mut cluster, "ic", &id).is_delivered());
+    let Message { pending, stale, .. } = read(&mut cluster, DEVICE, &id);
+    assert_eq!((pending, stale), (Some(Vec::new()), true), "it goes by a roster that it does not follow");
 }
