@@ -44,6 +44,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Routes and links
 
+- [Real backhaul](backhaul.md)
 - [Detours](detours.md)
 - [Presence](presence.md)
 - [Links that are slow, shared or nearly useless](links.md)
@@ -54,6 +55,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Restarts and disks
 
+- [Day 120](day-120.md)
 - [Incarnations](incarnations.md)
 - [Stale answers](stale.md)
 - [Resync](resync.md)
@@ -80,6 +82,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Speed
 
+- [The bad days and the season, before the release](release-simulations.md)
 - [The baseline](baseline.md)
 - [The speed of an order](orders.md)
 - [What the safe rule and maydays cost in speed](safe-rule-speed.md)
@@ -111,6 +114,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## The test bench
 
+- [Finding a test that failed once](slow-disk-tests.md)
+- [What the code assumes of other programs](outside-assumptions.md)
 - [What a swarm seed costs](cheaper-seeds.md)
 - [The simulator](simulator.md)
 - [The checker: judge with hindsight, keep it compact](checker.md)

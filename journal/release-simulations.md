@@ -23,6 +23,9 @@ Each file ran once in the simulator, on the new seed 41001. [Performance](../doc
 The gains are those of the [early roll call](muster.md) and of comparing all tiers at once. They were not timed apart at this size.
 The last four rows are worse, and were not traced. `division-reboots` met its goal before, so it is the first to look at.
 
+`together.toml` has the full incident on nets, with a deputy and a shift change. It took half an hour on 14 threads. No order or event was lost, but 222 nodes were not ready after 120 s, and three devices were still catching up after 60 quiet seconds.
+`tenfold.toml` and `reference.toml` were not run, for want of CPU time.
+
 ## What we chose
 We did no speed work. Wrong answers were still open, and the outside check found more, which come first.
 Drafts for the two worst waits of an evacuation are in the history, and have never been compiled: `f04bd884` for a backlog, and `cc368e38` for a failing uplink.
