@@ -13,15 +13,15 @@ Each file ran once in the simulator, on the new seed 41001. [Performance](../doc
 | the same on an empty disk | 205 | 9.0 |
 | `ic-stays-stale`, confirmed | 96 to 102 | 2.4 |
 | `ic-restarts`, picture | 78 to 80 | 61 |
-| `others-notices`, applied | 35 to 36 | 35 |
+| `long-notices`, applied | 35 to 36 | 35 |
 | `old-shift`, applied | 13 to 15 | 14 |
 | `uplink-fails`, confirmed | 18 | 22 |
 | `division-restarts`, position's age | 57 to 60 | 67 |
 | `division-dead`, position's age | 79 to 83 | 122 |
-| `division-reboots`, missed orders | 2.5 to 2.8 | 6.3 |
+| `division-off-and-on`, missed orders | 2.5 to 2.8 | 6.3 |
 
 The gains are those of the [early roll call](muster.md) and of comparing all tiers at once. They were not timed apart at this size.
-The last four rows are worse, and were not traced. `division-reboots` met its goal before, so it is the first to look at.
+The last four rows are worse, and were not traced. `division-off-and-on` met its goal before, so it is the first to look at.
 
 `together.toml` has the full incident on nets, with a deputy and a shift change. It took half an hour on 14 threads. No order or event was lost, but 222 nodes were not ready after 120 s, and three devices were still catching up after 60 quiet seconds.
 `tenfold.toml` and `reference.toml` were not run, for want of CPU time.
