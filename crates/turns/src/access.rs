@@ -63,8 +63,6 @@ pub struct Grant {
     pub slot: Slot,
     /// Whether a caller should keep its burst short, as it has had more of the air than its stations, and they are waiting.
     pub is_tight: bool,
-    /// Whether that is by so much that even a backlog of orders should wait for their answers.
-    pub is_overdrawn: bool,
     /// For a station, how long it lasts.
     length: Time,
     /// For a caller, whether it is for an order, and the turns that follow if the burst ends with it.
@@ -416,7 +414,7 @@ impl Access {
         };
         let (frames, bytes) = size.map_or((0, self.timing.frame_bytes), |size| self.timing.frames(size));
         let load = Load::new(frames, bytes, self.frame().length());
-        Some(Grant { load, caller, slot, is_tight: false, is_overdrawn: false, length, is_order: false, turns: None })
+        Some(Grant { load, caller, slot, is_tight: false, length, is_order: false, turns: None })
     }
 
     fn frame(&self) -> Frame {

@@ -316,7 +316,7 @@ impl Roll {
         due.sort_unstable();
         let backlogs = due.iter().filter(|(.., size)| *size > Size::FRAME).count();
         let (mut left, longest) = (
-            timing.scaled(if self.has_left_some && answering == 0 { 1_600 * MILLISECOND } else { TURNS_FOR }),
+            timing.scaled(TURNS_FOR),
             Size(
                 Size::MAX.0 + 1
                     - backlogs.clamp(1, if 2 * (timing.key_up + gap) > timing.turn(Size::FRAME) { 2 } else { 3 }) as u8,

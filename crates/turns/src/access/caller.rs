@@ -90,7 +90,6 @@ impl Access {
             caller: self.me,
             slot,
             is_tight: self.owed > self.timing.scaled(REST),
-            is_overdrawn: self.owed > self.timing.scaled(3 * SECOND),
             length: 0,
             is_order,
             turns: None,

@@ -217,7 +217,7 @@ impl Framing<'_> {
 
     fn compose_runs(&mut self, sending: &Sending, listeners: &[NodeId], runs: Vec<Run>, scope: Scope) -> Bulletin {
         let (part_bytes, item_bytes) = (sending.grant.load.part_bytes(), sending.net.item_bytes());
-        let parts = if scope == Scope::FreshOrder { 0 } else { PAYLOAD_FOR / sending.net.access.air_time(part_bytes) };
+        let parts = if scope <= Scope::Orders { 0 } else { PAYLOAD_FOR / sending.net.access.air_time(part_bytes) };
         let overhead = broadcast_overhead_bytes(&listeners.iter().map(|id| id.0).collect::<IdSet>());
         let room = ((parts as usize / sending.net.access.callers()).max(RECORD_FRAMES_MAX + 2) * part_bytes)
             .min((PARTS_MAX * part_bytes).saturating_sub(overhead));

@@ -32,10 +32,9 @@ impl Framing<'_> {
         if may_fill {
             self.give_up_on_stations(sending);
             is_fresh = self.note_fresh_orders(sending);
-            let has_credit = !sending.grant.is_overdrawn;
-            if (self.is_in_haste(sending, is_fresh) && has_credit) || is_fresh {
+            if self.is_in_haste(sending, is_fresh) || is_fresh {
                 self.add_orders(sending, is_fresh);
-            } else if sending.grant.is_tight && has_credit && self.owes_evacuation(&sending.peers) {
+            } else if sending.grant.is_tight && self.owes_evacuation(&sending.peers) {
                 self.add_broadcast(sending, Scope::Orders);
             }
             if !(is_fresh && sending.net.is_lean) {
@@ -54,7 +53,7 @@ impl Framing<'_> {
                 let peers = sending.peers.clone();
                 while peers.iter().filter(|&&id| self.add_due_letter(sending, id)).count() > 0 {}
             }
-            if !is_fresh && has_credit && (sending.net.is_lean || sending.grant.is_tight) {
+            if !is_fresh && (sending.net.is_lean || sending.grant.is_tight) {
                 self.add_backlogs_of_orders(sending);
             }
         }
