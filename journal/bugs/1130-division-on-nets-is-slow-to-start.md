@@ -16,7 +16,10 @@ This is one run at `0e6b718c`, with 31 evacuations, and with 2 teams, 10 crews a
 ## Cause
 At first a crew could take over five minutes. Stations were left without the net key, in [two ways](../net-air.md#the-roster), and each then got the roster by letter. Both are mended.
 
-The rest was not traced. The crew that did not recover looks like one whose devices turned to the standby under load, which `acf2da4d` mends. The division has not been run since.
+The rest was not traced. The crew that did not recover looks like one whose devices turned to the standby under load, which `acf2da4d` mends.
+A later run had no wrong result and 17 late ones, with 11 nodes not ready. [The journal](../net-rejoin.md) traces most of those.
+
+In `scenarios/together.toml`, with 44,822 nodes at `40b7d5b8`, 222 were not ready after 120 s, and three devices were still catching up after 60 quiet seconds.
 
 ## What to try
 - Log the nets of the last nodes to become ready.

@@ -1,0 +1,23 @@
+Status: open
+
+# 1550: A net may not recover for minutes after its head returns
+
+## Found by
+The outside check of the release, on real processes.
+
+## How it shows
+- A crew's head was cut off for 59 s, while reassignments brought it more devices. After 125 quiet seconds, members were still absent or catching up, or lacked an evacuation or open maydays.
+- After moves of units, an emptied team and a crew's new relay each stayed `catching_up` for over 200 s. Replies said `stale` or `partial` meanwhile.
+- A roll call that was neither stale nor partial lacked two newcomers, whose links to their crew had been up for 9 s at its `targets_age_ms`. It named them 4 to 6 s later.
+
+## Cause
+In the first, the standby goes on calling beside the head. In `sim`, both then send the backlog of orders, and leave the stations about a quarter of the air.
+That failed on all of eight seeds: `1x1x2x11`, with 20 orders a minute from each unit, a head cut off for 59 s, and one crew reassigned to the other.
+
+The second was not traced. In the third, the crew had sessions with the two, but not yet their cards.
+
+## Fix
+None yet. [The journal](../net-rejoin.md#what-failed) has what was tried.
+
+## Test
+None.
