@@ -71,6 +71,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Rosters and clients
 
+- [Off shift, which is not built](off-shift.md)
 - [Rosters and real names](roster.md)
 - [Enrolment and revocation](enrolment.md)
 - [The console](console.md)
@@ -82,6 +83,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Speed
 
+- [The release beside two earlier versions](release-timing.md)
 - [The bad days and the season, before the release](release-simulations.md)
 - [The baseline](baseline.md)
 - [The speed of an order](orders.md)
@@ -103,6 +105,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Shared channels
 
+- [A crew that returns to its net](net-rejoin.md)
 - [The shared medium, and judging runs on it](medium.md)
 - [Taking turns on a shared net](nets.md)
 - [KISS modems](kiss.md)
@@ -114,6 +117,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## The test bench
 
+- [The outside check of the release](outside-check-release.md)
 - [Finding a test that failed once](slow-disk-tests.md)
 - [What the code assumes of other programs](outside-assumptions.md)
 - [What a swarm seed costs](cheaper-seeds.md)

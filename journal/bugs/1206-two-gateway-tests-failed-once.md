@@ -13,6 +13,9 @@ Status: open
 Neither is traced, as the tests keep no logs. The first passed 66 further runs, of which 50 had random pauses between the steps. We don't know whether the crew's node lacked the order, or only the gateway.
 The second moves the gateway's clock back while that is stopped, and may have done so too early.
 
+Each failed once more with every module on two cores. With stalling syncs, a revoked handset was once not shut out after its units had been paused, which may have the same cause.
+Hundreds of further runs did not show them again. The tests now report each process when they fail.
+
 ## Fix
 None.
 
