@@ -3,7 +3,6 @@
 mod conflicts;
 mod lost_radios;
 mod moves;
-mod open;
 mod overtaking;
 mod retirements;
 
