@@ -9,7 +9,7 @@ Status: open
 The links are half duplex at 9.6 kbps, with 40% loss and 600 ms of delay. The division swaps its disk three times, all 27 radios are reassigned, about ten are replaced, and a team gets a new relay. The division and that relay still say `catching_up` after 60 quiet seconds, and summaries differ.
 
 One draw also had a radio take a thief's notice. It had held that since before the news, and then joined the target. `cda38219` fixed that.
-Another draw, of `a9604f8f`, has `ic` name a device in a crew's roll call though the checker holds that `ic` should have heard of its leaving. That was not traced.
+Another draw, of `a9604f8f`, has `ic` name a device in a crew's roll call though the checker holds that `ic` should have heard of its leaving. That does not recur on `2b59eb23`, and [1580](1580-roll-call-names-an-unheard-leaver.md) has its like.
 
 ## Cause
 Probably overload, but what fills the links was not traced. On `bc7168ee`:
@@ -31,4 +31,4 @@ Nothing was tried.
 None, as nothing has changed.
 
 ## Test
-`echelon sim` plays [1261-12149.toml](1261-12149.toml). It is no test, as it rests on one draw.
+`units::open::open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute` plays [1261-12149.toml](1261-12149.toml). It rests on one draw.

@@ -3,6 +3,7 @@
 mod conflicts;
 mod lost_radios;
 mod moves;
+mod open;
 mod overtaking;
 mod retirements;
 
