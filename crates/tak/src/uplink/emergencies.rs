@@ -197,6 +197,7 @@ impl Emergency {
         let write = self.emit(attempt, NewEvent::mayday(text.clone(), position));
         let id = gateway.uplink.positions.give(position.and(self.caller.as_ref()), write).await?;
         info!(id, "saved a mayday");
+        gateway.uplink.positions.dating.mark(&gateway.node).await;
 
         let calls = &gateway.uplink.calls;
         calls.change(

@@ -1,5 +1,6 @@
 //! Saves the device's position and battery, as one of its handsets gives them.
 
+mod dating;
 mod presence;
 mod standing;
 
@@ -10,6 +11,7 @@ use tokio::sync::watch::Sender;
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
+use self::dating::Dating;
 pub use self::presence::Presence;
 pub use self::standing::Placing;
 use self::standing::{Standing, Verdict};
@@ -17,7 +19,7 @@ use super::Right;
 use crate::feeds::publish;
 use crate::handset::Notes;
 use crate::moment::Moment;
-use crate::node::{Node, ask, code};
+use crate::node::{Node, code};
 use crate::places::SILENCE_MAX;
 use crate::sight;
 
@@ -77,6 +79,7 @@ pub struct Positions {
     /// The carrier's connection, and when it sent its last report, if that had a fix and was not a standing point.
     fixed: Sender<Option<(Notes, Moment)>>,
     unsaved: Sender<Unsaved>,
+    pub dating: Dating,
 }
 
 impl Positions {
@@ -245,7 +248,7 @@ impl Positions {
             // The machine may fall asleep before the node reads the request.
             let uptime_ms = match &position {
                 Some(_) if is_undated => Some(0),
-                Some((_, heard, _)) => Some(uptime_at(node, *heard).await),
+                Some((_, heard, _)) => Some(self.dating.uptime_at(node, *heard).await),
                 None => None,
             };
             let save = |battery_pct: Option<f64>| {
@@ -281,10 +284,4 @@ impl Positions {
             sleep(REPORT_GAP).await;
         }
     }
-}
-
-/// The node's uptime at that moment, or a little less. It is 0 if the node does not say.
-async fn uptime_at(node: &Node, moment: Moment) -> u64 {
-    let uptime_ms = ask!(node, Request::Status => Status).map(|status| status.uptime_ms);
-    uptime_ms.map_or(0, |now| now.saturating_sub(moment.least_age().as_millis() as u64))
 }
