@@ -36,7 +36,9 @@ class PytakTest(IncidentTest):
             self.assertEqual((mayday["device"], mayday["position"]), (DEVICE, {"lat": 39.1, "lon": -120.9}))
             self.assertIn("911 Alert from E7", mayday["text"])
             # A range may come first, and be listed beside the whole event.
-            for event in eventually(lambda: self.read("events", "--class", "telemetry")["events"]):
+            events = eventually(lambda: self.read("events", "--class", "telemetry")["events"])
+            self.assertIn([event["whole"] for event in events], [[True], [False], [False, True]])
+            for event in events:
                 self.assertEqual((event["origin"], event["position"]), (DEVICE, mayday["position"]))
                 self.assertEqual((event["first"], event["last"]), (1, 1))
             self.run_verb("order", "evacuate", "ic", "Leave by the south road")

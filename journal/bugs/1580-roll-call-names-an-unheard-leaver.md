@@ -13,7 +13,7 @@ The radio's card had not got through. To the issuer, that is the same as a radio
 
 ## Fix
 The roll call of an order to a unit has the doubt `maybe_moved`, which names the pending radios that are absent. An order to everyone, or to a radio by name, has none, as no move changes its targets.
-The checker counts such a name as late, and not as wrong, once the issuer's doubt has named it. In seed 39, that is 341 of 415 findings on roll calls.
+In seed 39, the doubt covers 341 of 415 findings on roll calls. The checker briefly counted those as late. A second reader found that too loose, so they are wrong again.
 
 A radio can also be present while its card is held up. The issuer then has no sign of the move at all, and awaits it with no doubt.
 
@@ -27,4 +27,4 @@ These were weighed, and not built.
 Nothing on the air. A reply names each such radio twice, and a held read is looked at again when presence changes.
 
 ## Test
-`roll_calls::sight::a_roll_call_says_that_a_silent_radio_may_have_left_before_the_order`, which failed without the fix, and the checker's `to_await_one_that_had_long_left_is_only_late_if_the_roll_call_doubts_that_very_device`.
+`roll_calls::sight::a_roll_call_says_that_a_silent_radio_may_have_left_before_the_order`, which failed without the fix, and the checker's `to_await_one_that_had_long_left_is_wrong_whatever_the_roll_call_doubts`.

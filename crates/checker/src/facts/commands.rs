@@ -79,8 +79,6 @@ pub struct Roll {
     pub named: bool,
     pub stale: bool,
     pub partial: bool,
-    /// Those of whom it says that they may have left unheard.
-    pub maybe_moved: Vec<NodeId>,
     /// Since this node's last roll call of the command: each device added to a list (1) or taken from it (-1).
     pub changes: Vec<(NodeId, RollList, i8)>,
 }
@@ -206,10 +204,7 @@ impl Commands {
         }
         let RollCallChange { targets, applied, accepted, named, stale, partial, .. } = *roll;
         let (state, outside) = (roll.command.state, roll.outside.unwrap_or(0));
-        let doubts = roll.command.doubts.iter().filter(|doubt| doubt.code == "maybe_moved");
-        let maybe_moved = doubts.flat_map(|doubt| &doubt.names).filter_map(|name| setup.device(name)).collect();
-        let roll =
-            Roll { maybe_moved, read, state, targets, applied, accepted, outside, named, stale, partial, changes };
+        let roll = Roll { read, state, targets, applied, accepted, outside, named, stale, partial, changes };
         self.rolls.entry((id, read.node)).or_default().push(roll);
     }
 }

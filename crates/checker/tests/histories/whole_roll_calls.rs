@@ -216,14 +216,14 @@ fn a_doubt_can_have_ended_before_a_cancellation_only_if_the_device_had_left_long
 }
 
 #[test]
-fn to_await_one_that_had_long_left_is_only_late_if_the_roll_call_doubts_that_very_device() {
-    for (doubted, is_late) in [(WITNESS, false), (MOVER, true)] {
+fn to_await_one_that_had_long_left_is_wrong_whatever_the_roll_call_doubts() {
+    for doubted in [WITNESS, MOVER] {
         let (mut history, command) = movers_crew(s(140));
         history.add([changed(roll_call(s(141), "ic", &command, [&[], &[WITNESS, MOVER], &[]]), |roll| {
             roll.command.doubts.push(Doubt::new("maybe_moved", "It may have left.").about([doubted.to_owned()]))
         })]);
         let report = history.report();
         let found = report.promises[&TrueAcknowledgments].examples.iter().find(|it| it.contains("which was no target"));
-        assert_eq!(found.unwrap().starts_with("late:"), is_late);
+        assert!(!found.unwrap().starts_with("late:"));
     }
 }

@@ -6,7 +6,7 @@ use echelon_incident::NodeId;
 use super::Replay;
 use crate::facts::Fate;
 use crate::facts::commands::Roll;
-use crate::findings::{Breach, Findings};
+use crate::findings::Findings;
 use crate::history::{Micros, RollList};
 use crate::report::Promise;
 use crate::spans::NEVER;
@@ -58,17 +58,8 @@ impl Replay<'_> {
         } else if !roll.stale {
             let joined = !truth.is_one_act(order) && truth.seemed_bound(order, device).touches(order.sent, at);
             let is_right = joined || truth.listed(order, device) != Some(false);
-            let breach = if !is_right && self.said_may_have_moved(device, at) { Breach::Late } else { Breach::Wrong };
-            findings.check_as(breach, Promise::TrueAcknowledgments, is_right, || {
-                format!("{}, which was no target", what())
-            });
+            findings.check(Promise::TrueAcknowledgments, is_right, || format!("{}, which was no target", what()));
         }
-    }
-
-    /// Whether the issuer had said by `at` that it could not know where a device was. News of the move is then only late.
-    fn said_may_have_moved(&self, device: NodeId, at: Micros) -> bool {
-        let rolls = self.truth.facts.commands.rolls.get(&(self.order.id, self.order.issuer));
-        rolls.into_iter().flatten().any(|roll| roll.read.at <= at && roll.maybe_moved.contains(&device))
     }
 
     /// Whether an earlier read had a device in doubt, and no proof can have ended that. A stay that began after that read
