@@ -87,3 +87,9 @@ The run with NAT showed nothing else. Nor did scripted runs on links of a blacko
 - Voice, hidden stations and shared channels on nets. A NAT that rewrites addresses: this one only dropped all but answers.
 - The console, TAK, the stream, GPS, roster files, archives and upgrades.
 - Deadlines during a fault are judged only for devices that stay put, on paths by parents and standbys. Presence and the other lists are sampled, so a short wrong answer can be missed.
+
+## The repeat
+
+Twelve runs on a development build of `6a48c910` had 544 faults and changes. Again no saved order or critical event was lost, and no order was applied twice or falsely confirmed.
+All six runs on nets missed the 60 s. The false receipt of a message and the stranded single resource came again.
+Two finds on links were new, and are not traced. An emptied team never got a message that its device sent 2 s after that restart, and an emptied `ic` had roll calls that were still `partial` after 61 quiet seconds.

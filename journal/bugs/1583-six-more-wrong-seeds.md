@@ -15,6 +15,8 @@ The default swarm. Of the 3,000 seeds from 1580001, at `2b59eb23`, 5 were wrong 
 | 1580364, 1583865 | A radio joined a crew within about 3 s of its team's saving a move, and took the old division's notice to that crew | The checker. `may_take` does not allow for a target below the moved unit |
 | 1583403 | An emptied team listed a mayday that a thief and then `ic` had cleared, 3 s after its start | Not traced |
 
+The next run of 3,000 had three more, which are not traced. In 1584898 and 1585430 telemetry was never shown whole, and 1585323 had an alarm with no cause.
+
 ## Fix
 None.
 
