@@ -41,6 +41,8 @@ class SlowNodeTest(GatewayCase):
 
     def test_a_fix_right_after_a_mayday_moves_its_caller(self) -> None:
         self.slow_gateway(slow := threading.Event())
+        # A date before the node's start would count as unknown, and not as old.
+        eventually(lambda: self.read("status", "--node", DEVICE)["uptime_ms"] > 2000)
         handset = self.handset()
         handset.send(handset.alert())
         handset.expect_chat("MAYDAY saved")

@@ -16,7 +16,7 @@ The gateway remembers an uptime that the node had reached after the last mayday 
 
 ## What failed
 We weighed using the latest date that the reply allows, but a machine that sleeps during the call would then pass an old fix for new.
-The first test delayed every reply, and passed without the fix, as the mayday's own delay made up for the other.
+The first test delayed every reply, and passed without the fix, as the mayday's own delay made up for the other. So did the second, whose node was younger than the delay.
 
 ## Test
 `test_a_fix_right_after_a_mayday_moves_its_caller`.
