@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 1205: After a lost disk, an idempotency key can be taken for another order
 
@@ -14,9 +14,7 @@ The first guess, that an order's mark covers its request, was wrong. The mark is
 Until it is back the node can't know the key, and must not hold up an evacuation to find out. The fault comes afterwards: the key's saved reply, or the first order with its mark, hides any other write under that key.
 
 ## Fix
-This one is written, and came too late for the release. To revert the commit "Hold two fixes back" brings it in.
-
 A request that does not match the saved reply is also looked for among the records, and against every order that has the mark. It costs no byte.
 
 ## Test
-`api_writes::retries::open_each_of_two_writes_that_a_lost_disk_let_share_a_key_is_known_by_its_retry`.
+`api_writes::retries::each_of_two_writes_that_a_lost_disk_let_share_a_key_is_known_by_its_retry`.

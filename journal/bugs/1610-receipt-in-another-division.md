@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 1610: A message's receipt is wrong once its sender is in another division
 
@@ -12,9 +12,7 @@ A device warned its crew, and moved to another division. Its new units said that
 `pending` is the unit's members less the receipts. A node follows only its own division's roster.
 
 ## Fix
-This one is written, and came too late for the release. To revert the commit "Hold two fixes back" brings it in.
-
 Outside the division of `to`, the receipt is `stale` and names no one. `ic` and the old units still give it whole. Sending the old crew's roster after the sender was weighed, and not built: it costs air for a rare read.
 
 ## Test
-`messages::open_a_sender_in_another_division_gives_no_false_receipt`. Its first form also read the sender's new units, and a node gave 404 for the message. That was not traced.
+`messages::a_sender_in_another_division_gives_no_false_receipt`. Its first form also read the sender's new units, and a node gave 404 for the message. That was not traced.

@@ -29,7 +29,7 @@ pub struct Message {
     /// Likewise, if it goes to each device of `to`: those there now that have yet to save it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending: Option<Vec<String>>,
-    /// Whether `pending` may lack some, as this node's roster of `to` is stale.
+    /// Whether `pending` may lack some, as this node's roster of `to` is stale, or `to` is in another division.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale: bool,
 }

@@ -21,7 +21,10 @@ impl Lookup<'_> {
         let (tree, MemoId { from, start, number }) = (&self.incident.tree, memo.id);
         let is_above = |unit| !self.is_device && tree.contains(self.me, unit);
         let has_receipts = from == self.me || is_above(memo.to) || is_above(self.replica.unit_of(from));
-        let pending = self.replica.yet_to_receive(memo).filter(|_| has_receipts).map(|all| self.sorted_names(&all));
+        // The sender may have gone to another division, which does not hear who joins or leaves that unit.
+        let has_roster = tree.contains(tree.division_of(self.replica.unit_of(self.me)), memo.to);
+        let pending = self.replica.yet_to_receive(memo).filter(|_| has_receipts);
+        let pending = pending.map(|all| if has_roster { self.sorted_names(&all) } else { Vec::new() });
         Message {
             id: format!("{}.{}.m.{number}", tree.code(from), hex(start)),
             from: self.name(from),
@@ -29,7 +32,7 @@ impl Lookup<'_> {
             text: memo.text.clone(),
             age_ms: self.age_ms(memo.at),
             received: has_receipts.then(|| memo.received.contains(memo.to.0)),
-            stale: pending.is_some() && self.staleness(memo.to).0,
+            stale: pending.is_some() && (!has_roster || self.staleness(memo.to).0),
             pending,
         }
     }

@@ -146,9 +146,11 @@ impl Drafting<'_> {
         let Some(key) = key else { return Ok(None) };
         check_length("the Idempotency-Key", key_of(request).unwrap_or_default(), KEY_BYTES_MAX)?;
         let reply = match self.saver.get::<(u64, String)>(&Table::Replies.key(&key))? {
-            Some((first, reply)) => Some(
-                serde_json::from_str(&reply).ok().filter(|_| first == fingerprint(request)).ok_or_else(reused_key)?,
-            ),
+            Some((first, reply)) if first == fingerprint(request) => {
+                Some(serde_json::from_str(&reply).map_err(|_| reused_key())?)
+            }
+            // A lost disk may have had the key first.
+            Some(_) => Some(self.recall(request, key)?.ok_or_else(reused_key)?),
             None => self.recall(request, key)?,
         };
         reply.map(|reply| self.with_secret(reply)).transpose()

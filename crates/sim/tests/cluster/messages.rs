@@ -183,8 +183,7 @@ fn a_reason_goes_with_its_answer_and_outlives_a_lost_disk() {
 }
 
 #[test]
-#[should_panic(expected = "it goes by a roster that it does not follow")]
-fn open_a_sender_in_another_division_gives_no_false_receipt() {
+fn a_sender_in_another_division_gives_no_false_receipt() {
     let mut cluster = Cluster::ready("2x1x2x2", 1);
     let join = |cluster: &mut Cluster, device, crew| {
         cluster.walk(device, crew);

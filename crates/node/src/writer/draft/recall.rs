@@ -67,14 +67,19 @@ impl Drafting<'_> {
     fn recall_order(&self, order: &NewCommand, mark: &[u8]) -> Option<Result<Reply, ApiError>> {
         let has_mark = Statement::mark_test(self.signing_key, mark);
         let own = self.replica.commands().range(CommandId::all_of(self.me));
-        let (id, entry, body) = own
+        let mut marked = own
             .filter(|(id, _)| id.stream.incarnation != self.incarnation)
             .filter_map(|(&id, entry)| Some((id, entry, entry.body.as_deref()?)))
-            .find(|(id, entry, body)| has_mark(&Statement::of_command(*id, &entry.header, body), &body.signature))?;
-        let is_same = (order.kind, &order.text, order.expires_s)
-            == (self.describe_action(&body.action).0, &body.text, entry.header.expires_s)
-            && self.is_same_audience(order, entry.header.target, body.action.audience())
-            && order.to.as_deref().map(|to| self.find(to).ok()) == body.action.destination().map(Some);
-        Some(if is_same { Ok(Reply::Issued(self.issued(id, entry))) } else { Err(reused_key()) })
+            .filter(|(id, entry, body)| has_mark(&Statement::of_command(*id, &entry.header, body), &body.signature))
+            .peekable();
+        marked.peek()?;
+        // Each disk may have taken the key for an order of its own.
+        let same = marked.find(|(_, entry, body)| {
+            (order.kind, &order.text, order.expires_s)
+                == (self.describe_action(&body.action).0, &body.text, entry.header.expires_s)
+                && self.is_same_audience(order, entry.header.target, body.action.audience())
+                && order.to.as_deref().map(|to| self.find(to).ok()) == body.action.destination().map(Some)
+        });
+        Some(same.map(|(id, entry, _)| Reply::Issued(self.issued(id, entry))).ok_or_else(reused_key))
     }
 }

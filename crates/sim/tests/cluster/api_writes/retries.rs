@@ -300,8 +300,7 @@ fn an_emptied_unit_refuses_another_list_under_a_key_that_it_has_got_back() {
 }
 
 #[test]
-#[should_panic(expected = "was used for a different request")]
-fn open_each_of_two_writes_that_a_lost_disk_let_share_a_key_is_known_by_its_retry() {
+fn each_of_two_writes_that_a_lost_disk_let_share_a_key_is_known_by_its_retry() {
     let order = |text: &str| issue(NewCommand { text: text.to_owned(), ..evacuation("ic") });
     let mayday = |text: &str| emit(NewEvent::mayday(text.to_owned(), None));
     let texts = ["north", "south", "east"];
