@@ -101,6 +101,7 @@ pub enum Recorded {
     UnitAdded,
     UnitMoved,
     UnitAddress,
+    UnitRate,
     UnitRetired,
     RelayReplaced,
     RelayDistrusted,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Doubt;
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewUnit {
     pub unit: String,
@@ -13,8 +13,11 @@ pub struct NewUnit {
     /// `strike` or `crew`, for one that works directly for a higher unit. By default it is of the tier below its parent's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tier: Option<String>,
-    /// Where its relay is dialled, such as `192.0.2.7:17000`.
+    /// Where its relay is dialled, such as `192.0.2.7:17000`. Several have commas between them.
     pub address: Option<String>,
+    /// The rate of its uplink, if that is not the radios'.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kbps: Option<f64>,
     /// The unit exists, and is to have a new relay in place of its present one. It takes no parent.
     #[serde(default)]
     pub replace: bool,
@@ -35,7 +38,7 @@ pub struct UnitAdded {
 }
 
 /// What is left out stays as it is.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UnitChange {
     /// A unit of the same tier as its present parent.
@@ -45,6 +48,9 @@ pub struct UnitChange {
     pub direct: bool,
     /// Where its relay is dialled from now on.
     pub address: Option<String>,
+    /// The rate of its uplink from now on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kbps: Option<f64>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -64,7 +70,7 @@ pub struct UnitRetired {
     pub devices: Vec<String>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Unit {
     pub name: String,
     /// `ic`, `division`, `strike` or `crew`.
@@ -77,12 +83,15 @@ pub struct Unit {
     /// Where it is dialled, if a post has said so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,
+    /// The rate of its uplink, if it has one of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kbps: Option<f64>,
     /// Until it is known to have saved its move, the other parents whose evacuations bind it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub also_under: Vec<String>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Units {
     /// From the top down. Those that are retired are left out.
     pub units: Vec<Unit>,

@@ -22,7 +22,7 @@ pub struct InitArgs {
     #[arg(long)]
     shape: Option<Shape>,
     /// A CSV file with a row for each device. Columns: division, strike_team, crew, device, and optionally kind,
-    /// address and one for each capability
+    /// address, kbps and one for each capability
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
     /// Take the roster's doubtful rows as `init` has said that it reads them
@@ -130,6 +130,7 @@ pub fn run(args: InitArgs) -> Result<()> {
             let file = file.as_ref().expect("one of the two is required");
             let roster = read_roster(file, catalogue, args.base_port, settings.net.is_some(), args.confirm_rows)?;
             *catalogue = roster.catalogue;
+            settings.unit_kbps = roster.kbps.iter().map(|(&unit, &kbps)| (roster.tree.name(unit), kbps)).collect();
             if let Some(net) = &mut settings.net {
                 net.channels = roster.channels;
             }
@@ -146,6 +147,7 @@ pub fn run(args: InitArgs) -> Result<()> {
         addresses.insert(deputy, given.unwrap_or(local));
     }
     settings.net.iter().try_for_each(|net| net.check_room(&tree))?;
+    settings.check_units(&tree)?;
     let dir = IncidentDir::init_by_names(&args.dir, tree, &addresses, named, settings, args.base_port)?;
     let (tree, path, ic) = (&dir.incident().founding, args.dir.to_string_lossy(), dir.node(NodeId::IC));
     let named = tree.units().filter(|&unit| !tree.is_hosted(unit)).count();

@@ -239,7 +239,7 @@ impl Driver {
         if self.knock_at <= now() {
             self.knock_at = now() + KNOCK_EVERY;
             for unit in node.silent_callers() {
-                self.switch.knock(unit, Vec::from_iter(self.addresses.to_dial(node.tree(), unit)));
+                self.switch.knock(unit, self.addresses.to_dial(node.tree(), unit));
             }
         }
     }
@@ -249,7 +249,7 @@ impl Driver {
         let tree = node.tree();
         let sought = || Sought {
             host: tree.host_of(peer),
-            listed: Vec::from_iter(self.addresses.to_dial(tree, peer)),
+            listed: self.addresses.to_dial(tree, peer),
             last_heard_at: node.last_heard_at(peer).map(Address::socket),
         };
         let to = heard_at.map_or_else(|| To::Dial(sought()), To::Answer);

@@ -76,6 +76,7 @@ impl Field {
     pub fn apply(&mut self, conductor: &mut Conductor, emulator: &Emulator, link: LinkConditions) {
         let terrain = self.page.terrain.lock();
         let mut wanted = terrain.behind_ridges.clone();
+        emulator.set_uplinks(terrain.places.iter().map(|place| (place.tier, place.kbps)));
         if terrain.has_changed {
             emulator.link_on_demand(link, terrain.ridges());
             wanted.clear();

@@ -21,6 +21,8 @@ pub struct Place {
     pub name: String,
     pub tier: Tier,
     pub parent: Option<NodeId>,
+    /// The rate of its uplink, if that has one of its own.
+    pub kbps: Option<f64>,
     /// The head of the net that each of its radios should be on, by its own status.
     nets: Vec<(Role, NodeId)>,
     /// It holds the node's token.
@@ -52,6 +54,7 @@ impl Place {
             name,
             tier,
             parent,
+            kbps: None,
             nets: Vec::new(),
             console: echelon_console::link(api, &token),
             client: Client::new(api, &token).into(),
@@ -105,6 +108,9 @@ impl Terrain {
         let is_known = |unit: &Unit| self.find(&unit.name).is_some_and(|node| self.place(node).parent == parent(unit));
         let known = self.places.iter().filter(|place| place.tier != Tier::Device).count();
         self.has_changed |= units.len() != known || !units.iter().all(is_known);
+        for unit in &units {
+            self.find(&unit.name).into_iter().for_each(|node| self.places[node.0 as usize].kbps = unit.kbps);
+        }
         self.addresses.extend(units.into_iter().map(|unit| (unit.name, unit.address)));
     }
 }

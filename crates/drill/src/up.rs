@@ -145,6 +145,9 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
     if is_unplanned {
         rig.emulator().link_on_demand(link, Vec::new());
     }
+    let founding = &dir.incident().tree;
+    let kbps_of = |node| settings.kbps_of(founding, founding.find(&tree.name(node))?);
+    rig.emulator().set_uplinks(tree.nodes().map(|node| (tree.tier(node), kbps_of(node))));
     rig.start_nodes();
 
     eprintln!("Starting the nodes. Over these radios they need a while to catch up with each other.");
@@ -175,7 +178,9 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
     let place = |node| {
         let folder = NodeFolder::in_incident(dir.path(), &tree.name(node));
         let parent = tree.lineage(node).skip(1).find(|&unit| tree.exists(unit) && tree.exists(node));
-        Place::new((tree.name(node), tree.tier(node)), parent, addresses.own(node), &folder)
+        let mut place = Place::new((tree.name(node), tree.tier(node)), parent, addresses.own(node), &folder)?;
+        place.kbps = kbps_of(node);
+        anyhow::Ok(place)
     };
     let (mut field, mut newcomers) = (None, None);
     // A ridge would cut only this machine's links.

@@ -57,6 +57,7 @@ fn tree_changes() -> Vec<Vec<u8>> {
         Act::Add { parent, name: "new".into(), key, address: Some("a.example:1".into()) },
         Act::Move { parent, formers: vec![NodeId(2)], bound },
         Act::Address("192.0.2.1:1".into()),
+        Act::Rate { bits_per_s: 256_000 },
         Act::Retire(Box::new(Retirees { units: IdSet::of(unit.0), devices, ..Retirees::default() })),
         Act::Replace { key, salt: [0; 8], after_theft: true },
         Act::Distrust { key, kept: vec![[0; 12]], part: Part::WHOLE },

@@ -17,6 +17,8 @@ pub fn read(text: &str, default_port: u16) -> Result<SocketAddr, String> {
     }
 }
 
+const ADVICE: &str =
+    "give the IP address or DNS name, and port, that others dial, such as 192.0.2.7:17000 or d1.example.org:17000";
 const ZONE: &str =
     "a link-local address needs its interface's number, which `ip link` shows, as in fe80::1%2 or [fe80::1%2]:17000";
 
@@ -78,8 +80,7 @@ impl FromStr for Dialled {
                 parts.and_then(|(name, port)| Some(Self::Name(name.to_ascii_lowercase(), port.parse().ok()?)))
             }
         };
-        let advice = "give the IP address or DNS name, and port, that others dial, such as 192.0.2.7:17000 or d1.example.org:17000";
-        dialled.filter(|dialled| dialled.port() != 0).ok_or_else(|| advice.to_owned())
+        dialled.filter(|dialled| dialled.port() != 0).ok_or_else(|| ADVICE.to_owned())
     }
 }
 
@@ -92,9 +93,90 @@ impl fmt::Display for Dialled {
     }
 }
 
+/// All the places where one unit is dialled, of which there is at least one. As text they have commas between them.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Addresses(Vec<Dialled>);
+
+impl Addresses {
+    /// Each gets a copy of every datagram while the unit is silent.
+    const MAX: usize = 4;
+
+    pub fn each(&self) -> &[Dialled] {
+        &self.0
+    }
+
+    /// If it is just one IP address.
+    pub fn as_ip(&self) -> Option<SocketAddr> {
+        if let [Dialled::Ip(address)] = self.0[..] { Some(address) } else { None }
+    }
+
+    /// The first one's. Any other is a gateway's.
+    pub fn port(&self) -> u16 {
+        self.0[0].port()
+    }
+
+    /// As [`Dialled::listening`]. A socket on `[::]` takes both families.
+    pub fn listening(&self) -> SocketAddr {
+        match &self.0[..] {
+            [only] => only.listening(),
+            all if all.iter().any(|one| one.listening().is_ipv6()) => (Ipv6Addr::UNSPECIFIED, self.port()).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, self.port()).into(),
+        }
+    }
+
+    pub fn meets(&self, other: &Self) -> bool {
+        self.0.iter().any(|one| other.0.contains(one))
+    }
+
+    pub fn split(text: &str) -> impl Iterator<Item = &str> {
+        text.split(|c: char| c.is_whitespace() || ",;".contains(c)).filter(|part| !part.is_empty())
+    }
+}
+
+impl From<SocketAddr> for Addresses {
+    fn from(address: SocketAddr) -> Self {
+        Self(vec![Dialled::Ip(address)])
+    }
+}
+
+impl FromStr for Addresses {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut all = Self(Vec::new());
+        for part in Self::split(text) {
+            let name_it = |advice| if part == text { advice } else { format!("in place of {part:?}, {advice}") };
+            let one = part.parse().map_err(name_it)?;
+            if !all.0.contains(&one) {
+                all.0.push(one);
+            }
+            if all.0.len() > Self::MAX || all.to_string().len() > BYTES_MAX {
+                return Err(format!("give at most {} addresses, of {BYTES_MAX} bytes in all", Self::MAX));
+            }
+        }
+        if all.0.is_empty() { Err(ADVICE.to_owned()) } else { Ok(all) }
+    }
+}
+
+impl fmt::Display for Addresses {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&Vec::from_iter(self.0.iter().map(Dialled::to_string)).join(","))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn several_addresses_are_read_however_they_are_parted() {
+        let all: Addresses = " A.example:1; [fd00::2]:2 ,a.example:1,".parse().unwrap();
+        assert_eq!([all.to_string(), all.listening().to_string()], ["a.example:1,[fd00::2]:2", "[::]:1"]);
+        for (bad, cause) in [(",", "give the IP"), ("a:1,b", "in place of \"b\""), ("a:1 b:1 c:1 d:1 e:1", "at most 4")]
+        {
+            assert!(bad.parse::<Addresses>().unwrap_err().contains(cause), "{bad}");
+        }
+    }
 
     #[test]
     fn only_what_someone_could_dial_is_read() {

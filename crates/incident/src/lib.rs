@@ -20,6 +20,7 @@ mod shape;
 mod topology;
 mod tree;
 mod tree_change;
+pub mod uplinks;
 
 use std::sync::{Arc, OnceLock};
 

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalogue, NetSettings, Ranges};
+use crate::{Catalogue, NetSettings, Ranges, Tier};
 
 /// A setting that can't be used. The message names it and says what would do.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -53,11 +53,17 @@ pub struct Settings {
     pub neighbours: bool,
     /// How much telemetry history a node keeps on disk before it drops the oldest.
     pub telemetry_cap_kib: u32,
-    /// Of private links.
     /// The rate of the link between the two command posts, which is otherwise like a radio's.
     #[serde(skip_serializing_if = "is_usual_between_posts")]
     pub posts_kbps: f64,
+    /// Of private links.
     pub radio: Radio,
+    /// The rate of each uplink in a tier, in place of the radio's.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub uplink_kbps: BTreeMap<Tier, f64>,
+    /// The same for single founding units, by name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unit_kbps: BTreeMap<String, f64>,
     /// Without this, every pair of neighbours has a private link.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub net: Option<NetSettings>,
@@ -80,6 +86,8 @@ impl Default for Settings {
             telemetry_cap_kib: 64 * 1024,
             posts_kbps: Self::POSTS_KBPS_USUAL,
             radio: Radio::default(),
+            uplink_kbps: BTreeMap::new(),
+            unit_kbps: BTreeMap::new(),
             net: None,
             catalogue: Catalogue::default(),
             ranges: Ranges::default(),
@@ -99,6 +107,7 @@ impl Settings {
             return Err(SettingError(format!("kbps is {kbps}; give a rate from 1 to 1000000")));
         }
         within("posts_kbps", self.posts_kbps, 1.0..=1e6)?;
+        self.check_uplinks()?;
         if mtu < Self::MTU_MIN {
             return Err(SettingError(format!(
                 "mtu is {mtu}; Echelon needs packets of at least {} bytes",

@@ -1,6 +1,6 @@
 //! A change to the tree of a running incident, signed by a command post.
 //!
-//! An addition and a retirement stand for good. A unit's parent and its address are *registers*: a change to one names the
+//! An addition and a retirement stand for good. A unit's parent, address and rate are *registers*: a change to one names the
 //! changes that its post had seen, and takes their place. So only the present is kept, and two that are both left are in conflict.
 
 use ed25519_dalek::{Signature, SigningKey};
@@ -46,6 +46,10 @@ pub enum Act {
     /// A new relay's own word that it is the one that was started, and not the rivals that the change has seen.
     Claim {
         key: [u8; 32],
+    },
+    /// Of the unit's uplink.
+    Rate {
+        bits_per_s: u32,
     },
 }
 
@@ -122,6 +126,7 @@ layouts! { Signed:
         4 = Replace { key: [u8; 32], salt: [u8; 8], after_theft: bool },
         5 = Distrust { key: [u8; 32], kept: Vec<[u8; 12]>, part: Part },
         6 = Claim { key: [u8; 32] },
+        7 = Rate { bits_per_s: u32 },
     }
 }
 
@@ -162,7 +167,7 @@ impl<F> Decode<F> for TreeChange {
 impl Act {
     /// Whether both write the same register of a unit.
     pub fn rivals(&self, other: &Self) -> bool {
-        matches!(self, Self::Move { .. } | Self::Address(_) | Self::Replace { .. })
+        matches!(self, Self::Move { .. } | Self::Address(_) | Self::Rate { .. } | Self::Replace { .. })
             && std::mem::discriminant(self) == std::mem::discriminant(other)
     }
 }
@@ -335,6 +340,7 @@ impl TreeChange {
                     && crews.iter().all(|&(crew, division)| is_a(Tier::Crew, crew) && is_a(Tier::Division, division))
             }
             Act::Address(address) => is_address(address),
+            Act::Rate { .. } => self.act.kbps().is_some_and(|kbps| Act::rate(kbps).is_ok()),
             Act::Replace { .. } => true,
             Act::Distrust { kept, .. } => kept.is_sorted(),
             Act::Claim { .. } => {

@@ -95,6 +95,11 @@ impl Channel {
         }
     }
 
+    /// What is on the air stays booked.
+    pub fn take_rate_of(&mut self, other: &Self) {
+        (self.settings, self.trickle, self.has_own_rate) = (other.settings, other.trickle, other.has_own_rate);
+    }
+
     /// What UDP and IP add to each frame.
     pub fn header_bytes(&self) -> usize {
         self.header_bytes

@@ -112,6 +112,6 @@ impl Directory for Incident {
         if self.tree.host_of(ends[0]) == self.tree.host_of(ends[1]) {
             return Some(KBPS_IN_A_PROCESS);
         }
-        ends.iter().all(|&end| self.tree.is_post(end)).then_some(self.settings.posts_kbps)
+        self.link_kbps(ends)
     }
 }

@@ -114,8 +114,21 @@ impl<T> Endpoint<T> {
         }
     }
 
-    /// For handshakes from now on. Sessions that are open stay.
+    /// For handshakes from now on. Sessions that are open stay, and take any new rate.
     pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
+        for (&peer, link) in &mut self.links {
+            let [old, new] =
+                [&self.identity.directory, &directory].map(|it| it.kbps_between([self.identity.node, peer]));
+            if old == new {
+                continue;
+            }
+            link.offers.set_kbps(&self.radios, new);
+            let address = link.address.filter(|address| address.station().is_none());
+            if let Some((address, (session, channel))) = address.zip(link.on_air_mut()) {
+                channel.take_rate_of(&self.radios.channel_to(address, new));
+                session.set_radio(self.radios.towards(address, new).0);
+            }
+        }
         self.identity.directory = directory;
     }
 

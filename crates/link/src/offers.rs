@@ -59,6 +59,13 @@ impl<T> Offers<T> {
         self.places[place].as_deref()
     }
 
+    pub fn set_kbps(&mut self, radios: &Radios, kbps: Option<f64>) {
+        for offer in self.places.iter_mut().flatten() {
+            offer.kbps = kbps;
+            offer.session.set_radio(radios.towards(offer.from, kbps).0);
+        }
+    }
+
     pub fn sessions_mut(&mut self) -> impl Iterator<Item = (Address, &mut Session<T>)> {
         self.places.iter_mut().flatten().map(|offer| (offer.from, &mut offer.session))
     }

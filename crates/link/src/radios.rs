@@ -88,15 +88,15 @@ impl Radios {
         self.0[usize::from(radio.0)].1 = period;
     }
 
-    /// `kbps` is the link's own rate, if it has one.
-    fn towards(&self, peer: Address, kbps: Option<f64>) -> (Radio, Time) {
+    /// `kbps` is the link's own rate, if it has one. A net has one rate for all.
+    pub fn towards(&self, peer: Address, kbps: Option<f64>) -> (Radio, Time) {
         let (settings, period) = self.0[usize::from(peer.radio.0)];
-        (Radio { kbps: kbps.unwrap_or(settings.kbps), ..settings }, period)
+        (Radio { kbps: kbps.filter(|_| peer.station().is_none()).unwrap_or(settings.kbps), ..settings }, period)
     }
 
     pub fn channel_to(&self, peer: Address, kbps: Option<f64>) -> Channel {
         let mut channel = Channel::new(self.towards(peer, kbps).0, peer);
-        channel.has_own_rate = kbps.is_some();
+        channel.has_own_rate = kbps.is_some() && peer.station().is_none();
         channel
     }
 

@@ -106,6 +106,11 @@ impl<T> Session<T> {
         self.keys.is_worn_out()
     }
 
+    /// What was learned of the link's speed was a multiple of its former rate.
+    pub(crate) fn set_radio(&mut self, radio: echelon_incident::Radio) {
+        self.estimate.rate = Estimate::new(radio).rate;
+    }
+
     pub(crate) fn set_period(&mut self, period: Time) {
         self.estimate.period = period;
     }

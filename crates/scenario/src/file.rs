@@ -1,11 +1,12 @@
 //! A scenario file: its top level and its `[load]`.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::str::FromStr;
 
 use echelon_checker::history::{self, Header};
-use echelon_incident::{Settings, Shape, Tree};
+use echelon_incident::{Settings, Shape, Tier, Tree};
 use echelon_radio::LinkConditions;
 use serde::Deserialize;
 
@@ -32,6 +33,8 @@ pub struct Scenario {
     pub deputy: bool,
     /// The rate of the link between the posts.
     pub posts_kbps: f64,
+    /// The rate of each uplink in a tier, in place of `link`'s.
+    pub uplink_kbps: BTreeMap<Tier, f64>,
     pub link: LinkConditions,
     pub net: Option<Nets>,
     pub load: Load,
@@ -103,6 +106,8 @@ struct TopLevel {
     deputy: bool,
     posts_kbps: Option<f64>,
     #[serde(default)]
+    uplink_kbps: BTreeMap<Tier, f64>,
+    #[serde(default)]
     link: LinkConditions,
     net: Option<toml::Table>,
     #[serde(default)]
@@ -140,6 +145,7 @@ impl Scenario {
         Settings {
             neighbours: self.neighbours,
             posts_kbps: self.posts_kbps,
+            uplink_kbps: self.uplink_kbps.clone(),
             radio: self.link.radio(),
             net: self.net.as_ref().map(Nets::told),
             ..Settings::default()
@@ -186,6 +192,7 @@ impl Scenario {
         let posts_link = LinkConditions { kbps: self.posts_kbps, ..self.link };
         posts_link.validate().map_err(|error| Error::Scenario(format!("posts_kbps: {error}")))?;
         self.net.iter().try_for_each(Nets::validate).map_err(in_net)?;
+        self.settings().check_uplinks().map_err(|error| Error::Scenario(error.0))?;
         self.load.validate().map_err(|error| Error::Scenario(format!("[load]: {error}")))?;
         let partitions = self.steps.iter().filter(|step| step.is_partition()).count();
         within("the count of partition steps", partitions as f64, 0.0..=u64::BITS.into()).map_err(Error::Scenario)?;
@@ -230,6 +237,7 @@ impl FromStr for Scenario {
             seed: top.seed.unwrap_or(1),
             neighbours: top.neighbours.unwrap_or(true),
             deputy: top.deputy,
+            uplink_kbps: top.uplink_kbps,
             posts_kbps: top.posts_kbps.unwrap_or_else(|| Settings::default().posts_kbps),
             link: top.link,
             net: top.net.map(|keys| Nets::from_keys(keys, top.link)).transpose().map_err(in_net)?,

@@ -5,7 +5,7 @@ mod nets;
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_checker::chart::{Chart, Groundwork};
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::{NodeId, Tier, uplinks};
 use echelon_radio::{LinkConditions, RadioId, Sides, Tuning};
 
 use crate::{Fault, HostId, LinkEnds, LinkState, Nets, Share, Whereabouts};
@@ -50,6 +50,7 @@ pub struct LinkGraph {
     conditions: LinkConditions,
     /// The rate of the link between the posts.
     posts_kbps: f64,
+    uplink_kbps: BTreeMap<Tier, f64>,
     /// For each node, in the order in which they began.
     faults: Vec<Vec<(FaultId, Fault)>>,
     /// For each node, the links of which it is the lower end, as last given out.
@@ -89,6 +90,7 @@ impl LinkGraph {
             neighbours,
             conditions,
             posts_kbps: conditions.kbps,
+            uplink_kbps: BTreeMap::new(),
             faults,
             given,
             nets,
@@ -108,6 +110,11 @@ impl LinkGraph {
     #[must_use]
     pub fn with_posts_kbps(self, posts_kbps: f64) -> Self {
         Self { posts_kbps, ..self }
+    }
+
+    #[must_use]
+    pub fn with_uplink_kbps(self, uplink_kbps: BTreeMap<Tier, f64>) -> Self {
+        Self { uplink_kbps, ..self }
     }
 
     pub(crate) fn tree(&self) -> &Chart {
@@ -292,7 +299,10 @@ impl LinkGraph {
         let cut = (self.is_out_of_range(lower, upper) && !self.added.contains(&(lower, upper)))
             || self.silent.contains(&self.share.owner(upper))
             || self.severed.contains(&(lower, upper));
-        let kbps = if self.tree().is_post(lower) { self.posts_kbps } else { self.conditions.kbps };
+        let ends =
+            [lower, upper].map(|end| self.tree().tier(end)).map(|tier| (tier, self.uplink_kbps.get(&tier).copied()));
+        let of_uplink = uplinks::link_kbps(ends, self.conditions.kbps).unwrap_or(self.conditions.kbps);
+        let kbps = if self.tree().is_post(lower) { self.posts_kbps } else { of_uplink };
         let mut state =
             LinkState { conditions: LinkConditions { kbps, ..self.conditions }, cut_up: cut, cut_down: cut };
         for fault in self.faults(lower).filter(|_| self.whereabouts.parent(lower) == Some(upper)) {

@@ -79,6 +79,10 @@ fn a_change_that_could_not_be_made_is_refused_with_its_step_and_its_cause() {
         ("posts_kbps = 64", "needs `deputy = true`"),
         ("deputy = true\nposts_kbps = 0", "posts_kbps"),
         ("deputy = 2", "deputy"),
+        ("uplink_kbps.division = 0", "uplink_kbps.division is 0"),
+        ("uplink_kbps.ic = 1000", "a command post has no uplink"),
+        ("uplink_kbps.team = 1000", "`strike`"),
+        ("uplink_kbps.device = 64\nnet.tiers = ['crew']", "shared net"),
     ];
     let top_level = top_level.map(|(keys, words)| (with_steps(&[]) + keys, words));
     for (text, words) in cases.map(|(steps, words)| (with_steps(steps), words)).into_iter().chain(top_level) {

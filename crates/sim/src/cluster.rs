@@ -52,7 +52,9 @@ impl Cluster {
     /// The same for an incident that may change. `tree` is the one that `init` makes, and `chart` has all that will come.
     pub fn charted(tree: Tree, chart: Chart, settings: Settings, link: LinkConditions, seed: u64) -> Self {
         link.validate().expect("bad link conditions");
-        let graph = LinkGraph::new(chart.clone(), settings.neighbours, link).with_posts_kbps(settings.posts_kbps);
+        let graph = LinkGraph::new(chart.clone(), settings.neighbours, link)
+            .with_posts_kbps(settings.posts_kbps)
+            .with_uplink_kbps(settings.uplink_kbps.clone());
         let cap_kib = settings.telemetry_cap_kib;
         let world = World::new(tree, chart, settings, cap_kib, seed).expect("bad settings");
         let mut cluster = Self { world, graph, faults: BTreeMap::new(), outcomes: BTreeMap::new(), serial: 0 };

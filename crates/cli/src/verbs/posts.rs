@@ -152,7 +152,7 @@ fn find_post(dir: &IncidentDir, name: &str) -> Result<NodeId> {
 
 fn read_address(relay: &RelayArgs) -> Result<Option<String>> {
     let Some(text) = &relay.address else { return Ok(None) };
-    let address = text.trim().parse::<address::Dialled>();
+    let address = text.trim().parse::<address::Addresses>();
     Ok(Some(address.map_err(|problem| anyhow!("{text:?} is no address of a post; {problem}"))?.to_string()))
 }
 

@@ -27,6 +27,9 @@ pub enum UnitVerb {
         /// It is the second command post, whose name is ic2
         #[arg(long, conflicts_with = "under")]
         deputy: bool,
+        /// The rate of its uplink [default: the radios']
+        #[arg(long, conflicts_with = "deputy", value_parser = parse::finite)]
+        kbps: Option<f64>,
         #[command(flatten)]
         relay: RelayArgs,
         #[command(flatten)]
@@ -47,9 +50,17 @@ pub enum UnitVerb {
     Address {
         #[command(flatten)]
         unit: UnitArgs,
-        /// Such as 192.0.2.7:17000 or d1.example.org:17000
+        /// Such as 192.0.2.7:17000 or d1.example.org:17000, or up to four with commas between them
         #[arg(help_heading = None)]
         address: String,
+    },
+    /// Say how fast a unit's uplink is from now on
+    Rate {
+        #[command(flatten)]
+        unit: UnitArgs,
+        /// In kilobits a second
+        #[arg(help_heading = None, value_parser = parse::finite)]
+        kbps: f64,
     },
     /// Give a unit a new relay, make its folder, and shut the old one out
     Replace {
@@ -97,8 +108,8 @@ pub struct RelayArgs {
 pub fn unit(verb: UnitVerb) -> Result<()> {
     match verb {
         UnitVerb::Add { deputy: true, relay, unit, .. } => super::posts::add_deputy(&unit.name, relay, &unit.session),
-        UnitVerb::Add { under, tier, relay, unit, .. } => {
-            add(NewUnit { parent: under, tier, ..NewUnit::default() }, relay, unit)
+        UnitVerb::Add { under, tier, kbps, relay, unit, .. } => {
+            add(NewUnit { parent: under, tier, kbps, ..NewUnit::default() }, relay, unit)
         }
         UnitVerb::Replace { stolen, relay, unit } => {
             add(NewUnit { replace: true, stolen, ..NewUnit::default() }, relay, unit)
@@ -109,6 +120,7 @@ pub fn unit(verb: UnitVerb) -> Result<()> {
         UnitVerb::Address { unit, address } => {
             change(UnitChange { address: Some(address), ..UnitChange::default() }, unit)
         }
+        UnitVerb::Rate { unit, kbps } => change(UnitChange { kbps: Some(kbps), ..UnitChange::default() }, unit),
         UnitVerb::Retire { gone, unit } => retire(Retirement { gone }, unit),
     }
 }
@@ -197,6 +209,9 @@ fn change(change: UnitChange, args: UnitArgs) -> Result<()> {
     let request = Request::ChangeUnit { name: args.name, change: change.clone(), key: args.key.key };
     session.show(&call!(session, request => Unit)?, |unit| {
         let name = &unit.name;
+        if let Some(kbps) = change.kbps.and(unit.kbps) {
+            return line(format_args!("The uplink of {name} runs at {kbps} kbps once the news reaches it."));
+        }
         if let Some(address) = change.address.and(unit.address.as_ref()) {
             return line(format_args!("{name} is dialled at {address} wherever the news reaches."));
         }
@@ -230,9 +245,16 @@ pub fn units(args: SessionArgs) -> Result<()> {
     session.show(&call!(session, Request::Units => Units)?, |list| {
         let rows = list.units.iter().cloned().map(|unit| {
             let [parent, address] = [unit.parent, unit.address].map(Option::unwrap_or_default);
-            [unit.name, unit.tier, parent, unit.also_under.join(", "), address]
+            [
+                unit.name,
+                unit.tier,
+                parent,
+                unit.also_under.join(", "),
+                address,
+                unit.kbps.map(|kbps| kbps.to_string()).unwrap_or_default(),
+            ]
         });
-        table(["UNIT", "TIER", "PARENT", "ALSO UNDER", "ADDRESS"], rows)?;
+        table(["UNIT", "TIER", "PARENT", "ALSO UNDER", "ADDRESS", "KBPS"], rows)?;
         if list.stale {
             line("STALE: this node may lack changes to the tree that were made before it started.")?;
         }

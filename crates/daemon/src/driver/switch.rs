@@ -11,7 +11,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
-use echelon_incident::address::Dialled;
+use echelon_incident::address::Addresses;
 use echelon_incident::{Incident, NodeId, Topology};
 use echelon_node::{Envelope, Micros};
 use tokio::sync::mpsc::{self, Receiver, Sender};
@@ -36,7 +36,7 @@ pub enum To {
 pub struct Sought {
     /// The one whose process it runs in.
     pub host: NodeId,
-    pub listed: Vec<Dialled>,
+    pub listed: Option<Addresses>,
     /// Behind NAT it has no other address.
     pub last_heard_at: Option<SocketAddr>,
 }
@@ -125,7 +125,7 @@ impl Switch {
     }
 
     /// Asks a unit to dial this process where the knock comes from. Many can't be reached, so a failure is no news.
-    pub fn knock(&mut self, host: NodeId, listed: Vec<Dialled>) {
+    pub fn knock(&mut self, host: NodeId, listed: Option<Addresses>) {
         let bytes = knock(&self.fingerprint, self.host, host);
         let _ = self.put_out(To::Dial(Sought { host, listed, last_heard_at: None }), bytes);
     }
@@ -149,7 +149,7 @@ impl Switch {
             (Some(radio), To::Dial(Sought { host, listed, last_heard_at })) => {
                 let mut tried = self.leads.spend(host, bytes.len());
                 let mut outcomes = Vec::from_iter(tried.iter().map(|&address| radio.answer(address, &bytes)));
-                for dialled in listed {
+                for dialled in listed.iter().flat_map(Addresses::each).cloned() {
                     outcomes.push(self.names.resolve(now(), dialled).and_then(|found| {
                         let found = found.filter(|address| !tried.contains(address));
                         tried.extend(found);

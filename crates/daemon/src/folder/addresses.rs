@@ -5,7 +5,7 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::path::Path;
 
-use echelon_incident::address::Dialled;
+use echelon_incident::address::Addresses;
 use echelon_incident::{DEPUTY_NAME, Incident, NodeId, SettingError, Topology, Tree, name};
 
 use super::files::{At, FolderError};
@@ -40,8 +40,8 @@ pub struct AddressBook {
     /// By id.
     founders: Vec<Option<Entry>>,
     deputy: Option<(NodeId, Entry)>,
-    /// Those that have DNS names instead.
-    pub(super) named: BTreeMap<NodeId, Dialled>,
+    /// Those that have DNS names, or several addresses, instead.
+    pub(super) named: BTreeMap<NodeId, Addresses>,
     /// Those that are given for one run, and hold whatever a post says.
     pinned: BTreeMap<NodeId, SocketAddr>,
 }
@@ -62,23 +62,23 @@ impl AddressBook {
     }
 
     /// Returns the entry that it had.
-    fn replace(&mut self, unit: NodeId, address: Dialled) -> Option<Dialled> {
+    fn replace(&mut self, unit: NodeId, address: Addresses) -> Option<Addresses> {
         let earlier = self.dialled(unit);
-        match (address, self.founders.get_mut(unit.0 as usize)) {
-            (Dialled::Ip(address), place) => {
+        match (address.as_ip(), self.founders.get_mut(unit.0 as usize)) {
+            (Some(address), place) => {
                 self.named.remove(&unit);
                 match place {
                     Some(place) => *place = Some(entry(address)),
                     None => self.deputy = Some((unit, entry(address))),
                 }
             }
-            (name, _) => _ = self.named.insert(unit, name),
+            (None, _) => _ = self.named.insert(unit, address),
         }
         earlier
     }
 
-    pub fn dialled(&self, unit: NodeId) -> Option<Dialled> {
-        self.named.get(&unit).cloned().or_else(|| self.get(unit).map(Dialled::Ip))
+    pub fn dialled(&self, unit: NodeId) -> Option<Addresses> {
+        self.named.get(&unit).cloned().or_else(|| self.get(unit).map(Addresses::from))
     }
 
     pub fn get(&self, unit: NodeId) -> Option<SocketAddr> {
@@ -95,12 +95,12 @@ impl AddressBook {
     }
 
     /// A post's word takes the place of the file's.
-    pub fn to_dial(&self, tree: &Topology, unit: NodeId) -> Option<Dialled> {
+    pub fn to_dial(&self, tree: &Topology, unit: NodeId) -> Option<Addresses> {
         let unit = tree.host_of(unit);
         self.pinned
             .get(&unit)
             .copied()
-            .map(Dialled::Ip)
+            .map(Addresses::from)
             .or_else(|| tree.address(unit)?.parse().ok())
             .or_else(|| self.dialled(unit))
     }
@@ -144,9 +144,9 @@ impl AddressBook {
         };
         let unit = find_unit(tree, name)?;
         match self.replace(unit, address) {
-            Some(earlier) if self.dialled(unit).as_ref() != Some(&earlier) => {
-                Err(SettingError(format!("{name:?} has another address on an earlier line; remove one of them")))
-            }
+            Some(earlier) if self.dialled(unit).as_ref() != Some(&earlier) => Err(SettingError(format!(
+                "{name:?} has another address on an earlier line; remove one of them, or put both on one line"
+            ))),
             _ => Ok(()),
         }
     }
@@ -185,11 +185,10 @@ fn unquoted(text: &str) -> &str {
 }
 
 /// If that is all that the text holds.
-fn address_in(text: &str) -> Option<Dialled> {
+fn address_in(text: &str) -> Option<Addresses> {
     let text = text.trim_start_matches(is_separator);
-    let (address, rest) = text.split_at(text.find(|c| c == '#' || (c != ':' && is_separator(c))).unwrap_or(text.len()));
-    let address = unquoted(address);
-    address.parse().map(Dialled::Ip).or_else(|_| address.parse()).ok().filter(|_| is_blank(rest))
+    let address = unquoted(text.split('#').next()?.trim_end_matches(is_separator));
+    address.parse::<SocketAddr>().map(Addresses::from).or_else(|_| address.parse()).ok()
 }
 
 #[cfg(test)]
@@ -228,7 +227,7 @@ mod tests {
     fn what_can_not_be_read_for_certain_is_named() {
         let cases: [(&[u8], &str); 6] = [
             (b"ic 10.0.0.1:1\r\nic 10.0.0.2:1", "line 2: \"ic\" has another address"),
-            (b"ic 10.0.0.1:1 10.0.0.2:1", "is not a unit"),
+            (b"ic 10.0.0.1 10.0.0.2:1", "is not a unit"),
             (b"ic 10.0.0.1", NOT_AN_ENTRY),
             (b"ic fd00::1:1", NOT_AN_ENTRY),
             (b"\xe9quipe 10.0.0.1:1", NOT_UTF_8),

@@ -195,7 +195,7 @@ pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
     })?;
     let path = folder.join(SETTINGS);
     let settings: Settings = read_toml(&path)?;
-    settings.validate().at(&path)?;
+    settings.validate().and_then(|()| settings.check_units(&tree)).at(&path)?;
     if tree.listings().is_some_and(|listings| !listings.fit(&settings.catalogue)) {
         return Err("the roster has capabilities that this catalogue lacks; put them back, in their order").at(&path);
     }

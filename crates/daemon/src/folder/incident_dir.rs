@@ -5,7 +5,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use echelon_incident::address::Dialled;
+use echelon_incident::address::Addresses;
 use echelon_incident::{Authority, DEPUTY_NAME, Incident, NodeId, Settings, Shape, Tree};
 
 use super::files::{self, At, FolderError};
@@ -64,12 +64,12 @@ impl IncidentDir {
         Self::init_by_names(path, tree, given, BTreeMap::new(), settings, base_port)
     }
 
-    /// The same, where the units in `named` are dialled by those DNS names, and only listen at their addresses.
+    /// The same, where the units in `named` are dialled as it says, and only listen at those in `given`.
     pub fn init_by_names(
         path: &Path,
         tree: Tree,
         given: &BTreeMap<NodeId, SocketAddr>,
-        named: BTreeMap<NodeId, Dialled>,
+        named: BTreeMap<NodeId, Addresses>,
         settings: Settings,
         base_port: u16,
     ) -> Result<Self, FolderError> {

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
 
 use echelon_api::Unit;
-use echelon_incident::address::Dialled;
+use echelon_incident::address::Addresses;
 use echelon_incident::{Incident, NodeId};
 
 use super::AddressBook;
@@ -30,7 +30,7 @@ impl SharedFiles {
     }
 
     /// Where a unit that a node has listed is dialled.
-    pub fn address_of(&self, unit: &Unit) -> Option<Dialled> {
+    pub fn address_of(&self, unit: &Unit) -> Option<Addresses> {
         match &unit.address {
             Some(given) => given.parse().ok(),
             // An added unit may have the name of a founder that has gone.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use echelon_incident::NodeId;
+use echelon_incident::uplinks::{self, Uplink};
 use echelon_radio::{Arrival, Direction, Link, LinkConditions, Micros};
 use echelon_scenario::{LinkEnds, LinkState};
 use parking_lot::{Mutex, RwLock};
@@ -28,6 +29,8 @@ pub(super) struct Links {
     entries: RwLock<HashMap<LinkEnds, Mutex<Entry>>>,
     least_delay_us: AtomicU64,
     pub open_ground: RwLock<Option<OpenGround>>,
+    /// By node. Their rates take the place of those in the links' conditions.
+    pub uplinks: RwLock<Vec<Uplink>>,
 }
 
 impl Links {
@@ -37,6 +40,7 @@ impl Links {
             entries: RwLock::default(),
             least_delay_us: AtomicU64::new(u64::MAX),
             open_ground: RwLock::default(),
+            uplinks: RwLock::default(),
         }
     }
 
@@ -89,11 +93,15 @@ impl Links {
             }
         }
         let entries = self.entries.read();
+        let [one, other] = [from, to].map(|end| self.uplinks.read().get(end.0 as usize).copied());
         let ways = [(from, to, Direction::Up), (to, from, Direction::Down)];
         // After a ring has changed, a pair may have its link the other way round.
         ways.into_iter().find_map(|(lower, upper, direction)| {
             let Entry { link, conditions } = &mut *entries.get(&LinkEnds { lower, upper })?.lock();
-            link.send(conditions.as_ref()?, direction, at, bytes.to_vec()).ok()
+            let usual = (*conditions)?;
+            let kbps =
+                one.zip(other).and_then(|ends| uplinks::link_kbps(ends.into(), usual.kbps)).unwrap_or(usual.kbps);
+            link.send(&LinkConditions { kbps, ..usual }, direction, at, bytes.to_vec()).ok()
         })
     }
 
@@ -105,5 +113,24 @@ impl Links {
             *down += link.air_bytes(Direction::Down);
         }
         totals
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use echelon_incident::Tier;
+
+    use super::*;
+
+    #[test]
+    fn an_uplinks_own_rate_takes_the_place_of_the_radios() {
+        let (links, ends) = (Links::new(1), LinkEnds { lower: NodeId(1), upper: NodeId::IC });
+        let conditions = LinkConditions { loss: 0.0, delay_ms: 0.0, ..LinkConditions::default() };
+        links.set(ends, Some(LinkState { conditions, cut_up: false, cut_down: false }));
+        // With its headers, the packet has 2,000 bits.
+        let crossing = |at| links.carry(ends.upper, ends.lower, at, &[0; 222]).unwrap().next().unwrap().at - at;
+        assert_eq!(crossing(0), 100_000);
+        *links.uplinks.write() = vec![(Tier::Ic, None), (Tier::Division, Some(1e3))];
+        assert_eq!(crossing(1_000_000), 2_000);
     }
 }

@@ -24,6 +24,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, ensure};
 use echelon_incident::NodeId;
+use echelon_incident::uplinks::Uplink;
 use echelon_radio::{LinkConditions, NetConditions, RadioId, Tuning};
 use echelon_scenario::{LinkEnds, LinkState, NetReading};
 use links::{Links, OpenGround};
@@ -169,6 +170,11 @@ impl Emulator {
     /// From now on any two nodes get a link when one sends to the other, unless they are behind different `ridges`.
     pub(crate) fn link_on_demand(&self, conditions: LinkConditions, ridges: Vec<Option<NodeId>>) {
         *self.air.links.open_ground.write() = Some(OpenGround { conditions, ridges });
+    }
+
+    /// One for each node, for an incident whose rates no scenario has planned.
+    pub(crate) fn set_uplinks(&self, uplinks: impl Iterator<Item = Uplink>) {
+        *self.air.links.uplinks.write() = uplinks.collect();
     }
 
     /// Makes, changes or removes a link. Packets already on their way still arrive.

@@ -115,7 +115,8 @@ impl PublicKeys {
     pub(crate) fn may_change_post(&self, tree: &Topology, change: &TreeChange, statement: &[u8]) -> bool {
         let &TreeChange { unit: post, ref act, ref signature, .. } = change;
         let own = self.unit(tree, post).filter(|key| tree.trusts(post, key.as_bytes(), signature));
-        let mut keys = own.filter(|_| matches!(act, Act::Address(_))).into_iter().chain([self.authority]);
+        let mut keys =
+            own.filter(|_| matches!(act, Act::Address(_) | Act::Rate { .. })).into_iter().chain([self.authority]);
         keys.any(|key| key.verify_strict(statement, signature).is_ok())
     }
 

@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 
 use super::sheet::{Row, Sheet};
-use crate::address::Dialled;
-use crate::{Catalogue, SettingError};
+use crate::address::Addresses;
+use crate::{Catalogue, SettingError, uplinks};
 
 pub const TIERS: [&str; 4] = ["division", "strike_team", "crew", "device"];
 /// A roster may lack the columns of so many of those, from the first.
@@ -26,6 +26,7 @@ pub struct Columns {
     pub tiers: [usize; 4],
     pub kind: Option<usize>,
     pub address: Option<usize>,
+    pub kbps: Option<usize>,
     /// Of the strike team's net, and of the crew's.
     pub channels: [Option<usize>; 2],
     /// Each with its place in the catalogue.
@@ -78,17 +79,17 @@ impl Columns {
         has_nets: bool,
     ) -> Result<Self, SettingError> {
         let tiers = [0, 1, 2, 3].map(|tier| tier_position(header, tier).unwrap_or(ABSENT));
-        let (kind, address) = (position(header, "kind"), position(header, "address"));
+        let [kind, address, kbps] = ["kind", "address", "kbps"].map(|title| position(header, title));
         let channels =
             CHANNELS.map(|titles| titles.iter().find_map(|title| position(header, title)).filter(|_| has_nets));
-        let mut columns = Self { tiers, kind, address, channels, capabilities: Vec::new(), unused: Vec::new() };
+        let mut columns = Self { tiers, kind, address, kbps, channels, capabilities: Vec::new(), unused: Vec::new() };
         let mut used = Vec::new();
         for (index, title) in header.cells.iter().enumerate().filter(|(_, title)| !title.is_empty()) {
             if used.contains(&key(title)) {
                 let number = header.number;
                 return Err(SettingError(format!("row {number}: two columns are named {title:?}; remove one")));
             }
-            if !tiers.contains(&index) && ![[kind, address], channels].as_flattened().contains(&Some(index)) {
+            if !tiers.contains(&index) && ![kind, address, kbps, channels[0], channels[1]].contains(&Some(index)) {
                 let known = catalogue.capabilities.iter().position(|name| key(name) == key(title));
                 let Some(place) = known.or_else(|| add_ticked(catalogue, title, rows, index)) else {
                     columns.unused.push(title.clone());
@@ -146,14 +147,26 @@ pub fn amount(cell: &str) -> Result<i32, String> {
     }
 }
 
-/// Where a node listens. Without a port, at `port`. A relay may instead have a DNS name, with its port.
-pub fn address(cell: &str, port: u16, is_relay: bool) -> Result<Dialled, String> {
+pub fn kbps(cell: &str, is_relay: bool) -> Result<f64, String> {
+    if !is_relay {
+        return Err("only a unit's uplink has a rate, so give it in a row of kind `relay`".to_owned());
+    }
+    // Three digits after a comma could as well be thousands.
+    let has_decimal_comma = cell.split_once(',').is_some_and(|(_, decimals)| decimals.len() < 3);
+    let number = if has_decimal_comma { cell.replace(',', ".") } else { cell.to_owned() };
+    let kbps = number.parse().map_err(|_| "give kilobits a second in plain digits, such as 1000 or 9.6")?;
+    uplinks::check_kbps("that", kbps).map(|()| kbps).map_err(|problem| problem.0)
+}
+
+/// Where a node listens. Without a port, at `port`. A relay may instead have a DNS name, or several addresses, each with its port.
+pub fn address(cell: &str, port: u16, is_relay: bool) -> Result<Addresses, String> {
     let address = match crate::address::read(cell, port) {
+        Err(_) if is_relay && Addresses::split(cell).count() > 1 => return cell.parse(),
         Err(advice) if is_relay => return cell.parse().map_err(|_| format!("{advice}, or a DNS name with its port")),
         address => address?,
     };
     if address.port() == 0 || address.ip().to_canonical().is_unspecified() {
         return Err("give an IP address and port at which others can dial it, such as 192.0.2.7:17000".to_owned());
     }
-    Ok(Dialled::Ip(address))
+    Ok(address.into())
 }

@@ -13,7 +13,7 @@ use columns::{ABSENT, Columns, NONE, TIERS};
 use outline::Outline;
 use sheet::{Row, Sheet};
 
-use crate::address::Dialled;
+use crate::address::{Addresses, Dialled};
 use crate::{Catalogue, Channels, Listing, Listings, NodeId, SettingError, Shape, Tree, name};
 
 /// The `kind` of a row that gives the address of a unit's own node.
@@ -27,8 +27,10 @@ pub struct Roster {
     pub catalogue: Catalogue,
     /// Where nodes listen.
     pub addresses: BTreeMap<NodeId, SocketAddr>,
-    /// The units that are dialled by DNS names.
-    pub named: BTreeMap<NodeId, Dialled>,
+    /// The units that are dialled by DNS names, or at several addresses.
+    pub named: BTreeMap<NodeId, Addresses>,
+    /// The rates of units' uplinks.
+    pub kbps: BTreeMap<NodeId, f64>,
     /// The nodes whose addresses were written with no port.
     pub portless: BTreeSet<NodeId>,
     pub channels: Channels,
@@ -103,13 +105,14 @@ impl Roster {
         for (node, address) in
             tree.nodes().zip(&entries).filter_map(|(node, entry)| Some((node, entry.address.clone()?)))
         {
-            if let Dialled::Ip(address) = address {
+            if let Some(address) = address.as_ip() {
                 addresses.insert(node, address);
             } else {
                 addresses.insert(node, address.listening());
                 named.insert(node, address);
             }
         }
+        let kbps = tree.nodes().zip(&entries).filter_map(|(node, entry)| Some((node, entry.kbps?))).collect();
         let portless = tree.nodes().filter(|node| entries[node.0 as usize].is_portless).collect();
         let tree = tree.with_listings(Listings::new(&listings.collect::<Vec<_>>()));
         let doubts = doubts::find(&sheet, &columns);
@@ -119,6 +122,7 @@ impl Roster {
             catalogue,
             addresses,
             named,
+            kbps,
             portless,
             channels,
             unused_columns: columns.unused,
@@ -188,7 +192,12 @@ impl Reader<'_> {
             columns::address(row.cell(index), self.port, is_of_unit).map_err(|advice| about(index, advice))
         });
         let address = address.transpose()?;
-        let has_port = columns.address.is_some_and(|index| row.cell(index).parse::<Dialled>().is_ok());
+        let has_port = columns.address.is_some_and(|index| row.cell(index).parse::<Addresses>().is_ok());
+        let kbps = columns
+            .kbps
+            .filter(|&index| !["", NONE].contains(&row.cell(index)))
+            .map(|index| columns::kbps(row.cell(index), is_of_unit).map_err(|advice| about(index, advice)));
+        let kbps = kbps.transpose()?;
         let amounts = columns.capabilities.iter().map(|&(index, place)| {
             columns::amount(row.cell(index)).map(|amount| (place, amount)).map_err(|advice| about(index, advice))
         });
@@ -196,7 +205,9 @@ impl Reader<'_> {
 
         let cells = columns.tiers.map(|index| row.cell(index));
         let (path, rest) = cells.split_at(cells.iter().take_while(|cell| !cell.is_empty()).count());
-        let is_relay = kind.eq_ignore_ascii_case(RELAY) && address.is_some() && rest.iter().all(|cell| cell.is_empty());
+        let is_relay = kind.eq_ignore_ascii_case(RELAY)
+            && (address.is_some() || kbps.is_some())
+            && rest.iter().all(|cell| cell.is_empty());
         if !rest.is_empty() && !is_relay {
             return Err(format!("{} is empty; fill it in on every row, even under a merged cell", TIERS[path.len()]));
         }
@@ -204,13 +215,18 @@ impl Reader<'_> {
         let path = &path[..path.iter().rposition(|&cell| cell != NONE).map_or(0, |last| last + 1)];
         let entry = self.outline.reach(row.number, path)?;
         entry.may_be_empty |= rest.is_empty();
+        if let Some(first) = kbps.and_then(|kbps| entry.kbps.replace(kbps)) {
+            return Err(format!("an earlier row gives {:?} {first} kbps; remove one", entry.name));
+        }
         if let Some(address) = address {
             entry.is_portless = !has_port;
-            if let Some(other) = self.addressed.insert(address.clone(), row.number) {
-                return Err(format!("the address {address} is a duplicate: row {other} has it; give each its own"));
+            for address in address.each() {
+                if let Some(other) = self.addressed.insert(address.clone(), row.number) {
+                    return Err(format!("the address {address} is a duplicate: row {other} has it; give each its own"));
+                }
             }
             if let Some(first) = entry.address.replace(address) {
-                let other = self.addressed[&first];
+                let other = self.addressed[&first.each()[0]];
                 return Err(format!("the relay of {:?} is a duplicate: row {other} has it; remove one", entry.name));
             }
         }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::Problems;
 use super::columns::{NONE, TIERS};
-use crate::address::Dialled;
+use crate::address::Addresses;
 use crate::{Amounts, name};
 
 /// A node, in the order in which the rows first mention it.
@@ -16,7 +16,9 @@ pub struct Entry {
     pub may_be_empty: bool,
     pub kind: String,
     pub capabilities: Amounts,
-    pub address: Option<Dialled>,
+    pub address: Option<Addresses>,
+    /// The rate of its uplink.
+    pub kbps: Option<f64>,
     pub is_portless: bool,
     /// The label of the net that it heads, and the first row to give it.
     pub channel: Option<(String, usize)>,

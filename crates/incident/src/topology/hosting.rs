@@ -36,6 +36,11 @@ impl Topology {
         self.up_to_host(node).last().unwrap_or(node)
     }
 
+    /// Its parent as people know it.
+    pub fn named_parent(&self, node: NodeId) -> Option<NodeId> {
+        self.parent(node).map(|parent| self.host_of(parent))
+    }
+
     /// The node itself, and each unit above it as far as its host.
     pub fn up_to_host(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         std::iter::successors(Some(node), |&node| self.is_hosted(node).then(|| self.parent(node))?)

@@ -64,6 +64,7 @@ impl Lookup<'_> {
             parent: tree.parent(unit).filter(|_| !tree.is_post(unit)).map(|parent| self.name(parent)),
             code: tree.is_added(unit).then(|| tree.code(unit)),
             address: tree.address(unit).map(str::to_owned),
+            kbps: self.incident.settings.kbps_of(tree, unit),
             also_under: tree.also_under(unit).map(|parent| self.name(parent)).collect(),
         }
     }
@@ -145,6 +146,10 @@ impl Lookup<'_> {
             Act::Address(address) => (
                 format!("gave {unit} the address {address}"),
                 format!("It is dialled at {}. Give its address again to settle this", tree.address(lost.unit)?),
+            ),
+            Act::Rate { .. } => (
+                format!("gave the uplink of {unit} {} kbps", lost.act.kbps()?),
+                format!("It has {} kbps. Give its rate again to settle this", tree.given_kbps(lost.unit)?),
             ),
             Act::Replace { .. } if tree.serving_replacements(lost.unit).count() > 1 => {
                 let text = format!(

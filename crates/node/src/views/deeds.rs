@@ -77,6 +77,7 @@ impl View<'_> {
             }
             Act::Add { parent, .. } => format!("added {unit} under {}", self.name(*parent)),
             Act::Move { parent, .. } => format!("moved {unit} under {}", self.name(*parent)),
+            Act::Rate { .. } => format!("set the rate of the uplink of {unit}"),
             Act::Address(address) => format!("gave {unit} the address {address}"),
             Act::Retire(_) => format!("retired {unit}"),
             Act::Replace { .. } | Act::Claim { .. } => format!("gave {unit} a new relay"),

@@ -75,6 +75,7 @@ fn what(fact: &Fact, is_of_unit: bool) -> Recorded {
         Fact::UnitAdded { .. } => Recorded::UnitAdded,
         Fact::UnitMoved { .. } => Recorded::UnitMoved,
         Fact::UnitAddress { .. } => Recorded::UnitAddress,
+        Fact::UnitRate { .. } => Recorded::UnitRate,
         Fact::Retired { .. } if is_of_unit => Recorded::UnitRetired,
         Fact::Retired { .. } => Recorded::Released,
         Fact::RelayReplaced { .. } => Recorded::RelayReplaced,

@@ -36,6 +36,7 @@ impl Drafting<'_> {
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let address = new.address.as_deref().map(read_address).transpose()?.map(Act::Address);
+        let rate = self.read_rate(new.kbps, name, tree.tier(unit), tree.named_parent(unit))?;
         let kept = new.stolen.then(|| self.signed_by(unit)).transpose()?;
         let present = self.incident.keys.unit(tree, unit).expect("a serving unit has a key").to_bytes();
         let stolen = tree.rivals_of(unit, &present).filter_map(|rival| rival.key()).chain([&present]);
@@ -52,8 +53,11 @@ impl Drafting<'_> {
         };
         let mut salts = (0..256).map(|step| first.wrapping_add(step).to_be_bytes());
         let salt = salts.find(is_distinct).unwrap_or(first.to_be_bytes());
-        let acts =
-            address.into_iter().chain(distrust).chain([self.credentials.for_new_relay(unit, salt, new.stolen).0]);
+        let acts = address
+            .into_iter()
+            .chain(rate)
+            .chain(distrust)
+            .chain([self.credentials.for_new_relay(unit, salt, new.stolen).0]);
         let changes = Vec::from_iter(acts.map(|act| self.draft_tree_change(draft, unit, act)));
         self.replaced_by(&tree.with_changes(changes.clone()), changes.last().expect("the new key comes last"))
     }

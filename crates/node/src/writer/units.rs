@@ -21,7 +21,7 @@ pub(super) fn noun(tier: Tier) -> &'static str {
 }
 
 pub(super) fn read_address(text: &str) -> Outcome<String> {
-    let address = text.trim().parse::<address::Dialled>().map(|address| address.to_string());
+    let address = text.trim().parse::<address::Addresses>().map(|address| address.to_string());
     address.map_err(|problem| bad_request(format!("{text:?} is no address of a relay; {problem}")))
 }
 
@@ -72,11 +72,27 @@ impl Drafting<'_> {
             let tiers = Vec::from_iter(tiers.iter().map(|tier| tier.name())).join(" or ");
             return Err(bad_request(format!("the tier of a unit under {} must be {tiers}", self.name(parent))));
         };
+        let rate = self.read_rate(new.kbps, &name, tier, Some(parent))?;
         let berth = self.find_berth(parent, tier.above().expect("it is below its parent's"), |_| true)?;
         let unit = self.free_unit_id(tier)?;
         let (act, _) = self.credentials.for_new_unit(unit, berth.unit, &name, address);
         let tree = self.draft_berth(draft, &berth);
-        Ok(self.added_in(&tree, &self.draft_tree_change(draft, unit, act)).expect("it is an addition"))
+        let addition = self.draft_tree_change(draft, unit, act);
+        let tree = tree.with_changes(rate.map(|rate| self.draft_tree_change(draft, unit, rate)));
+        Ok(self.added_in(&tree, &addition).expect("it is an addition"))
+    }
+
+    /// For the unit with this name and tier, which people know to be under `parent`.
+    pub(super) fn read_rate(
+        &self,
+        kbps: Option<f64>,
+        name: &str,
+        tier: Tier,
+        parent: Option<NodeId>,
+    ) -> Outcome<Option<Act>> {
+        let is_direct = parent.map(|parent| self.incident.tree.tier(parent)) != tier.above();
+        let read = |kbps| self.incident.settings.check_private_uplink(name, tier, is_direct).and(Act::rate(kbps));
+        kbps.map(read).transpose().map_err(|problem| bad_request(problem.0))
     }
 
     /// That of a retired unit, or of a revoked radio, may be used again.
@@ -154,18 +170,20 @@ impl Drafting<'_> {
         self.require_post()?;
         let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
         if *wanted == (UnitChange { direct: wanted.direct, ..UnitChange::default() }) {
-            return Err(bad_request("there is nothing to change; give the unit's new `parent`, or its new `address`"));
+            return Err(bad_request("there is nothing to change; give the unit's new `parent`, `address` or `kbps`"));
         }
         let berth =
             wanted.parent.as_deref().map(|parent| self.find_new_parent(unit, parent, wanted.direct)).transpose()?;
         let address = wanted.address.as_deref().map(read_address).transpose()?;
+        let parent = berth.as_ref().map(|berth| berth.named).or(tree.named_parent(unit));
+        let rate = self.read_rate(wanted.kbps, &self.name(unit), tree.tier(unit), parent)?;
         if tree.is_post(unit) && unit != self.me {
-            let message = format!("neither post can give the other's address; call {}", self.name(unit));
+            let message = format!("neither post can give the other's address or rate; call {}", self.name(unit));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let tree = berth.as_ref().map_or_else(|| tree.clone(), |berth| self.draft_berth(draft, berth));
         let acts = berth.map(|berth| tree.act_to_move(unit, berth.unit)).into_iter().chain(address.map(Act::Address));
-        let changes = Vec::from_iter(acts.map(|act| self.draft_tree_change(draft, unit, act)));
+        let changes = Vec::from_iter(acts.chain(rate).map(|act| self.draft_tree_change(draft, unit, act)));
         Ok(self.unit_row(&tree.with_changes(changes), unit))
     }
 

@@ -172,6 +172,7 @@ impl Conductor {
         let (&Scenario { neighbours, link, load, seed, .. }, Plan { chart, changes, .. }) = (scenario, scenario.plan());
         let share = if share.is_whole() { Share::whole_chart(&chart) } else { share };
         let graph = LinkGraph::shared(share, chart, neighbours, link).with_nets(scenario.net.clone(), seed);
+        let graph = graph.with_uplink_kbps(scenario.uplink_kbps.clone());
         let mut conductor =
             Self::begin(graph.with_posts_kbps(scenario.posts_kbps), Some(load), seed, now, scenario.start_up());
         conductor.script = Some(Script {

@@ -274,6 +274,20 @@ fn those_whom_a_retirement_lists_go_off_a_minute_later_and_one_who_is_left_joins
 }
 
 #[test]
+fn a_link_has_the_rate_of_its_slower_ends_tier() {
+    let scenario = season("uplink_kbps = { division = 256, strike = 1000 }", &[]);
+    let (mut conductor, chart) = (Conductor::new(&scenario, RECORDING).unwrap(), scenario.chart());
+    let links = std::iter::from_fn(|| conductor.poll_action(0)).filter_map(|action| {
+        let Action::Link { ends, state } = action else { return None };
+        let [lower, upper] = [ends.lower, ends.upper].map(|end| chart.tier(end).name());
+        Some(format!("{lower} {upper} {}", state?.conditions.kbps))
+    });
+    let faster = std::collections::BTreeSet::from_iter(links.filter(|link| !link.ends_with(" 20")));
+    let expected = ["division division 256", "division ic 256", "strike division 256", "strike strike 1000"];
+    assert_eq!(Vec::from_iter(faster), expected);
+}
+
+#[test]
 fn the_deputy_has_its_links_and_is_looked_at_while_ic_is_dead() {
     let scenario = season("deputy = true\nposts_kbps = 100", &["at_s = 50, do = 'kill', nodes = 'ic', for_s = 50"]);
     let (mut conductor, chart) = (Conductor::new(&scenario, RECORDING).unwrap(), scenario.chart());

@@ -5,6 +5,7 @@ mod lost_radios;
 mod moves;
 mod open;
 mod overtaking;
+mod rates;
 mod retirements;
 
 use echelon_api::{ErrorCode, Reply, Request, UnitChange};

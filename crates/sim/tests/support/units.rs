@@ -15,6 +15,11 @@ pub fn transfer(unit: &str, parent: &str) -> Request {
     Request::ChangeUnit { name: unit.to_owned(), change, key: None }
 }
 
+pub fn rate(unit: &str, kbps: f64) -> Request {
+    let change = UnitChange { kbps: Some(kbps), ..UnitChange::default() };
+    Request::ChangeUnit { name: unit.to_owned(), change, key: None }
+}
+
 pub fn retirement(unit: &str, gone: bool) -> Request {
     Request::RetireUnit { name: unit.to_owned(), retirement: Retirement { gone }, key: None }
 }

@@ -179,9 +179,9 @@ impl Muster<'_> {
     }
 
     fn make(&self, step: &Step, pending: &mut Pending) -> Result<Vec<Doubt>> {
-        let change = |name, parent, address| Request::ChangeUnit {
+        let change = |name, parent, address, kbps| Request::ChangeUnit {
             name,
-            change: UnitChange { parent, address, direct: true },
+            change: UnitChange { parent, address, kbps, direct: true },
             key: None,
         };
         let request = match step.clone() {
@@ -194,8 +194,9 @@ impl Muster<'_> {
                 let add = |place: FolderPlace, key| Ok(enrol_with_folder(&self.session, device, place, key)?.0.doubts);
                 return self.add(step, listen, pending, add);
             }
-            Step::MoveUnit { unit, to, .. } => change(unit, Some(to), None),
-            Step::Address { unit, to, .. } => change(unit, None, Some(to.to_string())),
+            Step::MoveUnit { unit, to, .. } => change(unit, Some(to), None, None),
+            Step::Address { unit, to, .. } => change(unit, None, Some(to.to_string()), None),
+            Step::Rate { unit, kbps } => change(unit, None, None, Some(kbps)),
             Step::Reassign { device: target, to, .. } => {
                 let (kind, text) = (CommandKind::Reassign, String::new());
                 Request::Issue {

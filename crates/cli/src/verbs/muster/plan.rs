@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use echelon_api::{Member, NewDevice, NewUnit, Unit};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, SharedFiles};
-use echelon_incident::address::Dialled;
+use echelon_incident::address::Addresses;
 use echelon_incident::{DEPUTY_NAME, NodeId, Roster, Tier, name};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,10 @@ pub enum Step {
         unit: String,
         from: Option<String>,
         to: String,
+    },
+    Rate {
+        unit: String,
+        kbps: f64,
     },
     Enrol {
         device: NewDevice,
@@ -117,43 +121,50 @@ impl<'a> Planner<'a> {
             self.present.units.iter().filter_map(|unit| Some((unit.name.clone(), shared.address_of(unit)?)));
         let mut addresses = BTreeMap::from_iter(addresses);
         let mut taken =
-            Vec::from_iter(addresses.values().map(Dialled::listening).chain(file.addresses.values().copied()));
-        let usual_port = addresses.get("ic").map_or(BASE_PORT_DEFAULT, Dialled::port);
+            Vec::from_iter(addresses.values().map(Addresses::listening).chain(file.addresses.values().copied()));
+        let usual_port = addresses.get("ic").map_or(BASE_PORT_DEFAULT, Addresses::port);
         let mut given = Vec::new();
         for node in file.tree.units().filter(|&unit| !file.tree.is_hosted(unit)) {
             let (known, parent) = (self.matched.get(&node).copied(), self.parent_name(node));
             let unit = known.map_or_else(|| file.tree.name(node), |known| known.name.clone());
             let (old, mut address) = (addresses.get(&unit).cloned(), file.addresses.get(&node).copied());
             if let Some(address) = address.as_mut().filter(|_| file.portless.contains(&node)) {
-                address.set_port(old.as_ref().map_or(usual_port, Dialled::port));
+                address.set_port(old.as_ref().map_or(usual_port, Addresses::port));
             }
-            let mut address = file.named.get(&node).cloned().or(address.map(Dialled::Ip));
+            let mut address = file.named.get(&node).cloned().or(address.map(Addresses::from));
+            let kbps = file.kbps.get(&node).copied();
+            let is_direct = file.tree.named_parent(node) != file.tree.parent(node);
+            let uplink = shared.incident().settings.check_private_uplink(&unit, file.tree.tier(node), is_direct);
+            self.problems.extend(kbps.and(uplink.err()).map(|problem| problem.0));
             if let Some(known) = known {
                 if let Some((from, to)) = known.parent.clone().zip(parent).filter(|(from, to)| from != to) {
                     self.steps.push(Step::MoveUnit { unit: unit.clone(), from, to });
                 }
                 address = address.filter(|address| Some(address) != old.as_ref());
-                let [from, to] = [&old, &address].map(|address| address.as_ref().map(Dialled::to_string));
+                let [from, to] = [&old, &address].map(|address| address.as_ref().map(Addresses::to_string));
                 self.steps.extend(to.map(|to| Step::Address { unit: unit.clone(), from, to }));
-                if address.is_some() && node == NodeId::IC && post != unit {
-                    self.problems
-                        .push("ic has a new address, which only ic can give; call ic, or remove that row".into());
+                let kbps = kbps.filter(|&kbps| known.kbps.is_none_or(|old| (old - kbps).abs() >= 0.001));
+                self.steps.extend(kbps.map(|kbps| Step::Rate { unit: unit.clone(), kbps }));
+                if (address.is_some() || kbps.is_some()) && node == NodeId::IC && post != unit {
+                    self.problems.push(
+                        "ic has a new address or rate, which only ic can give; call ic, or remove that row".into(),
+                    );
                 }
             } else {
                 self.check_free(&unit);
-                address = address.or_else(|| shared.free_local_address(&taken).map(Dialled::Ip));
+                address = address.or_else(|| shared.free_local_address(&taken).map(Addresses::from));
                 if address.is_none() && !shared.has_nets() {
                     let advice = "give it a row of kind `relay` with an address";
                     self.problems.push(format!("{unit:?} is new, and no one could dial its relay; {advice}"));
                 }
-                let address = address.as_ref().map(Dialled::to_string);
-                let is_direct = file.tree.named_parent(node) != file.tree.parent(node);
+                let address = address.as_ref().map(Addresses::to_string);
                 let tier = is_direct.then(|| file.tree.tier(node).name().to_owned());
                 self.steps.push(Step::AddUnit(NewUnit {
                     unit: unit.clone(),
                     parent,
                     tier,
                     address,
+                    kbps,
                     ..NewUnit::default()
                 }));
             }
@@ -164,7 +175,7 @@ impl<'a> Planner<'a> {
             }
         }
         for (unit, address) in given {
-            if let Some((other, _)) = addresses.iter().find(|&(other, at)| *at == address && *other != unit) {
+            if let Some((other, _)) = addresses.iter().find(|&(other, at)| at.meets(&address) && *other != unit) {
                 let advice = "give each its own, or retire that one first";
                 self.problems.push(format!("{unit:?} would be at {address}, where {other:?} is; {advice}"));
             }

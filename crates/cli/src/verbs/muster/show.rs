@@ -16,6 +16,7 @@ fn row(step: &Step) -> [String; 3] {
         Step::MoveUnit { unit, from, to } => ("move unit", unit, format!("from {from} to {to}")),
         Step::Address { unit, from: Some(from), to } => ("address", unit, format!("from {from} to {to}")),
         Step::Address { unit, from: None, to } => ("address", unit, to.to_string()),
+        Step::Rate { unit, kbps } => ("rate", unit, format!("{kbps} kbps")),
         Step::Enrol { device, listen } => {
             let crew = device.crew.as_deref().unwrap_or_default();
             ("enrol", &device.device, format!("in {crew}{}", at(listen.map(|listen| listen.to_string()))))

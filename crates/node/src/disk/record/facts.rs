@@ -87,6 +87,10 @@ pub enum Fact {
         by: NodeId,
         address: String,
     },
+    UnitRate {
+        by: NodeId,
+        kbps: String,
+    },
     Retired {
         by: NodeId,
     },
@@ -145,6 +149,7 @@ layouts! { Stored:
         19 = Gap { cause: GapCause, since: i64 },
         20 = Area { 0: CommandId, 1: String },
         21 = Message { to: NodeId, text: String },
+        22 = UnitRate { by: NodeId, kbps: String },
     }
     enum GapCause {
         0 = EmptyDisk, 1 = Upgrade, 2 = Restart, 3 = OldDisk, 4 = FullDisk, 5 = Damage, 6 = Undated, 7 = Archived,
@@ -225,6 +230,7 @@ impl Fact {
             }
             Act::Replace { .. } => Self::RelayReplaced { by },
             Act::Distrust { .. } => Self::RelayDistrusted { by },
+            Act::Rate { .. } => Self::UnitRate { by, kbps: act.kbps()?.to_string() },
             Act::Claim { .. } => return None,
         };
         Some((fact, IdSet::of(unit.0)))
@@ -255,7 +261,7 @@ impl Fact {
     pub fn text(&self) -> Option<&str> {
         match self {
             Self::Answer { text, .. } | Self::Mayday(_, text) | Self::Cleared { text, .. } => Some(text),
-            Self::UnitAddress { address, .. } => Some(address),
+            Self::UnitAddress { address: text, .. } | Self::UnitRate { kbps: text, .. } => Some(text),
             Self::Area(_, text) | Self::Message { text, .. } => Some(text),
             _ => Some(&self.wording()?.text),
         }
@@ -268,6 +274,7 @@ impl Fact {
             | Self::UnitAdded { by, .. }
             | Self::UnitMoved { by, .. }
             | Self::UnitAddress { by, .. }
+            | Self::UnitRate { by, .. }
             | Self::Retired { by }
             | Self::RelayReplaced { by }
             | Self::RelayDistrusted { by } => Some(by),

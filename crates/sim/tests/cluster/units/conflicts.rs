@@ -40,6 +40,14 @@ fn of_two_moves_one_wins_everywhere_and_the_other_is_an_alarm() {
 }
 
 #[test]
+fn of_two_rates_one_wins_everywhere_and_neither_post_gives_the_others() {
+    let mut cluster = after_both([vec![rate(STRIKE, 9.6)], vec![rate(STRIKE, 19.2), rate("ic2", 64.0)]]);
+    assert_alarm_until(&mut cluster, "change_lost", STRIKE, rate(STRIKE, 9.6));
+    assert_eq!(Vec::from_iter(units_at(&mut cluster, "ic").units.iter().filter_map(|unit| unit.kbps)), [64.0, 9.6]);
+    assert_eq!(cluster.at("ic").refusal(rate("ic2", 1.0)), ErrorCode::Forbidden);
+}
+
+#[test]
 fn a_retirement_beats_a_move_of_its_unit() {
     let mut cluster = after_both([vec![transfer(CREW, "d2-s1")], vec![retirement(STRIKE, false)]]);
     assert_eq!((parent_at(&mut cluster, "ic", CREW), names_in(&mut cluster, "d2", "d2")), (None, vec![FAR.into()]));
