@@ -1,0 +1,13 @@
+"""The judge. It reads only a record."""
+
+from audit.field.history import History
+from audit.field.rules import messages, orders, picture, reports, roll_calls, season
+from audit.field.verdict import Verdict
+from audit.record import Record
+
+
+def judge(record: Record) -> Verdict:
+    history, verdict = History(record), Verdict()
+    for rules in (orders, roll_calls, reports, messages, picture, season):
+        rules.judge(history, verdict)
+    return verdict

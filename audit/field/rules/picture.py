@@ -1,0 +1,110 @@
+"""The tree, the roster, presence and summaries."""
+
+from collections import defaultdict
+
+from audit.field.history import DEADLINE_S, History, settled
+from audit.field.rules.reports import last_report
+from audit.field.verdict import Verdict
+from audit.record import Call, Json
+from audit.tree import parent
+
+
+def judge(h: History, v: Verdict) -> None:
+    for device in h.devices:
+        _moves(h, v, device)
+    for read in filter(settled, h.reads("status")):
+        ready = read.reply["state"] == "ready" and not read.reply.get("unheard")
+        v.timely("a node catches up", ready, read, (read.reply["state"], read.reply.get("unheard")))
+        lost = [row["unit"] for row in read.reply["chain"] + read.reply["posts"] if not row["in_reach"]]
+        v.timely("a node reaches command", not lost, read, lost)
+    for read in h.reads("units"):
+        _tree(h, v, read)
+    for read in h.reads("roster"):
+        _roster(h, v, read)
+    digests: dict[tuple[str, str, int], Json] = {}
+    for read in h.reads("summary"):
+        _summary(h, v, read)
+        heals = sum(note.at < read.start for note in h.record.notes.values())
+        pair = read.reply["roster_digest"], read.reply["commands_digest"]
+        other, first = digests.setdefault((read.reply["unit"], read.purpose, heals), (read.node, pair))
+        v.timely("digests agree", pair == first, read, (pair, other, first))
+
+
+def _tree(h: History, v: Verdict, read: Call) -> None:
+    added = {call.body.get("add") for call in h.changes}
+    asked = {u: parent(u) for u, tier in h.tiers.items() if tier not in ("ic", "device") and u not in added}
+    for change in (call.body for call in h.changes if call.ok and call.end < read.start):
+        if "to" in change and change.get("tier") != "device":
+            asked[change.get("add") or change["move"]] = change["to"]
+        for name in change.get("remove", []):
+            asked.pop(name, None)
+    shown = {unit["name"]: unit["parent"] for unit in read.reply["units"] if unit["parent"]}
+    v.timely("the tree is what the posts asked for", shown == asked, read, shown.items() ^ asked.items())
+
+
+def _moves(h: History, v: Verdict, device: str) -> None:
+    causes: dict[str, float] = defaultdict(lambda: float("inf"), {parent(device): 0})
+    moves = []
+    for call in h.sent:
+        body = call.body or {}
+        own = call.node == device and call.path == "/v1/placement"
+        if own or ("to" in body and device in (body.get("target"), body.get("add"))):
+            crew = body["crew" if own else "to"]
+            causes[crew] = min(causes[crew], call.start)
+            moves.append(call)
+    for read in h.reads("status", device):
+        crew = read.reply["parent"]
+        v.true("a device moves only when told", crew not in h.tiers or causes[crew] < read.end, read, crew)
+        earlier = [call for call in moves if call.start < read.end]
+        if earlier and all(call.method == "PUT" for call in earlier):
+            last = earlier[-1]
+            if last.ok and last.end < read.start and h.kept(device, 0, read.end):
+                v.true("a device's own move holds", crew == last.body["crew"], read, crew)
+
+
+def _members(h: History, read: Call) -> list[str]:
+    return [device for device in h.devices if read.reply["unit"] in h.lately_above(device, read)]
+
+
+def _pumps(h: History, device: str, read: Call) -> set[int]:
+    """Each value that the device's capability may have."""
+    values = {0}
+    for call in h.capabilities[device]:
+        if call.start < read.end:
+            sure = call.ok and h.kept(device, 0, read.end)
+            values = {call.body["pump_lpm"]} | (set() if sure else values)
+    return values
+
+
+def _roster(h: History, v: Verdict, read: Call) -> None:
+    rows = {row["device"]: row for row in read.reply["members"]}
+    v.true("no device is listed twice", len(rows) == len(read.reply["members"]), read)
+    faults = [f for f in h.record.faults if f.start < read.start - DEADLINE_S - 3 and f.end > read.end]
+    for device in h.devices:
+        if read.reply["unit"] in h.above(device, 0, read.end):
+            v.true("no device drops off a roster", device in rows, read, device)
+        if device in rows and h.tiers[read.node] != "device":
+            for fault in faults:
+                if fault.kind in ("kill", "pause", "cut") and fault.start and fault.blocks(device, read.node):
+                    v.true("the silent are absent", not rows[device]["present"], read, device)
+    if settled(read):
+        true = {(d, *h.parents(d, read.start, read.end), True) for d in _members(h, read)}
+        shown = {(device, row["crew"], row["present"]) for device, row in rows.items()}
+        v.timely("a roster is true", shown == true, read, {"shown": shown - true, "true": true - shown})
+        for device, row in rows.items():
+            pump = row["capabilities"].get("pump_lpm", 0)
+            v.timely("capabilities are true", pump in _pumps(h, device, read), read, row)
+
+
+def _summary(h: History, v: Verdict, read: Call) -> None:
+    members, summary = _members(h, read), read.reply
+    counts = summary["devices"], summary["present"]
+    v.timely("a summary counts each device once", counts == (len(members),) * 2, read, (counts, len(members)))
+    pumps = [_pumps(h, device, read) for device in members]
+    pump = summary["capabilities"].get("pump_lpm", 0)
+    v.timely("capabilities add up", sum(map(min, pumps)) <= pump <= sum(map(max, pumps)), read, pump)
+    reports = [report for device in members if (report := last_report(h, device, read))]
+    if all(report.ok and h.holds(report, read.end) for report in reports):
+        true = sum(report.body["readings"]["wind_kph"] for report in reports)
+        shown = summary["readings"].get("wind_kph", {}).get("sum", 0)
+        v.timely("readings add up", shown == true, read, (shown, true))
