@@ -5,6 +5,8 @@ mod common;
 mod daily_roster;
 #[path = "season/ground.rs"]
 mod ground;
+#[path = "season/new_addresses.rs"]
+mod new_addresses;
 #[path = "season/single_resources.rs"]
 mod single_resources;
 #[path = "season/stolen_post.rs"]

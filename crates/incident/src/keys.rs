@@ -249,6 +249,10 @@ impl PublicKeys {
         tree.keys_given(unit).chain(first).filter_map(|key| VerifyingKey::from_bytes(key).ok())
     }
 
+    pub fn link_keys_ever<'a>(&'a self, tree: &'a Topology, unit: NodeId) -> impl Iterator<Item = [u8; 32]> + 'a {
+        self.all_of(tree, unit).map(|key| link_key(&key))
+    }
+
     /// The key of a unit's present relay.
     pub fn unit(&self, tree: &Topology, unit: NodeId) -> Option<VerifyingKey> {
         self.all_of(tree, unit).next()
@@ -268,7 +272,7 @@ impl PublicKeys {
     /// Whether it is the key of a relay that has been replaced. One that is unknown may be a later relay's.
     pub fn is_replaced(&self, tree: &Topology, unit: NodeId, key: &[u8; 32]) -> bool {
         (tree.last_replacement(unit).is_some() || tree.was_robbed(unit))
-            && self.all_of(tree, unit).any(|known| link_key(&known) == *key)
+            && self.link_keys_ever(tree, unit).any(|known| known == *key)
             && !self.serving_link_keys(tree, unit).contains(key)
     }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use echelon_incident::{Act, Incident, NodeId, TreeChange};
+use echelon_incident::{Incident, NodeId, TreeChange};
 use ed25519_dalek::Signature;
 
-use crate::packet::{Digest, digest};
+use crate::enquiry::Enquiry;
 
 /// Between a host and its hosted units.
 const KBPS_IN_A_PROCESS: f64 = 10_000.0;
@@ -38,8 +38,10 @@ pub trait Directory: Send + Sync {
     /// For an added unit, what tells a dialler its first key.
     fn proof_of_addition(&self, unit: NodeId) -> Option<Vec<u8>>;
 
-    /// The shortest warrant that shuts out the relay of a post whose link key has this digest.
-    fn warrant_against(&self, post: NodeId, key: Digest) -> Option<Vec<u8>>;
+    fn enquiry_after(&self, unit: NodeId) -> Enquiry;
+
+    /// The signed changes that whoever has asked this may lack.
+    fn answers_to(&self, enquiry: Enquiry) -> Vec<Vec<u8>>;
 
     /// The rate of a link that has one of its own, in place of its radio's.
     fn kbps_between(&self, ends: [NodeId; 2]) -> Option<f64>;
@@ -94,18 +96,12 @@ impl Directory for Incident {
         postcard::to_stdvec(&**addition?).ok()
     }
 
-    fn warrant_against(&self, post: NodeId, key: Digest) -> Option<Vec<u8>> {
-        let tree = Some(&self.tree).filter(|tree| tree.is_post(post))?;
-        let (_, present) = *self.keys.relays_of_post(tree, post).first()?;
-        let length = |change: &TreeChange| match &change.act {
-            Act::Distrust { key, kept, .. } if *key == present => Some(kept.len()),
-            _ => None,
-        };
-        let warrant = match digest(&self.keys.unit_link_key(tree, post)?) == key {
-            true => tree.changes_of(post).filter(|it| length(it).is_some()).min_by_key(|it| length(it)),
-            false => tree.last_replacement(post),
-        };
-        postcard::to_stdvec(&**warrant?).ok()
+    fn enquiry_after(&self, unit: NodeId) -> Enquiry {
+        Enquiry::after(self, unit)
+    }
+
+    fn answers_to(&self, enquiry: Enquiry) -> Vec<Vec<u8>> {
+        enquiry.answers(self)
     }
 
     fn kbps_between(&self, ends: [NodeId; 2]) -> Option<f64> {

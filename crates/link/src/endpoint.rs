@@ -10,6 +10,7 @@ use echelon_incident::{Credentials, Incident, NodeId, Radio};
 use crate::broadcast::NetKey;
 use crate::directory::Directory;
 use crate::dismissal::{Piece, Pieces};
+use crate::enquiry::{Enquiry, Tip};
 use crate::hails::{Hails, Reach};
 use crate::handshake::Identity;
 use crate::link::{Dialling, Link};
@@ -67,6 +68,8 @@ pub enum Incoming {
     Hailed(Reach, Transmit),
     /// This crew has answered a hail.
     Invited(NodeId),
+    /// In answer to an enquiry. It may be from anyone.
+    Tipped(Tip),
     /// So many packets have failed under this peer's key that its session has been ended. It takes a new handshake.
     WornOut(NodeId),
     /// Someone has sent this with [`Endpoint::dismiss`]. It may be anyone.
@@ -87,6 +90,7 @@ pub struct Endpoint<T> {
     links: BTreeMap<NodeId, Link<T>>,
     retries: HandshakeRetries,
     hails: Hails,
+    enquiries: Hails,
     terms: Terms,
     mismatch: Option<Mismatch>,
     /// How many resets each address has earned since its last hello.
@@ -106,6 +110,7 @@ impl<T> Endpoint<T> {
             links: BTreeMap::new(),
             retries: HandshakeRetries::default(),
             hails: Hails::default(),
+            enquiries: Hails::default(),
             mismatch: None,
             unheeding: BTreeMap::new(),
             dismissals: Pieces::default(),
@@ -300,27 +305,32 @@ impl<T> Endpoint<T> {
         self.hails = Hails::new(now, crews, &Packet::Hail(reach));
     }
 
-    /// Likewise asks whether they know this post's relay to be dead. Only with `wants_proof` can the answer be more than an invitation.
-    pub fn enquire(&mut self, now: Time, crews: &[NodeId], post: NodeId, wants_proof: bool) {
-        let key = self.identity.directory.keys_to_dial(post).first().map(|key| digest(key)).unwrap_or_default();
-        let padding = if wants_proof { &KEY_WANTED_PADDING[2 * size_of::<Digest>()..] } else { &[] };
-        self.hails = Hails::new(now, crews, &Packet::Enquiry(post, key, padding));
+    /// Likewise asks these units whether they know of a later key or address for that one. It is padded to the `bytes` of a [`Tip`].
+    pub fn enquire(&mut self, now: Time, asked: &[NodeId], unit: NodeId, bytes: u16) {
+        let padding = usize::from(bytes).saturating_sub(1 + Enquiry::BYTES);
+        let enquiry = self.identity.directory.enquiry_after(unit);
+        self.enquiries = Hails::new(now, asked, &Packet::Enquiry(enquiry, padding));
     }
 
-    fn answer_enquiry(&self, to: Address, post: NodeId, key: Digest, sent: &[u8]) -> Option<Transmit> {
-        let warrant = self.identity.directory.warrant_against(post, key)?;
-        let invite = || self.hint(to, Packet::Invitation(self.identity.node), sent);
-        self.hint(to, Packet::NewKey(&warrant), sent).or_else(invite)
+    /// Several answers take turns, in an order that no period of the asker's can match.
+    fn answer_enquiry(&self, now: Time, to: Address, enquiry: Enquiry, sent: &[u8]) -> Option<Transmit> {
+        let answers = self.identity.directory.answers_to(enquiry);
+        let longest = answers.iter().map(|news| Packet::NewKey(news).to_bytes().len()).max()?;
+        let answer = match longest <= sent.len() {
+            true => Packet::NewKey(&answers[usize::from(digest(&now.to_be_bytes())[0]) % answers.len()]),
+            false => Packet::Tip(Tip { from: self.identity.node, bytes: longest.try_into().ok()? }),
+        };
+        self.hint(to, answer, sent)
     }
 
     /// When [`Self::poll_retry`] next has something.
     pub fn retry_due(&self) -> Option<Time> {
-        self.retries.due().into_iter().chain(self.hails.due()).min()
+        self.retries.due().into_iter().chain(self.hails.due()).chain(self.enquiries.due()).min()
     }
 
-    /// An earlier answer that may have been lost, or a hail.
+    /// An earlier answer that may have been lost, a hail or an enquiry.
     pub fn poll_retry(&mut self, now: Time) -> Option<Transmit> {
-        self.retries.poll(now).or_else(|| self.hails.poll(now))
+        self.retries.poll(now).or_else(|| self.hails.poll(now)).or_else(|| self.enquiries.poll(now))
     }
 
     pub fn receive(&mut self, now: Time, from: Address, bytes: &[u8]) -> Incoming {
@@ -345,8 +355,9 @@ impl<T> Endpoint<T> {
             Packet::Summons(sealed) => self.receive_piece(sealed, Incoming::Summoned),
             Packet::NewKey(proof) => self.receive_new_key(now, proof),
             Packet::KeyWanted(_) => self.answer_with_key(from, bytes).map_or(Incoming::Ignored, Incoming::Answer),
-            Packet::Enquiry(post, key, _) => {
-                self.answer_enquiry(from, post, key, bytes).map_or(Incoming::Ignored, Incoming::Answer)
+            Packet::Tip(tip) => Incoming::Tipped(tip),
+            Packet::Enquiry(enquiry, _) => {
+                self.answer_enquiry(now, from, enquiry, bytes).map_or(Incoming::Ignored, Incoming::Answer)
             }
             Packet::Protest(sealed) => self.receive_piece(sealed, Incoming::Protest),
         };

@@ -2,6 +2,7 @@
 
 use echelon_incident::NodeId;
 
+use crate::enquiry::{Enquiry, Tip};
 use crate::hails::Reach;
 
 use crate::marks::Mark;
@@ -26,6 +27,7 @@ const KEY_WANTED: u8 = 0xcc;
 const NEW_KEY: u8 = 0xcd;
 const PROTEST: u8 = 0xce;
 const SUMMONS: u8 = 0xcf;
+const TIP: u8 = 0xde;
 const ENQUIRY: u8 = 0xdf;
 
 /// A hosted unit is dialled at its host's address, so a packet to it begins with its id.
@@ -103,9 +105,9 @@ pub enum Packet<'a> {
     NewKey(&'a [u8]),
     /// "I would dial you, but lack your key." It is padded, so that the answer is no longer.
     KeyWanted(&'a [u8]),
-    /// "Does this post still go by the key with this digest?" If not, the answer is the warrant that says so. That needs the padding
-    /// of a request for a key, without which the answer is an invitation to ask again.
-    Enquiry(NodeId, Digest, &'a [u8]),
+    /// "Does this unit still have this key and address?" With so many zeros after it, as the answer may be no longer.
+    Enquiry(Enquiry, usize),
+    Tip(Tip),
 }
 
 impl<'a> Packet<'a> {
@@ -138,11 +140,10 @@ impl<'a> Packet<'a> {
             KEY_WANTED => Self::KeyWanted(Some(rest).filter(|rest| rest.first_chunk() == Some(&[0; 4]))?),
             PROTEST => Self::Protest(rest),
             ENQUIRY => {
-                let (&post, rest) = rest.split_first_chunk()?;
-                let (&key, padding) =
-                    rest.split_first_chunk().filter(|(_, rest)| rest.iter().all(|&byte| byte == 0))?;
-                Self::Enquiry(NodeId(u32::from_be_bytes(post)), key, padding)
+                let padding = rest.get(Enquiry::BYTES..).filter(|rest| rest.iter().all(|&byte| byte == 0))?;
+                Self::Enquiry(Enquiry::parse(rest)?, padding.len())
             }
+            TIP => Self::Tip(Tip::parse(rest)?),
             _ => return None,
         })
     }
@@ -171,7 +172,8 @@ impl<'a> Packet<'a> {
             Self::Summons(sealed) => join(&[SUMMONS], sealed),
             Self::NewKey(proof) => [&[NEW_KEY][..], &digest(proof), proof].concat(),
             Self::KeyWanted(padding) => join(&[KEY_WANTED], padding),
-            Self::Enquiry(post, key, padding) => [&[ENQUIRY][..], &post.0.to_be_bytes(), &key, padding].concat(),
+            Self::Enquiry(enquiry, padding) => [vec![ENQUIRY], enquiry.to_bytes(), vec![0; padding]].concat(),
+            Self::Tip(Tip { from, bytes }) => [&[TIP][..], &from.0.to_be_bytes(), &bytes.to_be_bytes()].concat(),
             Self::Protest(sealed) => join(&[PROTEST], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
             Self::Hail(ref reach) => join(&[HAIL], &reach.to_bytes()),

@@ -261,12 +261,19 @@ impl Topology {
 
     /// Where a post has said that a unit is dialled.
     pub fn address(&self, unit: NodeId) -> Option<&str> {
-        let given = self.changes_of(unit).filter_map(|change| match &change.act {
-            Act::Add { address, .. } => Some((None, address.as_deref()?)),
-            Act::Address(address) => Some((Some(change.version()), address.as_str())),
+        let first = self.changes_of(unit).filter_map(|change| match &change.act {
+            Act::Add { address, .. } => address.as_deref(),
             _ => None,
         });
-        given.max().map(|(_, address)| address)
+        match self.last_address_change(unit).map(|change| &change.act) {
+            Some(Act::Address(address)) => Some(address),
+            _ => first.max(),
+        }
+    }
+
+    pub fn last_address_change(&self, unit: NodeId) -> Option<&Arc<TreeChange>> {
+        let changes = self.changes_of(unit).filter(|change| matches!(change.act, Act::Address(_)));
+        changes.max_by_key(|change| change.version())
     }
 
     /// The changes that have lost to another, which their posts had not seen. Each stays until a later change settles it.

@@ -64,6 +64,12 @@ impl Topology {
         last.into_iter().chain(earlier).filter_map(|change| change.key())
     }
 
+    /// The warrants that are needed to check a change to another unit than the post that signed it.
+    pub fn keys_of_signer<'a>(&'a self, change: &'a TreeChange) -> impl Iterator<Item = &'a TreeChange> {
+        let of_signer = self.changes_of(change.by).map(|warrant| &**warrant);
+        of_signer.filter(|warrant| change.by != change.unit && warrant.gives_post_a_key(self))
+    }
+
     /// For each post that has found this key stolen, the signatures that it knew of.
     fn kept_of(&self, unit: NodeId, stolen: &Key) -> impl Iterator<Item = (Part, &[[u8; 12]])> {
         self.changes_of(unit).filter_map(move |change| match &change.act {

@@ -2,6 +2,8 @@
 //! change, or has lost its disk since, may not. So a unit sends the signed changes that say so to a child that it does not hear.
 //! No one knows where to dial a device, so a crew saves where it last heard each one that may need this.
 
+use std::collections::BTreeMap;
+
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Role, TreeChange};
 use echelon_link::{Address, RadioId};
@@ -81,10 +83,9 @@ impl Framing<'_> {
 
     /// Its particulars, after the warrants that are needed to check them.
     fn proofs(&self) -> impl Iterator<Item = &TreeChange> {
-        let tree = &self.incident.tree;
-        let has_signed = |&post: &NodeId| post != self.me && self.own_particulars().any(|change| change.by == post);
-        let of_signers = tree.chain_of_command(tree.top()).filter(has_signed).flat_map(|post| tree.changes_of(post));
-        of_signers.map(|change| &**change).filter(|change| change.gives_post_a_key(tree)).chain(self.own_particulars())
+        let warrants = self.own_particulars().flat_map(|change| self.incident.tree.keys_of_signer(change));
+        let warrants = BTreeMap::from_iter(warrants.map(|warrant| (warrant.id(), warrant)));
+        warrants.into_values().chain(self.own_particulars())
     }
 
     /// The changes that give this unit's key and address.

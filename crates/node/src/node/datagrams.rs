@@ -68,6 +68,7 @@ impl Node {
                 [invitation.clone(), invitation].into_iter().for_each(|copy| self.framer().transmit(copy));
             }
             Incoming::Invited(crew) => self.router().follow_invitation(crew),
+            Incoming::Tipped(tip) => self.router().follow_tip(tip),
             Incoming::Hailed(..) | Incoming::Ignored => {}
             Incoming::Refused(refusal, hint) => {
                 *match refusal {

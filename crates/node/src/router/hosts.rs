@@ -13,6 +13,7 @@ use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 
 use super::Routing;
+use super::enquiries::Enquiries;
 use super::former_units::FormerUnits;
 use super::islands;
 use super::search::Search;
@@ -34,6 +35,7 @@ pub struct Hosts {
     /// The latest last.
     beckons: VecDeque<NodeId>,
     pub(super) search: Search,
+    pub(super) enquiries: Enquiries,
     pub(super) former: FormerUnits,
     /// Those that it dials only because they have answered its search.
     sought: Vec<NodeId>,

@@ -1,6 +1,7 @@
 //! The router: which neighbours a node keeps, which are alive, which it sends up through, and what it tells them of that.
 
 mod adverts;
+mod enquiries;
 mod former_units;
 mod hosts;
 mod islands;
@@ -55,6 +56,7 @@ impl Routing<'_> {
         self.review_old_ways();
         self.review_former_units();
         self.review_search();
+        self.review_enquiries();
         self.review_hosts();
     }
 

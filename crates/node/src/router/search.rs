@@ -1,8 +1,5 @@
 //! A radio may be in range of a crew that its card does not name, and that has never heard it. So one whose crews have long
 //! failed to lead to some unit above it hails all the others. A crew answers if it leads further, and only then is it dialled.
-//!
-//! A radio that a post serves from its own process lacks no unit, and no node stands between them that could refuse a thief. So it
-//! keeps asking the other crews whether that post has been shut out.
 
 use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
@@ -27,9 +24,7 @@ const HAILS_PER_GAP: usize = 4;
 /// By one whose strike team is cut off.
 const HAILS_WITHOUT_DIVISION: usize = 16;
 /// By one that reaches a division or `ic`, or has only faint links. While a unit is dead, that is every radio under it.
-const HAILS_AT_LEISURE: usize = 8;
-/// A round of enquiries is spread over at least so many ticks, if there are as many crews.
-const TICKS_IN_A_ROUND: usize = 10;
+pub(super) const HAILS_AT_LEISURE: usize = 8;
 
 #[derive(Default)]
 pub struct Search {
@@ -43,8 +38,6 @@ pub struct Search {
     next: [u32; 2],
     /// The crews that have answered, each with until when it is dialled.
     pub(super) answered: Vec<(NodeId, Time)>,
-    /// The last crew to answer an enquiry, with until when it is asked for its proof.
-    witness: Option<(NodeId, Time)>,
 }
 
 /// Up to `count` of the crews from `next` on, going round once at most.
@@ -56,7 +49,7 @@ pub(super) fn take_turn(crews: &IdSet, next: &mut u32, count: usize) -> Vec<Node
 }
 
 impl Routing<'_> {
-    fn present_root(&self) -> NodeId {
+    pub(super) fn present_root(&self) -> NodeId {
         let is_way =
             |&(&id, peer): &(_, &Peer)| peer.is_alive && (self.is_device || peer.is_upstream) && !self.is_faint(id);
         let roots = self.peers.iter().filter(is_way).filter_map(|(_, peer)| peer.exchange.as_ref()?.root());
@@ -75,7 +68,7 @@ impl Routing<'_> {
         self.is_device && !(self.incident.tree.is_post(reach.root) && reach.gaps.is_empty())
     }
 
-    fn has_root_settled(&self) -> bool {
+    pub(super) fn has_root_settled(&self) -> bool {
         let search = &self.route.hosts.search;
         search.root.is_some() && self.now - search.since >= SEARCH_AFTER.at(self.replica.path_period)
     }
@@ -84,7 +77,7 @@ impl Routing<'_> {
         self.has_root_settled() && self.is_lacking(&self.present_reach())
     }
 
-    fn is_searching(&self) -> bool {
+    pub(super) fn is_searching(&self) -> bool {
         !self.is_child_on_net()
             && (self.seeks_unit_above() || self.former_units_missed().next().is_some())
             && !self.replica.amendments.shut_out().contains(self.me.0)
@@ -100,9 +93,6 @@ impl Routing<'_> {
         if begins {
             search.since = now;
         }
-        if let Some(post) = self.unwitnessed_post() {
-            return self.enquire_after(post);
-        }
         let is_searching = self.is_searching();
         self.route.hosts.search.answered.retain(|&(_, until)| is_searching && now < until);
         let former: Vec<NodeId> = self.former_units_missed().collect();
@@ -115,26 +105,6 @@ impl Routing<'_> {
             false => Vec::new(),
         };
         self.endpoint.hail(now, &crews, reach);
-    }
-
-    /// The post in whose process this device's way up begins. A search finds witnesses by itself.
-    fn unwitnessed_post(&self) -> Option<NodeId> {
-        let tree = Some(&self.incident.tree).filter(|_| self.is_device)?;
-        let post = self.peers.live_upstreams().map(|(crew, _)| tree.host_of(crew)).find(|&host| tree.is_post(host));
-        post.filter(|_| !self.is_searching())
-    }
-
-    /// An invitation may be forged, so the round goes on at every other tick.
-    fn enquire_after(&mut self, post: NodeId) {
-        let (tree, search, now) = (&self.incident.tree, &mut self.route.hosts.search, self.now);
-        search.answered.clear();
-        if let Some((crew, _)) = search.witness.filter(|&(_, until)| now < until && now / SECOND % 2 == 0) {
-            return self.endpoint.enquire(now, &[crew], post, true);
-        }
-        let hosted: IdSet = tree.hosted_by(post).iter().map(|unit| unit.0).collect();
-        let others = tree.units_of_tier(tree.top(), Tier::Crew).minus(tree.retired()).minus(&hosted);
-        let count = (others.len() as usize).div_ceil(TICKS_IN_A_ROUND).min(HAILS_AT_LEISURE);
-        self.endpoint.enquire(now, &take_turn(&others, &mut search.next[1], count), post, false);
     }
 
     /// Its own division gets three in four, if it has so many crews.
@@ -182,9 +152,6 @@ impl Routing<'_> {
     }
 
     pub fn follow_invitation(&mut self, crew: NodeId) {
-        if self.incident.tree.is_crew(crew) && self.unwitnessed_post().is_some() {
-            self.route.hosts.search.witness = Some((crew, self.now + DIALLED_FOR.at(self.replica.path_period)));
-        }
         let is_wanted = self.is_searching() && self.incident.tree.is_crew(crew) && !self.peers.contains_key(&crew);
         let answered = &mut self.route.hosts.search.answered;
         if is_wanted && answered.len() < AT_ONCE {
