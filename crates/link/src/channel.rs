@@ -33,6 +33,11 @@ const YIELD: f64 = 0.65;
 /// put frames out of order, leaves a gap between them of half its jitter, up to the time that a short one takes on a radio.
 const SPACING_MAX: Time = 25 * MILLISECOND;
 
+/// Copies go back to back on a radio. On a link that is faster than this, they would gain nothing and fill it at any rate.
+const SELF_PACED_KBPS_MAX: f64 = 256.0;
+/// There they keep as far apart as an order's frames are at that rate.
+const COPY_GAP: Time = 5 * MILLISECOND;
+
 /// A frame that the radio has been given. Air times are at the configured rate.
 #[derive(Clone, Copy, Default)]
 pub struct Departure {
@@ -131,6 +136,11 @@ impl Channel {
         let paced_at = if is_blind { self.trickle_at } else { Time::MIN };
         let careful_at = self.drained_at.min(self.sounding_at).max(paced_at);
         self.radio_free_at.max(self.shared_free_at.min(self.turn_at)).max(careful_at)
+    }
+
+    /// The least time from a frame to the next copy of what it carried.
+    pub fn copy_gap(&self) -> Time {
+        if self.settings.kbps > SELF_PACED_KBPS_MAX { COPY_GAP } else { 0 }
     }
 
     /// With no care for a queue or for the others.

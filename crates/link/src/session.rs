@@ -39,6 +39,8 @@ pub struct Grant {
     pub urgent_free_at: Time,
     /// For a frame that carries nothing but its acknowledgment.
     pub ack_free_at: Time,
+    /// The least time from a frame to the next copy of what it carried.
+    pub copy_gap: Time,
     /// The longest payload that is sure to fit one packet.
     pub room_bytes: usize,
 }
@@ -121,6 +123,7 @@ impl<T> Session<T> {
             free_at: channel.free_at(&self.estimate, self.outgoing.unconfirmed()).max(urgent_free_at),
             urgent_free_at,
             ack_free_at: channel.ack_free_at(&self.estimate),
+            copy_gap: channel.copy_gap(),
             room_bytes: channel.payload_bytes_max() - OVERHEAD_BYTES_MAX,
         }
     }

@@ -186,6 +186,8 @@ impl Turn {
         let repeats = exchange.repeats(now, spacing, is_lossy, &fresh);
         let repeats =
             if trip >= LONG_TRIP && !is_lossy { exchange.hurry(now, spacing, &fresh, repeats) } else { repeats };
+        let not_before = exchange.scheduler.sent_at.map(|at| at + grant.copy_gap);
+        let repeats: ByClass<_> = std::array::from_fn(|class| repeats[class].map(|at| at.max(not_before[class])));
         let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
         let (probe_at, unconfirmed_at) = exchange.probe_times(role, session, is_silent.then_some(&agenda), is_lossy);
         if is_silent {

@@ -67,6 +67,20 @@ fn the_rosters_rate_holds_until_the_upper_end_is_slower() {
 }
 
 #[test]
+fn an_orders_copies_do_not_fill_a_fast_link() {
+    let [slower, faster] = [256.0, 1e5].map(|kbps| {
+        let uplink_kbps = [(Tier::Division, kbps)].into();
+        let mut cluster = ready_with("1x1x1x1", Settings { uplink_kbps, ..Settings::default() });
+        cluster.change_uplink("d1", LinkOverride { delay_ms: Some(300.0), ..LinkOverride::default() });
+        cluster.run_for(MINUTE);
+        let [_, before] = cluster.air_bytes("d1");
+        (0..5).for_each(|_| cluster.expect_service(DEVICE));
+        cluster.air_bytes("d1")[1] - before
+    });
+    assert!(faster < 2 * slower, "{slower} bytes, and then {faster}");
+}
+
+#[test]
 fn a_rate_that_can_not_hold_is_refused_and_changes_nothing() {
     let net = Some(NetSettings { tiers: vec![Tier::Strike, Tier::Crew], ..NetSettings::default() });
     let (tree, settings) = (Tree::from_shape("1x1x1x1".parse().unwrap()), Settings { net, ..Settings::default() });
