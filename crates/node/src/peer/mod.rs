@@ -10,6 +10,7 @@ mod key;
 mod nets;
 mod outbox;
 mod pieces;
+mod unplaced;
 
 pub use cue::Cue;
 pub use key::{Class, Key, Part};
@@ -61,6 +62,7 @@ pub struct Peer {
     /// The last two of its starts that we have heard, the latest first.
     pub starts: [Option<Incarnation>; 2],
     pub exchange: Option<Box<Exchange>>,
+    pub placing: unplaced::Placing,
 }
 
 /// All that lasts as long as one session.

@@ -92,10 +92,11 @@ impl Routing<'_> {
             }
         }
         let (was_attached, is_upstream) = (peer.is_attached(), peer.is_upstream);
-        let Some(exchange) = &mut peer.exchange else { return };
-        if exchange.theirs.as_ref().is_some_and(|(known, _)| *known >= version) {
+        if peer.exchange.as_ref().and_then(|with| with.theirs.as_ref()).is_some_and(|(known, _)| *known >= version) {
             return;
         }
+        peer.expect_word_of_crew(self.now, id, self.me, self.replica);
+        let Some(exchange) = &mut peer.exchange else { return };
         let tree = &self.incident.tree;
         let (is_attached, before) = (advert.attachment.is_some(), exchange.interest.clone());
         let unit = advert.crew.filter(|_| tree.is_device(id)).unwrap_or_else(|| self.replica.unit_of(id));

@@ -114,6 +114,7 @@ impl Routing<'_> {
         let mut exchange = Exchange { interest, ..Exchange::default() };
         exchange.resync.note(self.now, Cue::NewRole);
         let peer = self.peers.entry(id).or_default();
+        peer.expect_word_of_crew(self.now, id, self.me, self.replica);
         let last = peer.exchange.take();
         last.iter().filter(|_| peer.is_upstream).for_each(|last| exchange.outbox.inherit(&last.outbox));
         peer.exchange = Some(Box::new(exchange));

@@ -59,6 +59,9 @@ impl Replicating<'_> {
         }
         // The old crews' divisions must hear that the device has left, and its home division where it is.
         let left = visits.iter().map(|visit| visit.crew);
+        if let Some(peer) = self.peers.get_mut(&device).filter(|_| is_later) {
+            peer.note_crews_left(left.clone().chain([from]));
+        }
         let heir = self.replica.amendments.current_radio(device);
         let about: Vec<NodeId> = left.chain([self.replica.crew_of(device), from, device, heir]).collect();
         self.spread_card(device, &about, source);

@@ -33,7 +33,8 @@ impl Replicating<'_> {
         // Were each post to pass the other's back, neither's could rise.
         let other_post = self.incident.tree.other_post(me);
         let counts = |id| Some(id) != other_post && self.peers.get(&id).is_some_and(|peer| peer.is_alive);
-        let ours = self.replica.watermarks.reached(me, now, counts);
+        let mut ours = self.replica.watermarks.reached(me, now, counts);
+        ours.at = ours.at.min(self.unplaced_since().unwrap_or(now));
         let level_deputy = other_post.filter(|post| self.peers.get(post).is_some_and(|peer| peer.has_given_all()));
         self.each_onward(None, |_, peer, way, exchange| {
             // Earlier starts that go from the disk are news as much as readings are.

@@ -50,6 +50,8 @@ pub struct Replicator {
     /// When each loosely dated command stops waiting for a closer date.
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
     pub(super) possible_targets: PossibleTargets,
+    /// On a crew, its own receipts that wait for a newcomer's card, by command and rung. Each is with since when.
+    pub(super) held_answers: BTreeMap<(CommandId, u8), Time>,
     /// The last command that this start has issued.
     pub(super) last_issued: Option<CommandId>,
     /// The commands of its own that its disk held at the start.
@@ -87,6 +89,7 @@ impl Replicator {
             outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
             possible_targets: PossibleTargets::default(),
+            held_answers: BTreeMap::new(),
             last_issued: None,
             issued_on_disk: replica.own_commands().map(|(&id, _)| id).collect(),
             recent,
@@ -180,6 +183,7 @@ impl Replicating<'_> {
         self.review_early_cards();
         self.confirm_tree_changes();
         self.review_possible_targets();
+        self.release_held_answers();
         self.review_unconfirmed();
         self.review_criticals();
         self.review_maydays();
@@ -240,6 +244,7 @@ impl Replicating<'_> {
             }
             Change::Readiness | Change::Link => self.ask_about_hearsay(),
             Change::Compared(Section::History, id) => self.survey_stray_criticals(id),
+            Change::Card => self.release_held_answers(),
             Change::Heard => self.list_heard_targets(),
             Change::Ready => {
                 self.recall_uncounted_criticals();

@@ -2,9 +2,9 @@
 //! target adds its own id to the receipts, and the roll call is partial until all have. It does so again for a cancellation.
 //!
 //! That id stands for the cards that the crew held. No link lets it overtake them (`frames/behind_cards.rs`), and it takes
-//! no spare link, as they take none.
+//! no spare link, as they take none. The crew first waits for the cards of the radios that it has heard (`peer/unplaced.rs`).
 
-use echelon_crdt::{CommandId, IdSet, Receipts};
+use echelon_crdt::{CommandId, IdSet, Receipts, Time};
 
 use super::Replicating;
 
@@ -18,8 +18,30 @@ impl Replicating<'_> {
     pub(super) fn answer_as_crew(&mut self, id: CommandId) {
         let Some(entry) = self.replica.commands().get(&id).filter(|_| self.may_answer_as_crew()) else { return };
         let is_named = self.replica.units_named_by(entry).any(|unit| self.incident.tree.contains(unit, self.me));
-        if is_named && !entry.is_reassignment() {
-            self.merge_receipts(id, Receipts::crews_rung(entry), &IdSet::of(self.me.0), None);
+        let rung = Receipts::crews_rung(entry);
+        if !is_named || entry.is_reassignment() || self.replica.has_receipt(id, rung, self.me) {
+            return;
+        }
+        match self.unplaced_since() {
+            Some(_) => _ = self.state.held_answers.entry((id, rung)).or_insert(self.now),
+            None => self.merge_receipts(id, rung, &IdSet::of(self.me.0), None),
+        }
+    }
+
+    pub(super) fn unplaced_since(&self) -> Option<Time> {
+        self.peers.unplaced_since(self.now, self.me, self.replica, self.endpoint)
+    }
+
+    /// At every tick, and when a card comes. Movers may never stop coming, so no answer waits for one that came after its command.
+    pub(super) fn release_held_answers(&mut self) {
+        if self.state.held_answers.is_empty() {
+            return;
+        }
+        let placed_until = self.unplaced_since().unwrap_or(Time::MAX);
+        for ((id, rung), _) in Vec::from_iter(self.state.held_answers.extract_if(.., |_, at| *at < placed_until)) {
+            if self.replica.commands().contains_key(&id) {
+                self.merge_receipts(id, rung, &IdSet::of(self.me.0), None);
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! How far a reply sees: what this node does not hold, and whom it can't hear now.
 
 use echelon_api::{Doubt, Partial};
-use echelon_crdt::{CommandId, Entry, IdSet, Receipts, fingerprint};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
 use super::{Sources, View};
@@ -170,6 +170,10 @@ impl View<'_> {
         Partial { whole_on: host.map(|host| self.name(host)), out_of_reach, behind, absent: absent.len() }.if_any()
     }
 
+    fn unplaced_since(&self) -> Option<Time> {
+        self.peers.unplaced_since(self.now, self.me, self.replica, self.endpoint)
+    }
+
     /// The crews of `target` that seem to be in reach, but have not answered a command, or its cancellation. A unit stands
     /// for its crews if that is true of them all.
     fn yet_to_answer(&self, id: CommandId, entry: &Entry, target: NodeId) -> Vec<NodeId> {
@@ -179,12 +183,14 @@ impl View<'_> {
         if let Some(answered) = receipts.as_deref().and_then(|all| all.rung(Receipts::crews_rung(entry))) {
             awaited = awaited.minus(answered);
         }
-        awaited.remove(self.me.0);
+        if self.unplaced_since().is_none() {
+            awaited.remove(self.me.0);
+        }
         let (mut named, mut next) = (Vec::new(), vec![target]);
         while let Some(unit) = next.pop() {
             match crews(unit) {
                 all if !all.meets(&awaited) => {}
-                all if unit != self.me && all.minus(&awaited).is_empty() => named.push(unit),
+                all if (unit != self.me || tree.is_crew(unit)) && all.minus(&awaited).is_empty() => named.push(unit),
                 _ => next.extend(tree.children(unit)),
             }
         }
@@ -196,10 +202,11 @@ impl View<'_> {
     /// Each crew's answer is later than the issue, and each watermark follows the cards of its time.
     pub(super) fn targets_age_ms(&self, id: CommandId, entry: &Entry) -> Option<u64> {
         let tree = &self.incident.tree;
-        if entry.is_reassignment()
-            || self.replica.units_named_by(entry).all(|unit| unit == self.me && tree.is_crew(unit))
-        {
+        if entry.is_reassignment() || self.replica.units_named_by(entry).next().is_none() {
             return Some(0);
+        }
+        if self.replica.units_named_by(entry).all(|unit| unit == self.me && tree.is_crew(unit)) {
+            return self.unplaced_since().map_or(Some(0), |since| self.age_ms(Some(since)));
         }
         let crews = IdSet::union(self.replica.units_named_by(entry).map(|unit| tree.units_of_tier(unit, Tier::Crew)));
         let watermark = self.replica.watermarks.of_all(crews.intersection(self.replica.reach()));

@@ -1,6 +1,7 @@
 //! No target vanishes from a roll call, and none is added that was not one.
 
 mod new_orders;
+mod newcomers;
 mod released;
 mod sight;
 mod visitors;

@@ -1,0 +1,64 @@
+//! A crew can hear a radio well before it has that radio's card.
+
+use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND};
+
+use crate::support::*;
+
+const NEWCOMER: &str = "d1-s2-c1-u1";
+
+/// The newcomer falls silent as soon as its new crew shows their link as up. Returns when that was, unless its card had come.
+fn hear_without_a_card(cluster: &mut Cluster) -> Option<Micros> {
+    let ridge = cluster.cut(NEWCOMER);
+    cluster.walk(NEWCOMER, CREW);
+    cluster.at(NEWCOMER).call(place(CREW)).unwrap();
+    cluster.mend(ridge);
+    while !cluster.at(CREW).status().links.iter().any(|link| link.peer == NEWCOMER && link.up) {
+        cluster.run_for(MILLISECOND);
+    }
+    let heard_by = cluster.now();
+    cluster.pause(NEWCOMER);
+    cluster.run_for(SECOND / 2);
+    (cluster.at(CREW).summary(CREW).devices == 1).then_some(heard_by)
+}
+
+#[test]
+fn no_whole_roll_call_lacks_a_newcomer_whose_link_was_up_by_its_date() {
+    let mut judged = 0;
+    for seed in 1..=12 {
+        let mut cluster = Cluster::ready("1x2x1x1", seed);
+        let earlier = cluster.at("ic").evacuate(CREW);
+        cluster.run_for(MINUTE);
+        let Some(heard_by) = hear_without_a_card(&mut cluster) else { continue };
+        judged += 1;
+        let ids = [earlier, cluster.at("ic").evacuate(CREW), cluster.at(CREW).evacuate(CREW)];
+        cluster.expect_delivery(DEVICE, &ids[1]);
+        cluster.expect("ic has the crew's order", |cluster| cluster.at("ic").standing().contains(&ids[2]));
+        let reads = || ids.iter().flat_map(|id| ["ic", STRIKE, CREW].map(|node| (node, id)));
+        while cluster.now() < heard_by + 15 * SECOND {
+            for (node, id) in reads() {
+                let (asked_at, roll) = (cluster.now(), cluster.at(node).roll_call(id));
+                let is_dated_before = roll.targets_age_ms.is_some_and(|age| asked_at - age * MILLISECOND < heard_by);
+                assert!(roll.partial.is_some() || is_dated_before, "bug 1700, seed {seed}, on {node}: {roll:?}");
+            }
+            cluster.run_for(SECOND / 5);
+        }
+        cluster.resume(NEWCOMER);
+        for (node, id) in reads() {
+            cluster.expect("both have confirmed", |cluster| {
+                let roll = cluster.at(node).roll_call(id);
+                roll.partial.is_none() && roll.applied == 2
+            });
+        }
+    }
+    assert!(judged > 0);
+}
+
+#[test]
+fn a_radio_that_passes_a_crew_and_is_gone_leaves_no_roll_call_partial() {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("1x2x1x1", seed);
+        hear_without_a_card(&mut cluster);
+        let id = cluster.at("ic").evacuate(CREW);
+        cluster.expect("it is whole", |cluster| cluster.at("ic").roll_call(&id).partial.is_none());
+    }
+}
