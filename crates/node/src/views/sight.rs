@@ -26,27 +26,49 @@ impl View<'_> {
         self.is_out_of_reach(unit) && self.incident.tree.other_post(unit).is_none_or(|post| self.is_out_of_reach(post))
     }
 
+    /// Only a crew can take in a radio. But a unit that has ever had one may have given orders.
+    fn may_be_manned(&self, unit: NodeId) -> bool {
+        let tree = &self.incident.tree;
+        let is_open = |crew: u32| self.replica.is_in_picture(NodeId(crew)) || tree.leaving().contains(crew);
+        let is_former_parent =
+            |unit| tree.changes().iter().any(|held| held.change.parents().skip(1).any(|it| it == unit));
+        tree.units_of_tier(unit, Tier::Crew).iter().any(is_open)
+            || !tree.is_retired(unit)
+                && (!tree.began_empty(unit) || tree.units_in(unit).iter().map(NodeId).any(is_former_parent))
+    }
+
+    fn has_gone_home(&self, unit: NodeId) -> bool {
+        let tree = &self.incident.tree;
+        tree.is_retired(unit) && !tree.leaving().contains(unit.0) && !self.may_be_manned(unit)
+    }
+
+    /// The units in which a command would bind a newcomer. Of one that has been moved away from its issuer, or from the rest of
+    /// its list, that leaves the crews that have yet to save the move. No other crew there is sent the command.
+    fn open_targets(&self, id: CommandId, entry: &Entry) -> Vec<NodeId> {
+        let (tree, issuer, target) = (&self.incident.tree, id.issuer(), entry.header.target);
+        let is_under_another =
+            |unit| entry.list().is_some_and(|all| tree.lineage(unit).skip(1).any(|it| all.contains(it.0)));
+        let is_open = |&unit: &NodeId| !entry.is_reassignment() && !is_under_another(unit) && !self.has_gone_home(unit);
+        let is_bound = |&crew: &NodeId| tree.may_contain(target, crew) && tree.may_contain_by(issuer, target, crew);
+        let parts = |unit| match tree.may_command(issuer, target) && tree.contains(target, unit) {
+            true => vec![unit],
+            false => tree.units_of_tier(unit, Tier::Crew).iter().map(NodeId).filter(is_bound).collect(),
+        };
+        self.replica.units_named_by(entry).filter(is_open).flat_map(parts).collect()
+    }
+
     /// The nearest units within `unit` to which there is no path.
     fn lost_within(&self, unit: NodeId) -> Vec<NodeId> {
         let tree = &self.incident.tree;
         let is_nearest = |&other: &NodeId| {
             other != unit && other != self.me && tree.parent(other).is_some_and(|parent| !self.is_cut_off(parent))
         };
-        // Only a crew can take in a radio. But a unit that has ever had one may have given orders.
-        let is_open = |crew: u32| self.replica.is_in_picture(NodeId(crew)) || tree.leaving().contains(crew);
-        let is_former_parent =
-            |unit| tree.changes().iter().any(|held| held.change.parents().skip(1).any(|it| it == unit));
-        let may_be_manned = |&other: &NodeId| {
-            tree.units_of_tier(other, Tier::Crew).iter().any(is_open)
-                || !tree.is_retired(other)
-                    && (!tree.began_empty(other) || tree.units_in(other).iter().map(NodeId).any(is_former_parent))
-        };
         tree.units_in(unit)
             .minus(self.replica.reach())
             .iter()
             .map(NodeId)
             .filter(is_nearest)
-            .filter(may_be_manned)
+            .filter(|&other| self.may_be_manned(other))
             .collect()
     }
 
@@ -112,7 +134,7 @@ impl View<'_> {
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         Partial {
-            whole_on: (!is_held).then(|| self.name(unit)),
+            whole_on: if is_held { self.larger_host(unit) } else { Some(self.name(unit)) },
             out_of_reach,
             behind: self.behind(&issuers, &self.progress.caught_up.minus(&self.doubted_units())),
             absent: 0,
@@ -164,10 +186,14 @@ impl View<'_> {
                 behind.push(self.name(unit));
             }
         }
-        // The reply has the name of a hosted scope's host.
-        let crews = |unit| self.incident.tree.units_of_tier(unit, Tier::Crew);
-        let host = Some(self.incident.tree.host_of(scope)).filter(|&host| host != scope && crews(host) != crews(scope));
-        Partial { whole_on: host.map(|host| self.name(host)), out_of_reach, behind, absent: absent.len() }.if_any()
+        Partial { whole_on: self.larger_host(scope), out_of_reach, behind, absent: absent.len() }.if_any()
+    }
+
+    /// A hosted unit goes by the name of its host, so its lists are only a part of that one's.
+    fn larger_host(&self, unit: NodeId) -> Option<String> {
+        let tree = &self.incident.tree;
+        let (host, crews) = (tree.host_of(unit), |unit| tree.units_of_tier(unit, Tier::Crew));
+        (host != unit && crews(host) != crews(unit)).then(|| self.name(host))
     }
 
     fn unplaced_since(&self) -> Option<Time> {
@@ -201,14 +227,14 @@ impl View<'_> {
     /// A roll call that is neither stale nor partial names everyone whom a crew of the target had heard join by this long ago.
     /// Each crew's answer is later than the issue, and each watermark follows the cards of its time.
     pub(super) fn targets_age_ms(&self, id: CommandId, entry: &Entry) -> Option<u64> {
-        let tree = &self.incident.tree;
-        if entry.is_reassignment() || self.replica.units_named_by(entry).next().is_none() {
+        let (tree, units) = (&self.incident.tree, self.open_targets(id, entry));
+        if units.is_empty() {
             return Some(0);
         }
-        if self.replica.units_named_by(entry).all(|unit| unit == self.me && tree.is_crew(unit)) {
+        if units == [self.me] && tree.is_crew(self.me) {
             return self.unplaced_since().map_or(Some(0), |since| self.age_ms(Some(since)));
         }
-        let crews = IdSet::union(self.replica.units_named_by(entry).map(|unit| tree.units_of_tier(unit, Tier::Crew)));
+        let crews = IdSet::union(units.into_iter().map(|unit| tree.units_of_tier(unit, Tier::Crew)));
         let watermark = self.replica.watermarks.of_all(crews.intersection(self.replica.reach()));
         self.age_ms(watermark.max(id.earliest(self.replica.commands(), self.now)))
     }
@@ -231,12 +257,9 @@ impl View<'_> {
             !(tree.is_top(target) && tree.is_post(self.me)) || entry.is_reassignment() || entry.list().is_some();
         if needs_issuer && (tree.is_unit(target) || tree.contains(self.me, issuer)) {
             sources.insert(issuer.0);
-            lost.extend(self.is_out_of_reach(issuer).then_some(issuer));
+            lost.extend((self.is_out_of_reach(issuer) && !self.has_gone_home(issuer)).then_some(issuer));
         }
-        let is_under_another =
-            |unit| entry.list().is_some_and(|all| tree.lineage(unit).skip(1).any(|it| all.contains(it.0)));
-        let units = self.replica.units_named_by(entry);
-        for unit in units.filter(|&unit| !entry.is_reassignment() && !is_under_another(unit)) {
+        for unit in self.open_targets(id, entry) {
             sources.insert_all(&tree.units_in(unit));
             lost.extend((unit != issuer && self.is_cut_off(unit)).then_some(unit));
             lost.extend(self.hiding_radios_within(unit));

@@ -3,6 +3,7 @@
 mod new_orders;
 mod newcomers;
 mod released;
+mod reshaped;
 mod sight;
 mod visitors;
 
