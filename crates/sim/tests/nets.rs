@@ -104,3 +104,21 @@ fn devices_of_four_crews_on_one_slow_channel_show_as_present() {
         play(&format!("key_up_ms = {key_up_ms}"), &[shared]);
     }
 }
+
+#[test]
+fn a_full_crew_that_returns_to_thirty_evacuations_has_them_all_in_time() {
+    let text = r#"
+        shape = "1x1x2x10"
+        duration_s = 330
+        net = { tiers = ["crew", "strike"] }
+        load = { moves_per_h = 0 }
+        step = [
+            { at_s = 5, do = "cut", nodes = "d1-s1-c1", for_s = 240 },
+            { at_s = 10, every_s = 8, times = 38, do = "command", nodes = "ic" },
+        ]
+    "#;
+    for seed in 1..=4 {
+        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+        assert!(report.ok, "seed {seed}:\n{report}");
+    }
+}

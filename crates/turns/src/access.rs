@@ -101,6 +101,8 @@ pub struct Access {
     turn: Option<(Time, Option<Size>, NodeId)>,
     next_door: Option<Time>,
     turn_had_at: Time,
+    /// Whether that was such a turn as absent stations get. If the caller missed it, the next is far off.
+    seems_absent: bool,
     sent_until: Time,
     wish: Size,
     backlog_bytes: usize,
@@ -158,6 +160,7 @@ impl Access {
             turn: None,
             next_door: None,
             turn_had_at: now,
+            seems_absent: false,
             sent_until: now,
             // A head asks for no turn, so its wish tells its starts apart.
             wish: if role == Role::Head { Size(random.random_range(0..=Size::MAX.0)) } else { Size::FRAME },

@@ -13,7 +13,7 @@ const STATIONS_MAX: usize = 512;
 /// At 30% loss, a station that is there misses so many turns in a row once in 10,000 times.
 const ABSENT_AFTER_MISSES: u8 = 9;
 /// An absent station is tried this often. One that hears calls again knocks sooner.
-const ABSENT_PERIOD: Time = 8 * SECOND;
+pub(crate) const ABSENT_PERIOD: Time = 8 * SECOND;
 const FORGOTTEN_AFTER_MISSES: u8 = 14;
 /// The turns of one round take no longer than this, so that a door is never far off.
 const TURNS_FOR: Time = 750 * MILLISECOND;
@@ -22,7 +22,7 @@ const TURNS_FOR: Time = 750 * MILLISECOND;
 const ROUTINE_TURN_BYTES: usize = 90;
 const ROUTINE_SPACING: Time = 4;
 /// A frame with an acknowledgment, and one with receipts too.
-const ACKNOWLEDGMENT_BYTES: usize = 29;
+pub(crate) const ACKNOWLEDGMENT_BYTES: usize = 29;
 pub(crate) const RECEIPT_BYTES: usize = 40;
 /// What a turn takes in the frame that calls it, with the caller's acknowledgment.
 const CALLING_BYTES: usize = 21;

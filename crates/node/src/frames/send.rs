@@ -104,7 +104,11 @@ impl Framing<'_> {
                     Sent::Readings(devices) => {
                         devices.into_iter().for_each(|device| exchange.telemetry.settle(self.now, device, delivered));
                     }
-                    Sent::Presence(at, report) => exchange.presence.settle(self.now, at, &report, delivered),
+                    Sent::Presence(at, report) => {
+                        exchange.presence.settle(self.now, at, &report, delivered);
+                        // On a net they are so far apart that a few losses in a row would make everyone seem absent.
+                        exchange.on_net.iter_mut().filter(|_| !delivered).for_each(|it| it.presence_at = self.now);
+                    }
                     Sent::Backfill(..) if delivered => {}
                     Sent::Backfill(track, numbers) => exchange.telemetry.give_back(track, numbers),
                 }

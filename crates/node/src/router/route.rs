@@ -31,6 +31,11 @@ const DETOUR_AFTER_START: Timer = Timer::new(10 * SECOND, 6);
 /// In a new team any crew may answer first. Turning to it would make our own drop the orders that it has queued.
 const DETOUR_AFTER_ARRIVAL: Timer = Timer::new(2 * SECOND, 3);
 
+/// On a net, a live parent hears its standby too, and will soon lead as far. A child that turned meanwhile would be sent its whole
+/// backlog twice on one channel.
+const DETOUR_BESIDE_PARENT_AFTER: Timer = Timer::new(0, 10);
+const DETOUR_BESIDE_PARENT_MAX: Time = 20 * SECOND;
+
 /// A new upstream costs a comparison, so a unit leaves a detour that works only for one that saves more hops than this.
 const HOPS_TO_SAVE: usize = 3;
 
@@ -232,6 +237,10 @@ impl Routing<'_> {
                 (true, true) => DETOUR_AFTER_ARRIVAL.at(period),
                 // A device relays for no one, so a wrong turn costs it little.
                 (true, false) => 0,
+            };
+            let wait = match direct.is_some_and(|direct| !direct.is_poor) {
+                true => wait.max(DETOUR_BESIDE_PARENT_AFTER.at(period).min(DETOUR_BESIDE_PARENT_MAX)),
+                false => wait,
             };
             if self.now >= (since + wait).max(self.started_at + DETOUR_AFTER_START.at(period)) { best } else { kept }
         } else {

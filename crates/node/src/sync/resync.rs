@@ -125,6 +125,7 @@ impl Replicating<'_> {
                 || has_word_waiting
                 || exchange.is_on_busy_net()
                 || estimate.is_some_and(|estimate| estimate.is_lossy()),
+            is_crowded: exchange.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded),
             has_word_waiting,
             is_gathering,
             reaches_post,

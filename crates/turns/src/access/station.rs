@@ -5,6 +5,7 @@ use rand::Rng;
 
 use super::{Access, Grant, Need, PERIOD_STEP, Slot};
 use crate::frame::{Call, Frame};
+use crate::roll::{ABSENT_PERIOD, ACKNOWLEDGMENT_BYTES};
 use crate::timing::Size;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
@@ -71,6 +72,7 @@ impl Access {
     pub(super) fn wants_door(&self, at: Time) -> bool {
         let waited = at - self.turn_had_at;
         match self.need {
+            _ if self.seems_absent => true,
             Need::Urgent | Need::Order => self.asked < Need::Urgent || waited > self.period,
             Need::Soon if self.asked < Need::Soon => {
                 (self.doors >= MANY_DOORS && !self.is_crowded) || waited > 2 * self.period
@@ -116,6 +118,8 @@ impl Access {
         let next_door = self.next_door.take().filter(|_| slot == Slot::Knock && self.knocks == 1);
         self.turn = next_door.filter(|&at| at > now).map(|at| (at, None, caller));
         if slot != Slot::Knock {
+            let shortest = self.timing.turn(self.timing.size_for(ACKNOWLEDGMENT_BYTES, false));
+            self.seems_absent = length <= shortest && now - self.turn_had_at >= ABSENT_PERIOD.max(2 * self.period);
             (self.turn_had_at, self.knocks, self.asked) = (now, 0, frame.need);
         }
         let (count, copies) = (load.first_frames(), 1 + usize::from(load.fits_twice()));

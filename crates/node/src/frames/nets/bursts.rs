@@ -9,7 +9,7 @@ use super::broadcasts::Scope;
 use super::letters::Takes;
 use crate::frames::Framing;
 use crate::frames::compose::evacuating_issuers;
-use crate::peer::Class;
+use crate::peer::{Class, Exchange};
 
 /// The copies of a fresh order that is for one station, in its first burst and in later ones.
 const FIRST_COPIES: usize = 4;
@@ -65,9 +65,10 @@ impl Framing<'_> {
     fn give_up_on_stations(&mut self, sending: &Sending) {
         for &id in &sending.peers {
             // An order has so many copies that one unheard turn more likely means that the answer was lost.
-            let has_orders =
-                self.peers[&id].exchange.as_ref().is_some_and(|with| with.outbox.has_any(Class::Orders, |_| true));
-            let is_silent = has_orders && matches!(sending.net.access.misses(id), Some(2 | 4 | 7));
+            // A backlog is too long to send again on a guess.
+            let has_few = |with: &Exchange| with.outbox.has_any(Class::Orders, |_| true) && !with.has_many_orders();
+            let is_silent = self.peers[&id].exchange.as_deref().is_some_and(has_few)
+                && matches!(sending.net.access.misses(id), Some(2 | 4 | 7));
             if is_silent || sending.net.access.has_answered(id) {
                 self.give_up(id);
             }

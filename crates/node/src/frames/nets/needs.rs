@@ -41,10 +41,19 @@ impl Exchange {
     }
 
     /// Cutting in and calling the roll take several times an order's own air. Only an evacuation is worth that in a backlog, or
-    /// on a crowded net.
+    /// on a crowded net, and not even that while it must wait for many of its issuer's earlier orders.
     pub(super) fn is_worth_haste(&self, replica: &Replica, net: &Net) -> bool {
-        !(net.access.is_crowded() || self.outbox.waiting(Class::Orders).nth(HASTY_ORDERS_MAX).is_some())
-            || !evacuating_issuers(replica, &self.outbox).is_empty()
+        let is_next = |issuer| {
+            let is_its = |key: &Key| matches!(key, Key::Command(id, _) if id.issuer() == issuer);
+            self.outbox.queued(Class::Orders).filter(is_its).nth(HASTY_ORDERS_MAX).is_none()
+        };
+        !(net.access.is_crowded() || self.has_many_orders())
+            || evacuating_issuers(replica, &self.outbox).into_iter().any(is_next)
+    }
+
+    /// Whether it has yet to acknowledge a backlog of them.
+    pub(super) fn has_many_orders(&self) -> bool {
+        self.outbox.queued(Class::Orders).nth(HASTY_ORDERS_MAX).is_some()
     }
 
     /// Whether the peer has the last such order, and all on its side who are likely to confirm it have done so.
@@ -92,7 +101,10 @@ impl Framing<'_> {
     pub(super) fn is_held_in_reserve(&self, net: &Net, id: NodeId) -> bool {
         let is_called =
             net.access.misses(id).is_some() && self.incident.tree.tier(id) > self.incident.tree.tier(self.me);
-        self.peers[&id].is_spare() && !is_called && !(net.role == Role::Child && id == net.access.caller())
+        let peer = &self.peers[&id];
+        let is_served = net.role == Role::Child && !(net.access.is_lost() || net.access.is_head_silent());
+        let is_only_watched = is_served && id != net.access.net() && !(peer.is_upstream || peer.is_attached());
+        (peer.is_spare() || is_only_watched) && !is_called && !(net.role == Role::Child && id == net.access.caller())
     }
 
     pub(super) fn need_of_peer(&self, net: &Net, id: NodeId, unacknowledged: bool) -> Need {

@@ -16,6 +16,8 @@ const LETTER_BYTES: usize = 20;
 const HELLO_BYTES: usize = 170;
 const CARD_BYTES: usize = 16;
 const EVENT_BYTES: usize = 50;
+/// With the letter's length.
+const ADDRESS_BYTES: usize = 4;
 /// More than the longest turn takes.
 const BACKLOG_BYTES_MAX: usize = 1_500;
 
@@ -51,9 +53,10 @@ impl Framing<'_> {
         let has_room = sending.grant.load.room(Some(caller)) >= 2 * LETTER_BYTES + sending.net.usual_bytes;
         let starved: Vec<NodeId> = peers.iter().filter(|_| is_whole && has_room).filter(is_starved).copied().collect();
         starved.into_iter().for_each(|id| _ = self.add_due_letter(sending, id));
-        if is_to_caller {
-            self.add_letter(sending, caller, Takes::All, !has_gone);
-        }
+        let has_spoken =
+            (is_to_caller && self.add_letter(sending, caller, Takes::All, !has_gone)) || !sending.grant.load.is_empty();
+        // Even a bare acknowledgment can outgrow the shortest turn.
+        let is_gagged = is_to_caller && !has_spoken && self.role(caller).is_some();
         for &id in &peers {
             while self.add_due_letter(sending, id) {}
         }
@@ -62,14 +65,15 @@ impl Framing<'_> {
             let (usual, had) = (sending.net.usual_bytes, sending.routine_bytes.min(2 * sending.net.item_bytes()));
             sending.net.usual_bytes = if had > usual { (usual + had).div_ceil(2) } else { (7 * usual + had) / 8 };
         }
-        has_readings || self.need_of_net(sending.net, false) > Need::Spare
+        is_gagged || has_readings || self.need_of_net(sending.net, false) > Need::Spare
     }
 
     /// About how many bytes of letters the next turn will have to take.
     pub(super) fn backlog_bytes(&mut self, sending: &Sending) -> usize {
         let net = &*sending.net;
-        let mut bytes = LETTER_BYTES + 5 * net.usual_bytes / 4;
-        bytes += net.answers.iter().map(|answer| answer.bytes.len() + 4).sum::<usize>();
+        let overhead = self.endpoint.letter_overhead_bytes(self.now, sending.grant.caller).unwrap_or(0);
+        let mut bytes = LETTER_BYTES.max(overhead + ADDRESS_BYTES) + 5 * net.usual_bytes / 4;
+        bytes += net.answers.iter().map(|answer| answer.bytes.len() + ADDRESS_BYTES).sum::<usize>();
         for &id in &sending.peers {
             let own = self.bytes_waiting_for(sending, id);
             let is_other = id != sending.grant.caller;

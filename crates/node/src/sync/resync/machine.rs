@@ -48,6 +48,8 @@ pub struct Conditions {
     pub is_side_changing: bool,
     /// A routine round would find little but a backlog that is already on its way, or the link has no air for one.
     pub is_busy: bool,
+    /// The link crosses a net that has no air to spare.
+    pub is_crowded: bool,
     /// We have all that those below hold, and have yet to tell the upstream that it has too.
     pub has_word_waiting: bool,
     /// Those below are bringing the roster faster than the upstream could.
@@ -108,6 +110,8 @@ pub struct Resync {
     due: Option<Time>,
     /// Whether the next round expects differences.
     urgent: bool,
+    /// Whether this one expected none.
+    is_routine: bool,
     /// Whether a round has left the tracks out, as most of what differs was still on its way.
     owes_tracks: bool,
     /// Whether a device has found rows that its crew lacks, and will drop them if a crew that reaches a post still does.
@@ -226,6 +230,11 @@ impl Resync {
             self.is_wider = false;
             round.compare_picture_again();
         }
+        // Had the net been crowded a little sooner, it would not have begun.
+        let can_wait = self.is_routine && self.is_current && !self.urgent && now < round.began_at + BACKLOG_PATIENCE;
+        if conditions.is_crowded && can_wait {
+            return steps;
+        }
         let ended = round.advance(conditions, upstream);
         if round.is_informed() && self.unlisted.is_empty() {
             let is_news = !self.is_informed || !(self.is_wider || self.is_informed_for_side);
@@ -255,6 +264,7 @@ impl Resync {
     }
 
     fn begin(&mut self, now: Time, upstream: &impl Upstream) {
+        self.is_routine = !self.urgent;
         let split = std::mem::take(&mut self.urgent) && !self.is_current;
         (self.due, self.is_wider, self.owes_tracks) = (None, false, upstream.is_being_introduced());
         let sections = sections_where(|rules| !(self.owes_tracks && rules.waits_for_introductions));
