@@ -15,13 +15,15 @@ use crate::frame::{Frame, Letter};
 use crate::load::Load;
 use crate::parts::Parts;
 use crate::roll::{RECEIPT_BYTES, Reply, Roll};
-use crate::timing::{Size, Timing};
+use crate::timing::{RADIO_HEADER_BYTES, Size, Timing};
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
 /// The standby calls once it has heard nothing of the head's rounds for this long.
 const HEAD_SILENT_AFTER: Time = 1_800 * MILLISECOND;
 /// A head would have sent a fresh order at once.
 const HEAD_SILENT_ON_ORDER_AFTER: Time = 900 * MILLISECOND;
+/// A head may still leave pauses for a standby that last called this long ago.
+const WAITED_ON_FOR: Time = 10 * SECOND;
 /// A child takes another net for its own once it has not heard its own for this long, or for far longer if they share a channel.
 const NET_LEFT_AFTER: Time = 3 * SECOND;
 const NET_LEFT_AFTER_MAX: Time = 25 * SECOND;
@@ -63,8 +65,9 @@ pub struct Grant {
     pub slot: Slot,
     /// Whether a caller should keep its burst short, as it has had more of the air than its stations, and they are waiting.
     pub is_tight: bool,
-    /// For a station, how long it lasts.
+    /// For a station, how long it lasts, and whether half of that is kept for a second copy.
     length: Time,
+    goes_twice: bool,
     /// For a caller, whether it is for an order, and the turns that follow if the burst ends with it.
     is_order: bool,
     turns: Option<Vec<(NodeId, Size)>>,
@@ -90,6 +93,10 @@ pub struct Access {
     /// When the radio seems to have left that net, unless it hears more of it, and when it last heard anything of its head's rounds.
     leaves_at: Time,
     head_heard_at: Time,
+    /// Whether the head then had a crowd or this standby to wait for.
+    is_head_slow: bool,
+    /// When another net was last heard on the channel.
+    beside_at: Time,
     need: Need,
     is_lost: bool,
     /// Since when this standby has had a fresh order, and whether it has heard its head since.
@@ -105,14 +112,17 @@ pub struct Access {
     seems_absent: bool,
     sent_until: Time,
     wish: Size,
+    /// Whether that allows for a second copy, as turns are so far apart.
+    wishes_twice: bool,
     backlog_bytes: usize,
     /// How soon our last turn asked for another.
     asked: Need,
     /// How many doors the last call had, and whether it was for receipts.
     doors: u8,
     is_roll_call: bool,
-    /// How many of the standby's calls we have heard since any frame of the head's.
-    calls_without_head: u8,
+    /// How many of the standby's rounds we have heard since any frame of the head's, and when the turns of the last began.
+    rounds_without_head: u8,
+    standby_turns_at: Time,
     /// When the head was last heard after it had seemed gone, and the mark of its start.
     head_back_at: Time,
     head_start: Option<Size>,
@@ -153,6 +163,8 @@ impl Access {
             caller: home,
             leaves_at: now + timing.scaled(NET_LEFT_AFTER),
             head_heard_at: now,
+            is_head_slow: false,
+            beside_at: LONG_AGO,
             need: Need::None,
             is_lost: false,
             order_in_reserve: None,
@@ -164,11 +176,13 @@ impl Access {
             sent_until: now,
             // A head asks for no turn, so its wish tells its starts apart.
             wish: if role == Role::Head { Size(random.random_range(0..=Size::MAX.0)) } else { Size::FRAME },
+            wishes_twice: false,
             backlog_bytes: 0,
             asked: Need::None,
             doors: 1,
             is_roll_call: false,
-            calls_without_head: 0,
+            rounds_without_head: 0,
+            standby_turns_at: LONG_AGO,
             head_back_at: LONG_AGO,
             head_start: None,
             knocks: 0,
@@ -254,7 +268,7 @@ impl Access {
 
     /// Whether this standby has a fresh order that its head should be sending.
     pub fn set_order_in_reserve(&mut self, now: Time, has_order: bool) {
-        self.order_in_reserve = has_order.then(|| self.order_in_reserve.unwrap_or((now, false)));
+        self.order_in_reserve = has_order.then(|| self.order_in_reserve.unwrap_or((now.max(self.round_until), false)));
     }
 
     /// The longest letter that a full frame takes, whoever it is from and to.
@@ -314,7 +328,8 @@ impl Access {
     }
 
     fn stands_in_at(&self) -> Time {
-        let wait = |time| self.timing.scaled(time) * (1 + 2 * self.floor.callers_beside(self.net));
+        let hindrances = self.floor.callers_beside(self.net) + Time::from(self.is_head_slow);
+        let wait = |time| self.timing.scaled(time) * (1 + 2 * hindrances);
         let unsent = self.order_in_reserve.filter(|&(_, has_heard)| !has_heard);
         let for_order = unsent.map_or(Time::MAX, |(since, _)| since + wait(HEAD_SILENT_ON_ORDER_AFTER));
         for_order.min(self.head_heard_at + wait(HEAD_SILENT_AFTER))
@@ -327,15 +342,21 @@ impl Access {
         if self.role == Role::Child && frame.call.is_some() && (frame.net == self.home || has_left) {
             let net = if may_serve(frame.net) { frame.net } else { self.net };
             if std::mem::replace(&mut self.net, net) != net {
-                (self.turn_had_at, self.knocks, self.calls_without_head) = (LONG_AGO, 0, 0);
-                self.head_start = None;
+                (self.turn_had_at, self.knocks, self.rounds_without_head) = (LONG_AGO, 0, 0);
+                (self.head_start, self.beside_at) = (None, LONG_AGO);
             }
         }
         let (is_ours, until) = (frame.net == self.net, now + Time::from(frame.taken) * self.timing.step());
         if is_ours && (frame.role != Role::Child || frame.taken > 0) {
-            let wait =
-                self.timing.scaled(NET_LEFT_AFTER).max(self.period) * (1 + 2 * self.floor.callers_beside(self.net));
+            // Hearing a net that shares the channel is no sign that the knob has been turned.
+            let is_shared = now - self.beside_at < NET_LEFT_AFTER_MAX;
+            let wait = if is_shared { Time::MAX } else { self.timing.scaled(NET_LEFT_AFTER).max(self.period) };
             self.leaves_at = now + wait.min(NET_LEFT_AFTER_MAX);
+        }
+        self.beside_at = if is_ours { self.beside_at } else { now };
+        // Of two callers whose long bursts have begun together, one waits for the other's round.
+        if self.burst.is_under_way() && frame.role != Role::Child && caller_name(&frame) < self.name() {
+            self.burst_until = self.burst_until.max(until);
         }
         let is_in_our_round = is_ours && frame.call.is_none() && frame.role != Role::Head && now <= self.round_until;
         if !is_in_our_round {
@@ -350,18 +371,25 @@ impl Access {
                 self.role == Role::Child && self.head_start.replace(frame.wish).is_some_and(|it| it != frame.wish);
             self.head_back_at = if self.is_head_gone() { now } else { self.head_back_at };
             self.order_in_reserve.iter_mut().for_each(|(_, has_heard)| *has_heard = true);
-            self.calls_without_head = 0;
+            self.rounds_without_head = 0;
+            self.is_head_slow = self.is_crowded || now < self.burst_until + self.timing.scaled(WAITED_ON_FOR);
             self.roll.keep_only_lost();
             if self.roll.present() == 0 {
                 self.burst.cut();
             }
         }
         (self.heard_at, self.unheard_turns) = (now, 0);
+        if frame.role == Role::Head {
+            self.floor.hear_caller(now, caller_name(&frame));
+        } else if frame.role == Role::Child && frame.is_first && !is_ours {
+            self.floor.hear_turn(now, frame.net);
+        }
         if let Some(call) = &frame.call {
             self.floor.hear_call(now, caller_name(&frame), call.next, self.name(), self.random.random());
             // A caller that does not know of this head leaves it no pause, so the head takes its last door. Several may want to.
             let is_passed_over = skips(caller_name(&frame), call.next, self.name());
-            if self.role == Role::Head && is_passed_over && (is_ours || self.random.random_ratio(1, 2)) {
+            let odds = if self.floor.is_first_after(caller_name(&frame), self.name()) { 7 } else { 2 };
+            if self.role == Role::Head && is_passed_over && (is_ours || self.random.random_ratio(odds, 8)) {
                 self.floor.take_at(until - self.timing.door() - 2 * self.timing.delay);
             }
             // Whoever has cut in, the rest of the last round is void.
@@ -375,7 +403,6 @@ impl Access {
             Role::Standby if is_ours && frame.role == Role::Child && (frame.is_lost || self.stands_in(now)) => {
                 self.roll.hear(now, &frame, bytes.len())
             }
-            Role::Head => {}
             _ if frame.role == Role::Child => self.roll.remove(frame.from),
             _ => {}
         }
@@ -413,8 +440,13 @@ impl Access {
             None => (Slot::Knock, self.timing.door()),
         };
         let (frames, bytes) = size.map_or((0, self.timing.frame_bytes), |size| self.timing.frames(size));
+        let goes_twice = self.wishes_twice && size >= Some(self.wish) && self.need < Need::Urgent;
+        let (frames, bytes) = match frames {
+            1 if goes_twice => (1, (bytes - RADIO_HEADER_BYTES) / 2),
+            _ => (frames >> u8::from(goes_twice), bytes),
+        };
         let load = Load::new(frames, bytes, self.frame().length());
-        Some(Grant { load, caller, slot, is_tight: false, length, is_order: false, turns: None })
+        Some(Grant { load, caller, slot, is_tight: false, length, goes_twice, is_order: false, turns: None })
     }
 
     fn frame(&self) -> Frame {

@@ -10,9 +10,9 @@ use crate::timing::Timing;
 use crate::{MILLISECOND, SECOND, Time};
 
 /// A caller that has not been heard for this long, and as long again for each of the others, has stopped.
-const RIVAL_FOR: Time = 3 * SECOND;
+const RIVAL_FOR: Time = 5 * SECOND;
 /// A busy caller that does not know of us leaves no pause. So after this long for each caller, we cut in.
-const KEPT_OUT_FOR: Time = 3 * SECOND;
+const KEPT_OUT_FOR: Time = 4 * SECOND;
 const RIVALS_MAX: usize = 64;
 /// By then, two frames of the caller that was named would have been heard.
 const HANDED_OVER_WITHIN: Time = 300 * MILLISECOND;
@@ -38,6 +38,8 @@ pub(crate) struct Floor {
     is_ours_next: bool,
     /// Whether that is by more than presumption.
     is_named: bool,
+    /// When a head that the last call left out cuts in.
+    takes_at: Option<Time>,
     /// From 0 to 1, drawn again for each round.
     luck: f64,
 }
@@ -51,6 +53,7 @@ impl Floor {
             named: None,
             is_ours_next: true,
             is_named: false,
+            takes_at: None,
             luck: 0.0,
         }
     }
@@ -80,10 +83,36 @@ impl Floor {
     pub fn hear_call(&mut self, now: Time, from: NodeId, next: Option<NodeId>, me: NodeId, luck: f64) {
         self.pass_on(from, next);
         self.forget_stopped(now);
+        self.hear_caller(now, from);
+        (self.is_ours_next, self.is_named, self.luck) = (next == Some(me), next == Some(me), luck);
+    }
+
+    /// For any frame of a burst.
+    pub fn hear_caller(&mut self, now: Time, from: NodeId) {
+        self.takes_at = None;
+        self.add_rival(now, from);
+    }
+
+    /// A turn on another net shows that it has a caller, though that may have gone unheard.
+    pub fn hear_turn(&mut self, now: Time, net: NodeId) {
+        if !self.rivals.contains_key(&NodeId(net.0 << 1 | 1)) {
+            self.add_rival(now, NodeId(net.0 << 1));
+        }
+    }
+
+    /// Whether we know of no caller that comes between these two.
+    pub fn is_first_after(&self, from: NodeId, me: NodeId) -> bool {
+        !self.rivals.keys().any(|&other| other != from && skips(from, Some(me), other))
+    }
+
+    fn add_rival(&mut self, now: Time, from: NodeId) {
         if self.rivals.len() < RIVALS_MAX || self.rivals.contains_key(&from) {
             self.rivals.insert(from, now);
         }
-        (self.is_ours_next, self.is_named, self.luck) = (next == Some(me), next == Some(me), luck);
+    }
+
+    pub fn has_head(&self, net: NodeId) -> bool {
+        self.rivals.contains_key(&NodeId(net.0 << 1))
     }
 
     pub fn forget_head(&mut self, net: NodeId) {
@@ -91,12 +120,13 @@ impl Floor {
     }
 
     pub fn take_at(&mut self, at: Time) {
-        (self.taken_until, self.is_ours_next, self.is_named) = (at, true, true);
+        self.takes_at = Some(at);
     }
 
     /// For a round of ours. Returns who is next.
     pub fn hand_on(&mut self, now: Time, me: NodeId, luck: f64) -> Option<NodeId> {
         self.forget_stopped(now);
+        self.takes_at = None;
         // Our own last call is no copy of this one.
         self.named = self.named.map(|(named, _)| (named, named));
         self.pass_on(me, None);
@@ -126,6 +156,7 @@ impl Floor {
                 // Others that it does not know of may have heard the same round end.
                 () => 2 * self.jitter(),
             };
-        in_turn.min(ours_until + self.timing.scaled(KEPT_OUT_FOR) * self.callers() + wait as Time)
+        let kept_out_until = ours_until + self.timing.scaled(KEPT_OUT_FOR) * self.callers() + wait as Time;
+        in_turn.min(self.takes_at.unwrap_or(kept_out_until))
     }
 }

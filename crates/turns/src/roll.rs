@@ -15,12 +15,14 @@ const ABSENT_AFTER_MISSES: u8 = 9;
 /// An absent station is tried this often. One that hears calls again knocks sooner.
 pub(crate) const ABSENT_PERIOD: Time = 8 * SECOND;
 const FORGOTTEN_AFTER_MISSES: u8 = 14;
-/// The turns of one round take no longer than this, so that a door is never far off.
+/// The turns of one round take no longer than this, so that a door is never far off. After a long burst they take up to twice that.
 const TURNS_FOR: Time = 750 * MILLISECOND;
 /// A routine turn with its acknowledgment takes about so many bytes of air. With the turns that are lost, all stations' take
 /// under half of the time if they are this many times as far apart as they are long.
 const ROUTINE_TURN_BYTES: usize = 90;
 const ROUTINE_SPACING: Time = 4;
+/// With fewer turns, a run of losses would make a station seem absent.
+const ROUTINE_MAX: Time = 7 * SECOND;
 /// A frame with an acknowledgment, and one with receipts too.
 pub(crate) const ACKNOWLEDGMENT_BYTES: usize = 29;
 pub(crate) const RECEIPT_BYTES: usize = 40;
@@ -263,23 +265,24 @@ impl Roll {
     }
 
     /// The turns of the next round. Those who have waited longest go first, and a roll call puts the routine off. The channel
-    /// is shared by so many `callers`.
-    pub fn plan(&mut self, now: Time, callers: Time, has_air_to_spare: bool) -> Vec<(NodeId, Size)> {
+    /// is shared by so many `callers`, and the stations are `owed` so much of it.
+    pub fn plan(&mut self, now: Time, callers: Time, has_air_to_spare: bool, owed: Time) -> Vec<(NodeId, Size)> {
         self.stations.retain(|_, station| station.misses < FORGOTTEN_AFTER_MISSES);
         let (timing, gap) = (self.timing, self.gap());
         let all_routine = self.present() as Time * (timing.key_up + timing.air(ROUTINE_TURN_BYTES) + gap);
-        let routine = self.routine.max(ROUTINE_SPACING * all_routine * callers);
+        let routine = self.routine.max((ROUTINE_SPACING * all_routine * callers).min(ROUTINE_MAX));
         let answering = self.stations.values().filter(|station| station.is_answering(now)).count();
         let routine = if answering > 0 { routine + 2 * SECOND } else { routine };
         // With so few, a turn that holds two copies costs less than another round.
         let for_receipts = timing.size_for(RECEIPT_BYTES, answering <= FEW_ANSWERS);
         let is_brevity_worth_it = timing.key_up < timing.air(ROUTINE_TURN_BYTES);
+        let modest_max = Size(Size::FRAME.0 + u8::from(timing.key_up > timing.air(timing.frame_bytes)));
         let shortest = timing.size_for(ACKNOWLEDGMENT_BYTES, false);
         // A call costs as much as a turn or two, so those who are nearly due share one.
         let is_due = |station: &Station| station.misses == 0 && now - station.served_at >= routine;
         let early = if self.stations.values().any(is_due) { routine / 4 } else { 0 };
         let turn = |(&id, station): (&NodeId, &Station)| {
-            let (waited, modest) = (now - station.served_at, station.wish.min(Size::FRAME));
+            let (waited, modest) = (now - station.served_at, station.wish.min(modest_max));
             let (rank, size) = match () {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((1, shortest))?,
                 () if station.is_answering(now)
@@ -316,7 +319,7 @@ impl Roll {
         due.sort_unstable();
         let backlogs = due.iter().filter(|(.., size)| *size > Size::FRAME).count();
         let (mut left, longest) = (
-            timing.scaled(TURNS_FOR),
+            timing.scaled(TURNS_FOR) + owed.min(TURNS_FOR),
             Size(
                 Size::MAX.0 + 1
                     - backlogs.clamp(1, if 2 * (timing.key_up + gap) > timing.turn(Size::FRAME) { 2 } else { 3 }) as u8,

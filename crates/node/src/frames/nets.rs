@@ -17,11 +17,10 @@ use echelon_turns::{Grant, Slot};
 
 use super::Framing;
 use crate::Output;
-use crate::peer::{Class, Key, Net, Peer, share_net};
+use crate::peer::{Class, Key, Net, Part, Peer, share_net};
+use crate::sync::FRESH_FOR;
+use crate::wire::Message;
 
-/// A child turns to the standby once its head has given it no letter for this long, and four periods more.
-const LOST_AFTER: Time = 8 * SECOND;
-const LOST_IN_CROWD_AFTER: Time = 25 * SECOND;
 /// A head that is back has the net to itself for this long, and two periods more, to win back the children that hear it.
 const RETURNING_FOR: Time = 8 * SECOND;
 /// How often a head looks for children that have dropped out of its rounds.
@@ -142,14 +141,13 @@ impl Framing<'_> {
     /// The standby has the same channel as the head. If the trouble is only that this is crowded, turning to it would double the load.
     fn needs_standby(&self, net: &Net) -> bool {
         let (tree, head, period) = (&self.incident.tree, net.access.net(), net.access.period());
-        let is_only_crowded = net.access.is_crowded() && !net.access.is_head_silent();
-        let patience = (LOST_AFTER + 4 * period).max(if is_only_crowded { LOST_IN_CROWD_AFTER } else { 0 });
+        let is_only_crowded = net.is_only_crowded_for(self.now, head);
         let root = |id| Some(tree.rank(self.peers.get(&id)?.exchange.as_ref()?.root()?));
         let is_better = |id| self.replica.parent() == Some(id) || root(head).is_some_and(|it| root(id) < Some(it));
         let is_chosen =
             |id| self.peers.get(&id).is_some_and(|peer| peer.is_upstream) && (!is_only_crowded || is_better(id));
         let is_returning = self.now - net.access.head_back_at() < RETURNING_FOR + 2 * period;
-        !is_returning && (self.now - net.served_at > patience || tree.ring_next(head).is_some_and(is_chosen))
+        !is_returning && (!net.is_served(self.now) || tree.ring_next(head).is_some_and(is_chosen))
     }
 
     /// The radio that reaches a neighbour, if any does.
@@ -195,12 +193,32 @@ impl Framing<'_> {
         self.settle_frames(id);
     }
 
+    /// A link that neither end uses gets so little air that its queue would only grow, and hold up an order when it is needed.
+    fn drop_leftovers(&mut self, id: NodeId) {
+        self.drop_lapsed_offers(id);
+        let unused = self.peers.get_mut(&id).filter(|peer| !(peer.is_upstream || peer.is_attached()));
+        let Some(exchange) = unused.and_then(|peer| peer.exchange.as_deref_mut()) else { return };
+        let since = exchange.spare_until.map(|_| self.now - FRESH_FOR.at(exchange.period));
+        let is_left_over = |key: &Key| match *key {
+            Key::Command(id, Part::Body | Part::Header) => {
+                self.replica.commands().get(&id).is_some_and(|entry| Some(entry.issued.time()) < since)
+            }
+            Key::Message(serial) => matches!(exchange.outbox.message(self.now, serial), Some(Message::Probe { .. })),
+            _ => false,
+        };
+        let waiting = [Class::Orders, Class::Roster].into_iter().flat_map(|class| exchange.outbox.waiting(class));
+        Vec::from_iter(waiting.filter(is_left_over)).into_iter().for_each(|key| exchange.outbox.forget(key));
+        if exchange.has_fresh(Class::Readings, false) {
+            exchange.telemetry.clear();
+        }
+    }
+
     fn fill_grant(&mut self, mut sending: Sending) {
         // While the head is silent, what was offered to the standby is the only copy.
         if !sending.net.stands_in
             && (sending.net.role != Role::Child || sending.grant.caller == sending.net.access.net())
         {
-            sending.peers.iter().for_each(|&id| self.drop_lapsed_offers(id));
+            sending.peers.iter().for_each(|&id| self.drop_leftovers(id));
         }
         let slot = sending.grant.slot;
         let has_rest = matches!(slot, Slot::Brief | Slot::Turn) && self.fill_turn(&mut sending);

@@ -94,6 +94,9 @@ impl Framing<'_> {
                     Sent::Key(class, key) => {
                         exchange.outbox.settle(class, key, number, delivered);
                         exchange.scheduler.deadlines.answered(class, key);
+                        if delivered {
+                            exchange.note_given(self.now, key);
+                        }
                     }
                     Sent::Receipts(_, id, rung, devices) if delivered => {
                         exchange.outbox.receipts_delivered(id, rung, &devices)

@@ -7,9 +7,15 @@ use echelon_incident::{Incident, NodeId, Role};
 use echelon_link::RadioId;
 use echelon_turns::{Access, Letter};
 
-use super::Exchange;
+use super::{Exchange, Key};
 use crate::replica::Replica;
 use crate::wire::Item;
+
+/// A child turns to the standby once its head has given it no letter for this long, and four periods more.
+const LOST_AFTER: Time = 8 * SECOND;
+const LOST_IN_CROWD_AFTER: Time = 25 * SECOND;
+/// A station that has missed more turns in a row is kept silent by more than a crowd.
+const MISSES_IN_CROWD_MAX: u8 = 4;
 
 pub struct Net {
     pub role: Role,
@@ -52,6 +58,27 @@ impl Net {
             seeks_at: LONG_AGO,
             stands_in: false,
         }
+    }
+
+    fn has_busy_head(&self) -> bool {
+        self.access.is_crowded() && !self.access.is_head_silent()
+    }
+
+    /// Whether this child has had a letter from its head as lately as it can expect.
+    pub fn is_served(&self, now: Time) -> bool {
+        let least = if self.has_busy_head() { LOST_IN_CROWD_AFTER } else { 0 };
+        now - self.served_at <= least.max(LOST_AFTER + 4 * self.access.period())
+    }
+
+    /// Whether a head and its child still hear each other, and only lack the air to confirm their link. The standby has the same
+    /// channel, so giving that link up would double the load.
+    pub fn is_only_crowded_for(&self, now: Time, peer: NodeId) -> bool {
+        self.has_busy_head()
+            && match self.role {
+                Role::Child => peer == self.access.net() && self.is_served(now),
+                Role::Head => self.access.misses(peer).is_some_and(|misses| misses <= MISSES_IN_CROWD_MAX),
+                Role::Standby => false,
+            }
     }
 
     /// Those that belong on the net.
@@ -114,6 +141,9 @@ pub struct OnNet {
     pub is_changing: bool,
     /// When the last few letters with cards came, the latest first.
     pub cards_at: [Option<Time>; 3],
+    /// The commands that the peer has just acknowledged, each with when, and the units that its side then stood for.
+    given: VecDeque<(Time, Key)>,
+    given_for: Vec<NodeId>,
 }
 
 impl Exchange {
@@ -121,12 +151,36 @@ impl Exchange {
     pub fn is_on_busy_net(&self) -> bool {
         self.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded || on_net.is_changing)
     }
+
+    /// For each key that the peer acknowledges.
+    pub fn note_given(&mut self, now: Time, key: Key) {
+        let Some(on_net) = &mut self.on_net else { return };
+        on_net.given.retain(|&(at, _)| now - at < OnNet::CROSSES_FOR && on_net.given_for == self.interest.tops());
+        if on_net.is_crowded && matches!(key, Key::Command(..)) {
+            on_net.given.push_back((now, key));
+            on_net.given_for = self.interest.tops().to_vec();
+        } else {
+            on_net.given.shrink_to_fit();
+        }
+    }
+
+    /// On a crowded net a question waits so long for its turn that what it asks for may have come meanwhile.
+    pub fn was_just_given(&self, now: Time, key: Key) -> bool {
+        let on_net = self.on_net.iter().filter(|on_net| on_net.given_for == self.interest.tops());
+        on_net.flat_map(|on_net| &on_net.given).any(|&(at, given)| given == key && now - at < OnNet::CROSSES_FOR)
+    }
+
+    /// Whether a command that the peer asks for is to be queued behind others. A crowded net may never be without those.
+    pub fn must_queue_too(&self, now: Time, key: Key) -> bool {
+        self.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded) && !self.was_just_given(now, key)
+    }
 }
 
 impl OnNet {
     /// After so many bursts, orders are a backlog.
     const NEW_FOR_BURSTS: u8 = 3;
     const CHANGING_FOR: Time = 12 * SECOND;
+    const CROSSES_FOR: Time = 25 * SECOND;
 
     pub fn note_item(&mut self, now: Time, item: &Item) {
         if matches!(item, Item::Card { .. }) && self.cards_at[0] != Some(now) {

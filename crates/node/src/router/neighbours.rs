@@ -12,6 +12,8 @@ use crate::replica::Interest;
 
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
 const FORGOTTEN_AFTER: Time = 300 * SECOND;
+/// What a net's frames say of it is not authenticated, so it keeps a link alive for no longer than this.
+const DEAD_IN_CROWD_AFTER: Time = 45 * SECOND;
 
 pub struct Refused;
 
@@ -79,10 +81,11 @@ impl Routing<'_> {
 
     pub fn review_liveness(&mut self, id: NodeId) {
         let has_gone = self.has_gone_from_net(id);
+        let least = if self.is_only_crowded(id) { DEAD_IN_CROWD_AFTER } else { 0 };
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_alive = self.endpoint.session(id).is_some_and(|session| {
             let limit = session.estimate().allow(DEAD_AFTER.at(Period::NONE)).max(DEAD_AFTER.at(peer.period()));
-            session.unconfirmed_for(self.now) < limit && !has_gone
+            session.unconfirmed_for(self.now) < limit.max(if peer.is_alive { least } else { 0 }) && !has_gone
         });
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
             return;

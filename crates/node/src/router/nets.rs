@@ -23,6 +23,10 @@ impl Routing<'_> {
         net.is_some_and(|net| net.access.net() == id && net.access.is_head_gone())
     }
 
+    pub(super) fn is_only_crowded(&self, id: NodeId) -> bool {
+        self.peers.nets.iter().flat_map(|nets| &nets.all).any(|net| net.is_only_crowded_for(self.now, id))
+    }
+
     /// Tells each radio which net the tree puts it on.
     pub(super) fn review_nets(&mut self) {
         for net in self.peers.nets.iter_mut().flat_map(|nets| &mut nets.all) {

@@ -138,7 +138,7 @@ impl Routing<'_> {
         };
         let is_relied_on = self.replica.parent() == Some(id) || self.is_strange(id);
         let carries = || self.peers.values().any(|peer| peer.is_alive && peer.is_attached());
-        is_relied_on && self.endpoint.session(id).is_some_and(is_in_doubt) && !carries()
+        is_relied_on && self.endpoint.session(id).is_some_and(is_in_doubt) && !carries() && !self.is_only_crowded(id)
     }
 
     fn is_poor(&self, id: NodeId) -> bool {

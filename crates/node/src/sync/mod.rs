@@ -65,5 +65,6 @@ pub use old_maydays::{cleared_by_old_notices, is_reopened};
 pub use receive::Origin;
 pub use replicator::{Replicating, Replicator};
 pub use resync::Resync;
+pub use spread::FRESH_FOR;
 pub use starts::{OwedStarts, bare};
 pub use strays::Strays;

@@ -111,6 +111,7 @@ impl Replicating<'_> {
                 let class = if self.incident.tree.is_device(to) { Class::Archive } else { Class::Roster };
                 exchange.queue_command_in(class, id, Part::Body);
             }
+            Key::Command(..) if !peer.is_upstream && exchange.was_just_given(self.now, key) => {}
             Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
             Key::Receipts(id, rung) => {
                 let (class, interest) = if peer.is_upstream {

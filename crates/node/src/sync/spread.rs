@@ -19,7 +19,7 @@ use crate::period::Timer;
 use crate::replica::{Interest, Replica};
 
 /// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
-pub(super) const FRESH_FOR: Timer = Timer::new(4 * SECOND, 3);
+pub const FRESH_FOR: Timer = Timer::new(4 * SECOND, 3);
 /// How long after issuing a routine command someone is likely to be watching its roll call.
 const AWAITED_FOR: Time = 30 * SECOND;
 

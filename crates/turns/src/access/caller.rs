@@ -3,6 +3,7 @@
 use echelon_incident::{NodeId, Role};
 use rand::Rng;
 
+use super::station::LONG_PERIOD;
 use super::{Access, Grant, Need, PERIOD_STEP, Slot};
 use crate::frame::{Call, Frame};
 use crate::load::{Load, Packed};
@@ -24,6 +25,8 @@ const HUSHED_REST_MAX: Time = SECOND;
 /// No one talks for longer. Until then, no station is taken for absent.
 const HUSHED_FOR: Time = 20 * SECOND;
 const CROWDED_AFTER: Time = 8 * SECOND;
+/// A longer debt would keep a caller's orders waiting for many rounds.
+const OWED_MAX: Time = 2 * SECOND;
 /// A burst has so many frames of letters, unless its owner makes room for more.
 const BURST_FRAMES: usize = 4;
 
@@ -39,12 +42,18 @@ impl Access {
         };
         // Nets that share a channel get an order at the same moment, and would all cut in.
         if self.need == Need::Order && self.floor.callers_beside(self.net) == 0 {
-            return Some(from.max(self.burst_until));
+            let is_free_at = match self.role {
+                Role::Standby => self.floor.taken_until.min(self.stands_in_at()),
+                _ => LONG_AGO,
+            };
+            return Some(from.max(self.burst_until).max(is_free_at));
         }
         let rest = match () {
             () if self.is_hushed() => {
                 self.floor.jitter() + ((self.round_until - self.heard_at) / 4).min(HUSHED_REST_MAX)
             }
+            // A head that has taken the last door must be heard before another long burst begins.
+            () if self.role == Role::Standby && self.is_crowded => self.timing.turn(Size(Size::FRAME.0 + 1)),
             () if self.is_busy(self.round_until) => 0,
             () => self.floor.jitter() / 4,
         };
@@ -91,6 +100,7 @@ impl Access {
             slot,
             is_tight: self.owed > self.timing.scaled(REST),
             length: 0,
+            goes_twice: false,
             is_order,
             turns: None,
         }
@@ -102,13 +112,25 @@ impl Access {
         if grant.turns.is_none() && self.burst.ends_with(&self.timing, grant.load.air_bytes(), grant.is_order) {
             grant.turns = Some(match self.is_hushed() && !grant.is_order {
                 true => self.roll.sound(),
-                false => self.roll.plan(now, self.floor.callers(), self.need < Need::Soon),
+                false => self.roll.plan(now, self.floor.callers(), self.need < Need::Soon, self.owed),
             });
         }
         Some(grant.turns.as_ref()?.iter().map(|&(station, _)| station).collect())
     }
 
-    pub(super) fn send_burst(&mut self, now: Time, mut grant: Grant) -> Vec<Vec<u8>> {
+    pub(super) fn send_burst(&mut self, now: Time, grant: Grant) -> Vec<Vec<u8>> {
+        let (held_until, stood_in) = (self.round_until.max(now), self.stands_in(now));
+        let frames = self.burst_frames(now, grant);
+        // A head that waits for our round to end has not fallen silent.
+        if !stood_in && self.floor.has_head(self.net) {
+            let held = self.round_until - held_until;
+            self.head_heard_at += held;
+            self.order_in_reserve.iter_mut().for_each(|(since, _)| *since += held);
+        }
+        frames
+    }
+
+    fn burst_frames(&mut self, now: Time, mut grant: Grant) -> Vec<Vec<u8>> {
         self.plan(now, &mut grant);
         let timing = self.timing;
         // If we cut in, our radio waits for the turn that is on the air, and the next station's waits for us.
@@ -137,7 +159,7 @@ impl Access {
 
     fn count_doors(&mut self, now: Time) -> u8 {
         // The longer it is since the last doors, the more stations are waiting for these.
-        let since = now - std::mem::replace(&mut self.called_at, now);
+        let since = (now - std::mem::replace(&mut self.called_at, now)) / self.floor.callers();
         let earned = (since / (DOOR_SPACING * self.timing.door())).clamp(1, FEW_DOORS.into()) as u8;
         let resting = (self.timing.scaled(REST) / (self.timing.door() + self.roll.gap())).clamp(1, DOORS_MAX) as u8;
         let doors = match () {
@@ -166,7 +188,8 @@ impl Access {
             () if next.is_some() || self.roll.is_answering(now) || turns_for > 24 * timing.air(Frame::BYTES_MIN) => 3,
             () => 1 + usize::from(!turns.is_empty()),
         };
-        self.rested_at = if self.need > Need::Spare || self.roll.has_waiting() { self.rested_at } else { now };
+        let is_full = self.need > Need::Spare || self.roll.has_waiting() || self.period > LONG_PERIOD;
+        self.rested_at = if is_full { self.rested_at } else { now };
         self.is_crowded = now - self.rested_at > CROWDED_AFTER;
         // Until the true lead is known, one that is as long on the air stands in for it.
         let call = Call {
@@ -191,7 +214,7 @@ impl Access {
         let door = self.roll.call(now, &call.turns, ends + hole + 2 * timing.delay, is_fair);
         (self.burst_until, self.round_until) =
             (ends + 2 * hole, door + Time::from(doors) * (timing.door() + gap) + hole / 2);
-        self.owed = if self.roll.has_waiting() { (self.owed + ends - now - turns_for).max(0) } else { 0 };
+        self.owed = if self.roll.has_waiting() { (self.owed + ends - now - turns_for).clamp(0, OWED_MAX) } else { 0 };
         self.unheard_turns += call.turns.len();
         self.stamp(now, frames, ends + hole + timing.delay, self.round_until)
     }

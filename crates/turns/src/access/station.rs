@@ -17,22 +17,24 @@ const RIVALS: [u32; 8] = [1, 1, 2, 3, 6, 10, 4, 16];
 /// What someone waits for goes twice if it is this short, as its loss would cost a whole turn.
 const DOUBLED_BYTES_MAX: usize = 70;
 /// With turns so far apart, a few losses in a row would make a station seem absent.
-const LONG_PERIOD: Time = 5 * SECOND;
+pub(super) const LONG_PERIOD: Time = 5 * SECOND;
 /// With so many doors a knock is likely to be heard, and is in no mayday's way.
 const MANY_DOORS: u8 = 4;
-/// A head and its standby call in turn, with two or three copies each.
-const HEAD_GONE_AFTER_CALLS: u8 = 10;
-const HEAD_SILENT_AFTER_CALLS: u8 = 4;
+/// Of those, a crowded net keeps the first for what is urgent.
+const URGENT_DOORS: u8 = 2;
+/// A head and its standby call in turn, so between two of the standby's rounds there is one of the head's.
+const HEAD_GONE_AFTER_ROUNDS: u8 = 6;
+const HEAD_SILENT_AFTER_ROUNDS: u8 = 3;
 
 impl Access {
     /// Whether this child has long heard the standby call, and nothing of the head. Voice would have silenced both.
     pub fn is_head_gone(&self) -> bool {
-        self.calls_without_head >= HEAD_GONE_AFTER_CALLS
+        self.rounds_without_head >= HEAD_GONE_AFTER_ROUNDS
     }
 
     /// Whether the head has missed a round or two, so that it is unlikely to hear what is said in the standby's.
     pub fn is_head_silent(&self) -> bool {
-        self.calls_without_head >= HEAD_SILENT_AFTER_CALLS
+        self.rounds_without_head >= HEAD_SILENT_AFTER_ROUNDS
     }
 
     pub fn head_back_at(&self) -> Time {
@@ -47,7 +49,11 @@ impl Access {
         }
         self.period = self.period.max(period);
         (self.caller, self.doors, self.is_roll_call) = (caller, call.doors.max(1), call.is_roll_call);
-        self.calls_without_head = self.calls_without_head.saturating_add((caller != self.net).into());
+        let turns_at = now + Time::from(call.lead_ms) * MILLISECOND;
+        // All copies of a call give the same time.
+        if caller != self.net && turns_at > self.standby_turns_at + self.timing.door() {
+            (self.rounds_without_head, self.standby_turns_at) = (self.rounds_without_head.saturating_add(1), turns_at);
+        }
         self.put_off_blind_knock(now);
         let (place, gap) =
             (call.turns.iter().position(|&(station, _)| station == self.me), Time::from(call.gap_ms) * MILLISECOND);
@@ -57,8 +63,14 @@ impl Access {
             && (self.need >= Need::Urgent || self.turn_had_at == LONG_AGO)
             && self.knocks == 0
             && call.doors > 1;
-        let door = if place.is_none() { self.random.random_range(0..self.doors - u8::from(is_eager)) } else { 0 };
-        let at = now + Time::from(call.lead_ms) * MILLISECOND + wait + Time::from(door) * (self.timing.door() + gap);
+        let doors = match self.need {
+            _ if !call.is_crowded || self.doors < MANY_DOORS => 0..self.doors,
+            Need::Urgent | Need::Order => 0..URGENT_DOORS,
+            _ => URGENT_DOORS..self.doors,
+        };
+        let door =
+            if place.is_none() { self.random.random_range(doors.start..doors.end - u8::from(is_eager)) } else { 0 };
+        let at = turns_at + wait + Time::from(door) * (self.timing.door() + gap);
         self.next_door = is_eager.then(|| at + self.timing.door() + gap);
         // The first turn may have begun just before the call's last copy is heard.
         self.turn = (at >= self.sent_until).then(|| (at, place.map(|place| call.turns[place].1), caller));
@@ -89,18 +101,19 @@ impl Access {
     }
 
     pub(super) fn send_turn(&mut self, now: Time, grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
-        let Grant { load, caller, slot, length, .. } = grant;
+        let Grant { load, caller, slot, length, goes_twice, .. } = grant;
         self.put_off_blind_knock(now);
         self.sent_until = now + length;
         // The caller gives a turn again if it hears none of it. Of a long one it hears some, and about a third must go again.
         let likely_lost = if load.first_frames() > 1 { load.bytes() / 3 } else { 0 };
         let (bytes, header) = (self.backlog_bytes + likely_lost, self.frame().length());
         let bytes = bytes + header * bytes.div_ceil(self.timing.frame_bytes - header);
+        self.wishes_twice = self.period > LONG_PERIOD
+            && self.timing.air(bytes) < 2 * self.timing.key_up
+            && (Frame::BYTES_MIN..=self.timing.frame_bytes).contains(&bytes);
         let wish = self.timing.size_for(
             bytes,
-            self.need >= Need::Urgent
-                || (self.period > LONG_PERIOD && self.timing.air(bytes) < 2 * self.timing.key_up)
-                || (self.need == Need::Soon && bytes <= DOUBLED_BYTES_MAX),
+            self.need >= Need::Urgent || self.wishes_twice || (self.need == Need::Soon && bytes <= DOUBLED_BYTES_MAX),
         );
         // The backlog is only an estimate, so a turn that was too small is followed by a longer one.
         let growth = if self.wish < Size::FRAME { Size::FRAME.0 } else { self.wish.0 + 2 };
@@ -122,7 +135,7 @@ impl Access {
             self.seems_absent = length <= shortest && now - self.turn_had_at >= ABSENT_PERIOD.max(2 * self.period);
             (self.turn_had_at, self.knocks, self.asked) = (now, 0, frame.need);
         }
-        let (count, copies) = (load.first_frames(), 1 + usize::from(load.fits_twice()));
+        let (count, copies) = (load.first_frames(), 1 + usize::from(goes_twice || load.fits_twice()));
         let packed = load.into_frames().take(count).flat_map(|letters| std::iter::repeat_n(letters, copies));
         let frames = Vec::from_iter(packed.enumerate().map(|(at, letters)| Frame {
             letters,

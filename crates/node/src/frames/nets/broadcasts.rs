@@ -18,9 +18,8 @@ use super::Sending;
 use super::bulletin::Bulletin;
 use super::letters::AWAITED_MAX;
 use crate::frames::Framing;
-use crate::frames::compose::evacuating_issuers;
 use crate::frames::turn::{Carries, Turn};
-use crate::peer::{Class, Key, Outbox, Part};
+use crate::peer::{Class, Exchange, Key, Outbox, Part};
 
 /// The share of stations that may miss a fresh order's broadcast. Any other may be missed by so many stations, on average.
 const RISK_OF_ORDER: f64 = 0.007;
@@ -40,11 +39,13 @@ const RECORD_FRAMES_MAX: usize = 4;
 const NEWS_SPACING: Time = 8;
 const NEWS_GATHERS_MAX: Time = 10 * SECOND;
 
-/// What a broadcast takes. Each takes all that those before it do.
+/// What a broadcast takes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {
     FreshOrder,
     Orders,
+    /// Evacuations and the orders that they wait for, however many. Unlike those before, it takes no other orders.
+    Evacuations,
     /// All but summaries and callers' positions.
     Records,
     News,
@@ -154,7 +155,7 @@ impl Framing<'_> {
     /// All that several stations wait for, in the order in which it is to go.
     fn shared_runs(&self, sending: &Sending, listeners: &[NodeId], scope: Scope) -> Vec<Run> {
         let outboxes = || listeners.iter().filter_map(|&id| self.outbox(id));
-        let classes = &Class::ALL[..if scope <= Scope::Orders { 1 } else { Class::ALL.len() }];
+        let classes = &Class::ALL[..if scope <= Scope::Evacuations { 1 } else { Class::ALL.len() }];
         let of_class = |&class: &Class| {
             outboxes().flat_map(move |it| it.waiting(class).take(KEYS_MAX).map(move |key| (class, key)))
         };
@@ -164,13 +165,27 @@ impl Framing<'_> {
             keys.into_iter().map(|(class, key)| (class, key, self.audience(sending, listeners, class, key))),
         );
         all.retain(|(.., audience)| !audience.is_empty());
-        // An evacuation goes first, with its issuer's earlier orders. Cards are short only in a run.
-        let evacuating: BTreeSet<_> = outboxes().flat_map(|outbox| evacuating_issuers(self.replica, outbox)).collect();
+        // An evacuation goes first, with its issuer's earlier orders, and then maydays. Cards are short only in a run.
+        let (mut evacuations, mut oldest) = (BTreeMap::new(), BTreeMap::new());
+        for (_, key, _) in &all {
+            if let Key::Command(id, Part::Body) = *key
+                && let Some(entry) = self.replica.commands().get(&id)
+            {
+                oldest.entry(id.issuer()).or_insert(entry.issued.time());
+                evacuations.extend(entry.is_evacuation().then_some((id.issuer(), id)));
+            }
+        }
+        let leads_to_evacuation =
+            |key: &Key| matches!(key, Key::Command(id, _) if Some(id) <= evacuations.get(&id.issuer()));
+        all.retain(|(_, key, _)| scope != Scope::Evacuations || leads_to_evacuation(key));
         all.sort_by_cached_key(|(class, key, audience)| match key {
-            Key::Card(_) => (*class, true, Key::Card(NodeId(0)), Reverse(audience.len()), audience.clone()),
-            Key::Command(id, _) if evacuating.contains(&id.issuer()) => (*class, false, *key, Reverse(0), Vec::new()),
-            _ => (*class, true, *key, Reverse(0), Vec::new()),
+            Key::Card(_) => (*class, None, Key::Card(NodeId(0)), Reverse(audience.len()), audience.clone()),
+            // No issuer's backlog may wait for ever behind a higher one's.
+            Key::Command(id, _) => (*class, oldest.get(&id.issuer()), *key, Reverse(0), Vec::new()),
+            _ => (*class, None, *key, Reverse(0), Vec::new()),
         });
+        let is_call = |key: &Key| matches!(*key, Key::Mayday(id) if !self.replica.maydays.is_in_flood(id, self.now));
+        all.sort_by_cached_key(|(_, key, _)| (!leads_to_evacuation(key), !is_call(key)));
         let runs = all.chunk_by(|one, other| (one.0, &one.2) == (other.0, &other.2) && shortens(one.1, other.1));
         runs.map(|run| Run { audience: run[0].2.clone(), keys: run.iter().map(|it| (it.0, it.1)).collect() }).collect()
     }
@@ -215,6 +230,23 @@ impl Framing<'_> {
         }
     }
 
+    /// Queues orders that are about to be broadcast for a station that has yet to find out which it lacks, unless it needs only some.
+    /// They would otherwise go again for each station as its own comparison came to them.
+    fn offer_orders(&mut self, id: NodeId, keys: &[(Class, Key)]) -> bool {
+        let (replica, now) = (self.replica, self.now);
+        let is_behind = |with: &&mut Exchange| with.resync.is_answering() || with.asked_until > now;
+        let is_attached = self.peers[&id].is_attached();
+        let Some(with) = self.peers.exchange_mut(id).filter(|it| is_attached && is_behind(it)) else { return false };
+        let is_wanted = |&(_, key): &(Class, Key)| {
+            matches!(key, Key::Command(id, part @ (Part::Body | Part::Cancel))
+                if replica.commands().get(&id).is_some_and(|entry| with.interest.wants_part(replica, id, entry, part)))
+        };
+        let may_lack = |&(_, key): &(Class, Key)| !(with.was_just_given(now, key) || with.is_pending(key));
+        let is_offered = keys.iter().all(is_wanted) && keys.iter().any(may_lack);
+        keys.iter().filter(|_| is_offered).for_each(|&(class, key)| with.outbox.mark(class, key));
+        is_offered
+    }
+
     fn compose_runs(&mut self, sending: &Sending, listeners: &[NodeId], runs: Vec<Run>, scope: Scope) -> Bulletin {
         let (part_bytes, item_bytes) = (sending.grant.load.part_bytes(), sending.net.item_bytes());
         let parts = if scope <= Scope::Orders { 0 } else { PAYLOAD_FOR / sending.net.access.air_time(part_bytes) };
@@ -224,7 +256,7 @@ impl Framing<'_> {
         // A flood of orders or maydays leaves some for the roster.
         let kept = if runs.iter().any(|run| run.keys[0].0 >= Class::Roster) { room / 5 } else { 0 };
         let (mut bulletin, mut full) = (Bulletin::default(), None);
-        for Run { audience, mut keys } in runs {
+        for Run { mut audience, mut keys } in runs {
             let (class, first) = keys[0];
             let taken = bulletin.bytes() + 2 * Bulletin::heading_bytes_max(listeners.len());
             let left = room.saturating_sub(taken + if class < Class::Roster && taken > kept { kept } else { 0 });
@@ -242,6 +274,10 @@ impl Framing<'_> {
                     sum <= left
                 };
                 keys.truncate(keys.iter().take_while(&mut fits).count().max(1));
+            }
+            if class == Class::Orders {
+                let others = listeners.iter().copied().filter(|id| !audience.contains(id));
+                audience.extend(Vec::from_iter(others.filter(|&id| self.offer_orders(id, &keys))));
             }
             let compose = |&id: &NodeId| {
                 let carries = Carries::Keys(keys.clone());

@@ -35,7 +35,7 @@ impl Framing<'_> {
             if self.is_in_haste(sending, is_fresh) || is_fresh {
                 self.add_orders(sending, is_fresh);
             } else if sending.grant.is_tight && self.owes_evacuation(&sending.peers) {
-                self.add_broadcast(sending, Scope::Orders);
+                self.add_broadcast(sending, Scope::Evacuations);
             }
             if !(is_fresh && sending.net.is_lean) {
                 self.add_handshakes(sending);
@@ -104,7 +104,13 @@ impl Framing<'_> {
     }
 
     fn add_orders(&mut self, sending: &mut Sending, is_fresh: bool) {
-        self.add_broadcast(sending, if is_fresh { Scope::FreshOrder } else { Scope::Orders });
+        let scope = match () {
+            () if is_fresh => Scope::FreshOrder,
+            // A backlog takes less air in a long broadcast.
+            () if sending.net.access.is_crowded() => Scope::Evacuations,
+            () => Scope::Orders,
+        };
+        self.add_broadcast(sending, scope);
         sending.grant.load.make_room(1);
         for id in sending.peers.clone() {
             let order = self.peers[&id].exchange.as_ref().and_then(|with| with.pressing_order(self.replica, self.now));
@@ -150,7 +156,8 @@ impl Framing<'_> {
                 // It then says all its receipts again, which costs less.
                 true if sending.net.is_lean && sending.net.access.has_only_receipts(self.now, id) => false,
                 true => session.ack_due().is_some() || !(sending.net.is_lean || session.is_all_confirmed()),
-                false => !sending.net.is_lean && session.ack_due().is_some_and(|due| due < session.heard_at() + SECOND),
+                false if sending.net.is_lean || sending.grant.is_tight => false,
+                false => session.ack_due().is_some_and(|due| due < session.heard_at() + SECOND),
             };
             let has_room = sending.grant.load.air_bytes() - before < ACKNOWLEDGMENTS_BYTES;
             if is_due && (has_room || called.contains(&id)) {

@@ -23,6 +23,7 @@ const KEY_BYTES: usize = 20;
 const KEYS_MAX: usize = 48;
 /// A verdict that so many ranges differ draws a probe for each.
 const MANY_RANGES: u32 = 4;
+const MANY_ORDERS: usize = 8;
 /// About what a letter takes.
 const EVENTS_MAX: usize = 5;
 /// A hello that is not for the caller is answered in a later turn, if that unit is there at all.
@@ -151,7 +152,9 @@ impl Framing<'_> {
         let (listeners, is_reserve) = (self.listeners(sending), self.is_held_in_reserve(sending.net, id));
         // It would only go on to find, range by range, the cards that it is about to be sent. But its own card waits for the first
         // verdicts, and every other net waits for that.
-        let has_backlog = owes_many_cards(own) || own.backlog(Class::Maydays).nth(KEYS_MAX).is_some();
+        let has_backlog = owes_many_cards(own)
+            || own.backlog(Class::Maydays).nth(KEYS_MAX).is_some()
+            || own.waiting(Class::Orders).nth(MANY_ORDERS).is_some();
         let awaits_key = owes_many_cards(own) && !listeners.contains(&id) && sending.peers.len() > 2 && owes_key;
         let has_card = self.replica.cards().get(&id).is_some();
         let is_held = |verdict: Verdict| has_backlog && (has_card || verdict.differs.count_ones() >= MANY_RANGES);
@@ -190,6 +193,10 @@ impl Framing<'_> {
             let mut own = if takes == Takes::Own { framing.own_keys(sending, id) } else { Vec::new() };
             let exchange = framing.peers.exchange_mut(id)?;
             let carries = match takes {
+                // A station chooses its way up by it, and on a crowded net may long get no other letter.
+                Takes::Presence if exchange.outbox.is_waiting(Class::Roster, Key::Advert) => {
+                    Carries::Keys(vec![(Class::Roster, Key::Advert)])
+                }
                 Takes::Nothing | Takes::Presence => Carries::Nothing,
                 Takes::Urgent => Carries::Urgent,
                 Takes::Roster => {
