@@ -1,7 +1,7 @@
 """The radios: private links behind a TUN device, and KISS modems on shared channels.
 
-Host N listens at 10.1.0.N and is dialled at 10.2.0.N, which is routed to the TUN device. Swapping those two
-prefixes turns a packet round, and leaves its checksums right. The air has its own process, as nets keep time.
+Host N listens at 10.1.0.N. It is dialled at the one of its two terminals that works, 10.2.0.N or 10.3.0.N,
+which are routed to the TUN device. The air has its own process, as nets keep time.
 """
 
 import asyncio
@@ -17,8 +17,8 @@ from functools import partial
 from multiprocessing.connection import Connection
 
 BYTES_PER_S = 2500
-POSTS_BYTES_PER_S = 32_000
-POST_HOSTS = {1, 2}
+FAST_KBPS = 256
+TERMINALS = (2, 3)
 LOSS = 0.3
 DELAY_S = 0.02
 QUEUE_S = 1.2
@@ -37,12 +37,19 @@ def listens_at(host: int) -> str:
     return f"10.1.0.{host}:{PORT}"
 
 
-def dialled_at(host: int) -> str:
-    return f"10.2.0.{host}:{PORT}"
+def dialled_at(host: int, terminal: int = TERMINALS[0]) -> str:
+    return f"10.{terminal}.0.{host}:{PORT}"
 
 
 def modem_at(host: int, role: str) -> str:
     return f"kiss+tcp://127.0.1.{host}:{MODEM_PORTS[role]}"
+
+
+def _turn_round(packet: bytearray, terminal: int) -> None:
+    """Makes it come from its sender's terminal, and go to where its receiver listens."""
+    packet[13], packet[17] = terminal, 1
+    packet[10:12] = packet[26:28] = bytes(2)  # UDP's checksum is optional
+    packet[10:12] = (-int.from_bytes(packet[:20]) % 0xFFFF).to_bytes(2)
 
 
 @dataclass
@@ -128,12 +135,14 @@ class Air:
         self.carriers: dict[str, deque[Carrier]] = defaultdict(lambda: deque(maxlen=24))
         self._control = control
         self._blocked: set[tuple[int, int]] = set()
+        self._fast: set[tuple[int, int]] = set()
+        self._terminals: dict[int, int] = defaultdict(lambda: TERMINALS[0])
         self._free_at: dict[tuple[int, int], float] = {}
         self._ended = False
         self._tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
         fcntl.ioctl(self._tun, _TUNSETIFF, struct.pack("16sH22x", b"air", _TUN_WITHOUT_HEADER))
         routes = (
-            "link set lo up\nlink set air up\naddr add 10.1.0.0/16 dev lo\nroute add 10.2.0.0/16 dev air\n"
+            "link set lo up\nlink set air up\naddr add 10.1.0.0/16 dev lo\nroute add 10.2.0.0/15 dev air\n"
         )
         subprocess.run(["ip", "-batch", "-"], input=routes, text=True, check=True)
 
@@ -162,8 +171,9 @@ class Air:
         match self._control.recv():
             case ("tune", host, role, channel):
                 self.knobs[host, role] = channel
-            case ("block", pairs):
-                self._blocked = pairs
+            case ("links", blocked, fast, terminals):
+                self._blocked, self._fast = blocked, fast
+                self._terminals |= terminals
             case _:
                 self._ended = True
 
@@ -173,13 +183,13 @@ class Air:
                 if packet[0] != 0x45 or packet[9] != 17:  # only UDP over IPv4
                     continue
                 link, now = (packet[15], packet[19]), self.loop.time()
-                rate = POSTS_BYTES_PER_S if set(link) == POST_HOSTS else BYTES_PER_S
+                rate = FAST_KBPS * 125 if link in self._fast else BYTES_PER_S
                 sent = max(now, self._free_at.get(link, now)) + len(packet) / rate
-                if sent - now > QUEUE_S:
+                if sent - now > QUEUE_S or packet[17] != self._terminals[link[1]]:
                     continue
                 self._free_at[link] = sent
                 if self.carries(*link) and self.rng.random() >= LOSS:
-                    packet[13], packet[17] = packet[17], packet[13]
+                    _turn_round(packet, self._terminals[link[0]])
                     self.tally["packets heard"] += 1
                     self.loop.call_at(sent + DELAY_S, os.write, self._tun, packet)
 

@@ -37,6 +37,9 @@ class Changes:
             self._remove(posts[7], ["revoke", revoked.name], [revoked]),
         ]
         async with self._tasks:
+            for post, tier in zip(posts, ["division", "strike"], strict=False):
+                unit = next(unit for unit in incident.serving(tier) if unit not in (division, relay))
+                self._tasks.create_task(self._new_uplink(post, unit))
             for story in rng.sample(stories, len(stories)):
                 await incident.storm_lasts(rng.uniform(2, 14))
                 self._tasks.create_task(story)
@@ -71,6 +74,19 @@ class Changes:
             )
             await self._incident.storm_lasts(40)
 
+    async def _new_uplink(self, post: Node, unit: Node) -> None:
+        """The unit gets a fast uplink and a second terminal. Later the one that it has been using fails."""
+        incident = self._incident
+        unit.fast = True
+        incident.set_links()
+        both = ",".join(air.dialled_at(unit.host, terminal) for terminal in air.TERMINALS)
+        await self._ask(post, ["unit", "address", unit.name, both], {"unit": unit.name, "address": both})
+        rate = ["unit", "rate", unit.name, str(air.FAST_KBPS)]
+        await self._ask(post, rate, {"unit": unit.name, "kbps": air.FAST_KBPS})
+        await incident.storm_lasts(50)
+        with incident.fault("terminal", [unit]):
+            unit.terminal = next(terminal for terminal in air.TERMINALS if terminal != unit.terminal)
+
     async def _add(self, post: Node, name: str, tier: str, parent: str) -> Node:
         incident = self._incident
         node, host, folder = Node(incident, name, tier, parent), next(incident.hosts), incident.root / name
@@ -83,7 +99,7 @@ class Changes:
             node.install(folder, host)
             async with node.faulty:
                 incident.nodes[name] = node
-                incident.block_links()
+                incident.set_links()
                 await node.start()
         return node
 
@@ -114,5 +130,6 @@ class Changes:
                 await node.kill()
                 await self._ask(post, [*words, f"--out={folder}"], {"replace": node.name})
                 node.install(folder, host)
-                incident.block_links()
+                node.terminal = air.TERMINALS[0]
+                incident.set_links()
                 await node.start()

@@ -17,7 +17,7 @@ from pathlib import Path
 from audit.field import air
 from audit.record import Call, Fault, Json, Recorder
 from audit.rig.http import request
-from audit.tree import Tree, parent, tier
+from audit.tree import TIERS, Tree, parent, tier
 
 POSTS = ("ic", "ic2")
 API_PORT = 8000
@@ -35,6 +35,8 @@ class Node:
         self.boot = 0
         self.up = False
         self.gone = False
+        self.fast = tier == "ic"
+        self.terminal = air.TERMINALS[0]
         self.faulty = asyncio.Lock()
         self.writing = asyncio.Lock()
         self.paging = asyncio.Lock()
@@ -147,6 +149,7 @@ class Incident:
             node.install(folder / "nodes" / node.name, next(self.hosts))
         book = [f"{n.name} {air.dialled_at(n.host)}\n" for n in self.nodes.values() if n.tier != "device"]
         (folder / "addresses.txt").write_text("".join(book))
+        self.set_links()
 
     def serving(self, *tiers: str) -> list[Node]:
         return [n for n in self.nodes.values() if not n.gone and (not tiers or n.tier in tiers)]
@@ -172,18 +175,24 @@ class Incident:
     def fault(self, kind: str, nodes: list[Node]) -> Iterator[Fault]:
         fault = Fault(kind, [node.name for node in nodes], self.now())
         self.faults.append(fault)
-        self.block_links()
+        self.set_links()
         yield fault
         self.faults.remove(fault)
-        self.block_links()
+        self.set_links()
         fault.end = self.now()
         self.recorder.write(fault)
 
-    def block_links(self) -> None:
+    def set_links(self) -> None:
         cuts = [fault for fault in self.faults if fault.kind in ("cut", "mute")]
-        pairs = itertools.permutations(self.nodes.values(), 2)
+        pairs = list(itertools.permutations(self.nodes.values(), 2))
         blocked = {(a.host, b.host) for a, b in pairs for cut in cuts if cut.blocks(a.name, b.name)}
-        self.air.send(("block", blocked))
+        ups = {
+            (a.host, b.host)
+            for a, b in pairs
+            if a.fast and (b.fast or TIERS.index(b.tier) < TIERS.index(a.tier))
+        }
+        terminals = {node.host: node.terminal for node in self.nodes.values()}
+        self.air.send(("links", blocked, ups | {(b, a) for a, b in ups}, terminals))
 
     async def verb(self, post: Node, words: list[str], meaning: Json, key: str) -> Call:
         """Runs the command line, which alone makes new folders. It is recorded with the method `CLI`."""

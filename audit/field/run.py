@@ -19,6 +19,8 @@ STORMS = 2
 STORM_S = 115
 READY_S = 45
 QUIET_S = 61
+LOOK_AGAIN_S = 4
+"""The judge knows where a node was during a read from its status before and after."""
 
 
 async def _watch(incident: Incident, clients: Clients) -> None:
@@ -60,6 +62,7 @@ async def _play(incident: Incident, plan: str, seed: int) -> None:
         for number in range(1, STORMS + 1):
             await _storm(incident, clients, plan, seed, number)
             await asyncio.gather(*(clients.read_all(node, "quiet") for node in incident.serving()))
+            await asyncio.sleep(LOOK_AGAIN_S)
         await asyncio.sleep(QUIET_S)
         await asyncio.gather(*(clients.read_all(node, "last") for node in incident.serving()))
         watching.cancel()

@@ -97,6 +97,7 @@ LIES: list[tuple[str, str, Lie]] = [
     ("a node reaches command", "status", each("posts", in_reach=False)),
     ("a device moves only when told", "status", put(parent="ic")),
     ("the tree is what the posts asked for", "units", lambda reply: reply["units"].pop()),
+    ("rates are what the posts asked for", "units", each("units", kbps=9)),
     ("no device is listed twice", "roster", doubled("members")),
     ("no device drops off a roster", "roster", lambda reply: reply["members"].pop()),
     ("a roster is true", "roster", each("members", present=False)),

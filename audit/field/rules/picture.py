@@ -40,6 +40,9 @@ def _tree(h: History, v: Verdict, read: Call) -> None:
             asked.pop(name, None)
     shown = {unit["name"]: unit["parent"] for unit in read.reply["units"] if unit["parent"]}
     v.timely("the tree is what the posts asked for", shown == asked, read, shown.items() ^ asked.items())
+    rates = {c.body["unit"]: c.body["kbps"] for c in h.changes if "kbps" in c.body and c.end < read.start}
+    listed = {unit["name"]: unit["kbps"] for unit in read.reply["units"] if "kbps" in unit}
+    v.timely("rates are what the posts asked for", listed == rates, read, listed)
 
 
 def _moves(h: History, v: Verdict, device: str) -> None:
