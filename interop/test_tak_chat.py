@@ -44,3 +44,16 @@ class ChatTest(GatewayCase):
         handset.send(handset.answer(from_crew, words))
         handset.expect_chat(f'DELIVERED to {CREW}: "{words}"')
         eventually(lambda: self.read("orders", order)["reasons"] == {DEVICE: "the road is cut"})
+
+    def test_a_chat_takes_its_holder_off_shift_and_a_crew_mate_s_marker_says_so(self) -> None:
+        handset = self.in_contact()
+        self.order("evacuate", "ic", "South road")
+        chat = handset.expect_chat("South road")
+        for words, is_off in [("Off shift.", True), ("on shift", False)]:
+            handset.send(handset.answer(chat, words))
+            handset.expect_chat(f"you are {'off' if is_off else 'on'} shift")
+            self.assertEqual("off_shift" in self.read("status", "--node", DEVICE), is_off)
+        self.run_verb("emit", "--node", MATE, "--position", "39.2,-120.8")
+        handset.expect("a-f-G-U-C")
+        self.run_verb("duty", "off", "--node", MATE)
+        eventually(lambda: "Off shift" in handset.expect("a-f-G-U-C").findtext("detail/remarks", ""))

@@ -28,6 +28,8 @@ pub struct Nearby {
     pub device: String,
     pub crew: String,
     pub present: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub off_shift: bool,
     /// In a straight line, to its last position.
     pub distance_m: u32,
     /// From the point to the device, clockwise from true north.

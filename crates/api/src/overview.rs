@@ -34,6 +34,9 @@ pub struct DeviceColumns {
     /// Empty if the roster gives it none.
     #[serde(default)]
     pub kind: Vec<String>,
+    /// Not a column, but the places of those who are off shift.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub off_shift: Vec<u32>,
 }
 
 /// A unit's tree, its roster and its positions.

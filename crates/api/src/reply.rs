@@ -47,6 +47,7 @@ pub enum Reply {
     Deeds(crate::Deeds),
     Preview(crate::Preview),
     Nearest(crate::Nearest),
+    Duty(crate::Duty),
     Said(crate::Message),
     Messages(crate::Messages),
     Message(crate::Message),
@@ -116,6 +117,9 @@ pub struct Status {
     /// Likewise, the capabilities that it has not taken. Setting them settles it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maybe_capabilities: Option<Capabilities>,
+    /// Whether a device's holder has gone off shift.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub off_shift: bool,
     /// What the node can't know of it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<Doubt>,
@@ -212,6 +216,8 @@ pub struct Member {
     pub device: String,
     pub crew: String,
     pub present: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub off_shift: bool,
     /// For a radio that was enrolled, the code that the ids of its events start with. Its replacement has another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub radio: Option<String>,
@@ -275,6 +281,8 @@ pub struct Sighting {
     /// Of the position; null if this node can't know.
     pub age_ms: Option<u64>,
     pub readings: Readings,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub off_shift: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<Doubt>,
 }
@@ -409,6 +417,9 @@ pub struct RollCall {
     /// By name, the reason that came with each last answer that has one.
     #[serde(default)]
     pub reasons: BTreeMap<String, String>,
+    /// Of the devices that the other lists name, those that are off shift. They stay in those lists, and in every count.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub off_shift: Vec<String>,
     pub pending: Vec<String>,
     pub left: Vec<String>,
     /// For an area: how many of the target's devices say that they are outside it, and are still heard. They are not in `targets`.

@@ -87,6 +87,8 @@ pub enum Request {
     Nearest(crate::NearestQuery),
     /// `DELETE /v1/record`
     Archive(crate::Archiving),
+    /// `PUT /v1/duty`
+    SetDuty(Duty),
 }
 
 pub type Capabilities = BTreeMap<String, i64>;
@@ -130,6 +132,13 @@ pub struct NewEvent {
 #[serde(deny_unknown_fields)]
 pub struct Placement {
     pub crew: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Duty {
+    /// False for off shift. Such a device still gets orders, and is awaited like any other.
+    pub on: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]

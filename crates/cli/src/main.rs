@@ -144,6 +144,9 @@ enum Command {
     /// Replace the list of what a device can do
     #[command(after_help = examples!("capabilities medic=1 pump_lpm=190 --node d1-s1-c1-u1"))]
     Capabilities(device::CapabilitiesArgs),
+    /// Say that a device's holder is on shift or off
+    #[command(after_help = examples!("duty off --node d1-s1-c1-u1"))]
+    Duty(device::DutyArgs),
     /// Serve a node's picture, maydays and orders to ATAK and other TAK apps
     #[command(after_help = examples!("tak --node d1-s1-c1-u1", "tak --node ic --unit d1 --listen 0.0.0.0:8089"))]
     Tak(tak::TakArgs),
@@ -269,6 +272,7 @@ impl Command {
             Self::Unit(verb) => units::unit(verb),
             Self::Post(verb) => verbs::posts::post(verb),
             Self::Units(node) => units::units(node.into()),
+            Self::Duty(args) => device::duty(args),
             Self::Capabilities(args) => device::capabilities(args),
         }
         .map(|()| ExitCode::SUCCESS)

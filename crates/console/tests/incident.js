@@ -17,6 +17,8 @@ Alpha,Valley,Hotshots,Chen
 
 /** @type {Rig} */
 export let rig;
+/** Of the page that sends a strike team behind a ridge. */
+export let fieldLink = "";
 
 /** @typedef {Record<string, object | ((reply: ReturnType<typeof JSON.parse>) => object)>} Changes By path, fields to lay over its replies. */
 
@@ -72,7 +74,7 @@ export function useIncident(roster = ROSTER, beforeItStarts = () => {}, hasDeput
     writeFileSync(join(rig.dir, "roster.csv"), roster);
     rig.run("init", "--roster", "roster.csv", ...(hasDeputy ? ["--deputy"] : []));
     beforeItStarts();
-    await rig.start(["up", "--no-traffic"], /Ctrl-C/);
+    fieldLink = (await rig.start(["up", "--no-traffic"], /Ctrl-C/)).match(/http\S+/g)?.[1] ?? "";
     await see(await open("ic"), /\b([1-9]\d*) of \1 present/);
   });
   afterEach(async () => {

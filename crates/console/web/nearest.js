@@ -4,7 +4,7 @@ import { h, quoted } from "./dom.js";
 import { ago, number } from "./words.js";
 
 /**
- * @typedef {{device: string, crew: string, present: boolean, distance_m: number, bearing_deg: number, age_ms: number | null, amount?: number | null}} Nearby
+ * @typedef {{device: string, crew: string, present: boolean, off_shift?: boolean, distance_m: number, bearing_deg: number, age_ms: number | null, amount?: number | null}} Nearby
  * @typedef {{unit: string, devices: Nearby[], unlocated: number} & import("./types.js").Caveats} Nearest
  */
 
@@ -14,7 +14,7 @@ const POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
  * @param {Nearby} nearby
  * @param {import("./feed.js").Moment} at When it was read.
  */
-export function nearbyRow({ device, crew, present, distance_m, bearing_deg, age_ms, amount }, at) {
+export function nearbyRow({ device, crew, present, off_shift, distance_m, bearing_deg, age_ms, amount }, at) {
   const distance = distance_m < 1000 ? `${distance_m} m` : `${(distance_m / 1000).toFixed(1)} km`;
   return h(
     "li",
@@ -29,6 +29,7 @@ export function nearbyRow({ device, crew, present, distance_m, bearing_deg, age_
       "small",
       {},
       !present && h("b.bad", {}, "✕ No contact · "),
+      off_shift && h("b", {}, "Off shift · "),
       quoted(crew),
       amount != null && amount !== 1 && ` · has ${number(amount)}`,
       ` · seen there ${ago(at.aged(age_ms))}`,

@@ -49,6 +49,7 @@
  * @property {string} [stranger]
  * @property {string} [maybe_crew]
  * @property {Record<string, number>} [maybe_capabilities]
+ * @property {boolean} [off_shift]
  * @property {Doubt[]} [doubts]
  *
  * @typedef {object} Summary
@@ -70,6 +71,7 @@
  * @property {string[]} [kind]
  * @property {number[]} crew
  * @property {boolean[]} present
+ * @property {number[]} [off_shift] Not a column, but places.
  * @property {(number | null)[]} lat
  * @property {(number | null)[]} lon
  * @property {(number | null)[]} age_ms
@@ -110,6 +112,7 @@
  * @property {string[]} [shown_unsaved]
  * @property {string[]} [maybe_left]
  * @property {string[]} [maybe_targets]
+ * @property {string[]} [off_shift]
  * @property {string[]} [applied_names]
  * @property {string[]} [outside_names]
  * @property {Record<string, string>} [reasons]

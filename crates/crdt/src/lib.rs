@@ -6,6 +6,7 @@
 mod answer;
 mod audience;
 mod command;
+mod duty;
 mod gaps;
 mod guess;
 mod layout;
@@ -26,6 +27,7 @@ mod visits;
 pub use answer::Said;
 pub use audience::{Area, Audience, Ground};
 pub use command::{Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Sweep, Sweeps};
+pub use duty::{Duty, Shift};
 pub use echelon_incident::IdSet;
 pub use gaps::{Gap, Gaps};
 pub use guess::Guess;

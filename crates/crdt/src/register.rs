@@ -3,7 +3,7 @@
 use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Incarnation, Join, Lineage, Mark, OWN_MOVE, Values, Visits, raise};
+use crate::{Duty, Incarnation, Join, Lineage, Mark, OWN_MOVE, Values, Visits, raise};
 
 /// A writer on an old disk may use a version twice. The value breaks the tie, and a writer that sees its own record
 /// beaten writes it again above the winner.
@@ -57,6 +57,8 @@ pub struct Provenance {
     /// How many of its critical events are later tries of others. Any node that has them may raise it.
     #[serde(skip)]
     pub later_tries: u32,
+    #[serde(skip)]
+    pub duty: Duty,
 }
 
 impl Provenance {
@@ -64,7 +66,7 @@ impl Provenance {
     const RAISES_MAX: usize = 16;
 }
 
-/// Few cards have been raised, or have a question or later tries, and the others spend no byte on that.
+/// Few cards have been raised, or have a question, later tries or a duty, and the others spend no byte on that.
 #[derive(Serialize, Deserialize)]
 enum Past<P, Raises> {
     Blank,
@@ -72,11 +74,17 @@ enum Past<P, Raises> {
     Raised(P, Raises),
     Asking(P, Raises, Values),
     Retried(P, Raises, Option<Values>, u32),
+    DutyAlone(Duty),
+    Whole(P, Raises, Option<Values>, u32, Duty),
 }
 
 fn unless_blank<S: Serializer>(past: &Provenance, serializer: S) -> Result<S::Ok, S::Error> {
     let form = match (&past.raised_from[..], &past.maybe_set) {
         _ if *past == Provenance::default() => Past::Blank,
+        _ if *past == (Provenance { duty: past.duty, ..Provenance::default() }) => Past::DutyAlone(past.duty),
+        (raises, other) if past.duty.was_ever_set() => {
+            Past::Whole(past, raises, other.clone(), past.later_tries, past.duty)
+        }
         (raises, other) if past.later_tries > 0 => Past::Retried(past, raises, other.clone(), past.later_tries),
         ([], None) => Past::Plain(past),
         (raises, None) => Past::Raised(past, raises),
@@ -88,6 +96,10 @@ fn unless_blank<S: Serializer>(past: &Provenance, serializer: S) -> Result<S::Ok
 fn or_blank<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Provenance, D::Error> {
     Ok(match Past::deserialize(deserializer)? {
         Past::Blank => Provenance::default(),
+        Past::DutyAlone(duty) => Provenance { duty, ..Provenance::default() },
+        Past::Whole(past, raised_from, maybe_set, later_tries, duty) => {
+            Provenance { raised_from, maybe_set, later_tries, duty, ..past }
+        }
         Past::Plain(past) => past,
         Past::Raised(past, raised_from) => Provenance { raised_from, ..past },
         Past::Asking(past, raised_from, other) => Provenance { raised_from, maybe_set: Some(other), ..past },
@@ -202,7 +214,7 @@ impl Card {
 
 impl Join for Card {
     fn join(&mut self, other: &Self) -> bool {
-        let later_tries = self.past.later_tries;
+        let Provenance { later_tries, duty, .. } = self.past;
         let has_moved = other.crew_rank() > self.crew_rank();
         if has_moved {
             let set_by = std::mem::take(&mut self.past.set_by);
@@ -214,6 +226,7 @@ impl Join for Card {
             self.take_capabilities_of(other);
         }
         self.past.later_tries = later_tries.max(other.past.later_tries);
-        has_moved || is_set || self.past.later_tries > later_tries
+        self.past.duty = duty.max(other.past.duty);
+        has_moved || is_set || self.past.later_tries > later_tries || self.past.duty > duty
     }
 }

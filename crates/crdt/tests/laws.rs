@@ -144,24 +144,20 @@ fn card() -> impl Strategy<Value = Card> {
         })
     };
     let visit = crew().prop_map(|crew| Visit { crew, version: 1, before_s: 0, is_exact: true });
-    let past = (
-        lineage(),
-        option::of(name()),
-        vec(visit, 0..2).prop_map(Visits),
-        lineage(),
-        vec(0..2u64, 0..2),
-        option::of(values()),
-        0..3u32,
-    )
-        .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set, later_tries)| Provenance {
-            moved_by,
-            order,
-            visits,
-            set_by,
-            raised_from,
-            maybe_set,
-            later_tries,
-        });
+    let past =
+        (
+            lineage(),
+            option::of(name()),
+            vec(visit, 0..2).prop_map(Visits),
+            lineage(),
+            vec(0..2u64, 0..2),
+            option::of(values()),
+            0..3u32,
+            (0..6u32).prop_map(echelon_crdt::Duty),
+        )
+            .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty)| {
+                Provenance { moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty }
+            });
     (register_of(crew()), register_of(values()), option::of(name()), past)
         .prop_map(|(crew, capabilities, tag, past)| Card { crew, capabilities, tag, past })
 }

@@ -38,6 +38,8 @@ pub enum Change {
     Readings,
     /// A mayday has been opened or cleared.
     Maydays,
+    /// A card says something new of its device's shift.
+    Duty,
     /// A memo, or one of its receipts.
     Memos,
 

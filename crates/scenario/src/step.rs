@@ -57,6 +57,7 @@ pub enum Deed {
     Command(CommandStep),
     Move(MoveStep),
     Burst(BurstStep),
+    Duty(echelon_api::Duty),
     Clear(ClearStep),
     Replace(ReplaceStep),
     Tree(TreeStep),
@@ -268,6 +269,7 @@ impl Step {
             "command" => Deed::Command(parse(keys)?),
             "move" => Deed::Move(parse(keys)?),
             "burst" => Deed::Burst(parse(keys)?),
+            "duty" => Deed::Duty(parse(keys)?),
             "clear" => Deed::Clear(parse(keys)?),
             "replace" => Deed::Replace(parse(keys)?),
             "add_unit" | "move_unit" | "replace_relay" | "retire" => Deed::Tree(TreeStep::from_keys(verb, keys)?),
@@ -279,7 +281,7 @@ impl Step {
             _ => {
                 return Err(format!(
                     "do = {verb:?} is unknown; give cut, cut_uplink, partition, link, share_channel, busy, stay, kill, pause, clock, \
-                     disk_full, disk_unreadable, command, move, burst, clear, replace, add_unit, move_unit, replace_relay or retire"
+                     disk_full, disk_unreadable, command, move, burst, duty, clear, replace, add_unit, move_unit, replace_relay or retire"
                 ));
             }
         };
@@ -328,6 +330,7 @@ impl Step {
             Deed::Move(MoveStep { to }) => only_devices(&tiers, "move").and_then(|()| validate_crew(names, to)),
             Deed::Burst(burst) => burst.validate(),
             // Making the plan has tried each change.
+            Deed::Duty(_) => only_devices(&tiers, "go on or off shift"),
             Deed::Clear(_) | Deed::Tree(_) => Ok(()),
             Deed::Replace(ReplaceStep { revoked_for_s }) => {
                 revoked_for_s.iter().try_for_each(|&for_s| within("revoked_for_s", for_s, SECONDS))?;

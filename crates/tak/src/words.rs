@@ -103,6 +103,16 @@ pub fn split_reason(text: &str) -> (&str, Option<&str>) {
     (answer, Some(reason.trim_start_matches(ends_number).trim_start()).filter(|reason| !reason.is_empty()))
 }
 
+pub fn shift(duty: echelon_api::Duty) -> &'static str {
+    if duty.on { "on shift" } else { "off shift" }
+}
+
+/// What a chat says of its sender's shift, if that is all that it says.
+pub fn duty(text: &str) -> Option<echelon_api::Duty> {
+    let said = Vec::from_iter(text.trim().trim_end_matches(['.', '!']).split_whitespace()).join(" ");
+    [true, false].map(|on| echelon_api::Duty { on }).into_iter().find(|&duty| said.eq_ignore_ascii_case(shift(duty)))
+}
+
 pub const NO_SUCH_ROOM: &str = "NOT PASSED ON: the radio carries chat only to the units above it, which are among your \
     contacts. All Chat Rooms goes to your crew.";
 

@@ -34,6 +34,7 @@ pub struct Row {
     pub device: NodeId,
     pub crew: NodeId,
     pub present: bool,
+    pub off_shift: bool,
     pub capabilities: CapabilitySet,
 }
 
@@ -154,6 +155,7 @@ impl Pictures {
                         device,
                         crew,
                         present: member.present,
+                        off_shift: member.off_shift,
                         capabilities: self.intern(&member.capabilities),
                     });
                 }

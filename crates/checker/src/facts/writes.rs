@@ -61,6 +61,7 @@ enum Kind {
     Event,
     Move,
     Capabilities,
+    Duty,
     Issue,
     Cancel,
     Answer,
@@ -95,6 +96,7 @@ impl Facts {
             Request::SetCapabilities(set) => {
                 Some((Kind::Capabilities, append(&mut self.capabilities[index], call, self.pictures.intern(set))))
             }
+            Request::SetDuty(duty) => Some((Kind::Duty, append(&mut self.off_shift[index], call, !duty.on))),
             Request::Issue { command, .. } => Issue::new(&self.setup, node, command.clone(), due).map(|issue| {
                 (Kind::Issue, append(&mut commands.issues, call, Issue { label: label.cloned(), ..issue }))
             }),
@@ -204,6 +206,7 @@ impl Facts {
             (Kind::Issue, _) => self.commands.issues[slot].call = call,
             (Kind::Move, _) => self.moves[node][slot].call = call,
             (Kind::Capabilities, _) => self.capabilities[node][slot].call = call,
+            (Kind::Duty, _) => self.off_shift[node][slot].call = call,
             (Kind::Cancel, _) => self.commands.cancels[slot].call = call,
             (Kind::Answer, _) => self.commands.answers[slot].call = call,
         }

@@ -34,7 +34,8 @@ fn describe(truth: &Truth, row: Option<&Row>) -> String {
     row.map_or("no row".to_owned(), |row| {
         let (presence, capabilities) =
             (if row.present { "present" } else { "not present" }, truth.facts.pictures.capabilities(row.capabilities));
-        format!("{} in {}, {presence}, with {capabilities:?}", truth.name(row.device), truth.name(row.crew))
+        let shift = if row.off_shift { ", off shift" } else { "" };
+        format!("{} in {}, {presence}{shift}, with {capabilities:?}", truth.name(row.device), truth.name(row.crew))
     })
 }
 
@@ -70,7 +71,9 @@ fn judge_sample(truth: &Truth, members: &Members, roster: &Roster, findings: &mu
                 format!("{}, {why}", what())
             });
         }
-        let ever_set = members.of(row.device).capabilities.candidates(0, read.at).contains(&row.capabilities);
+        let member = members.of(row.device);
+        let ever_set = member.capabilities.candidates(0, read.at).contains(&row.capabilities)
+            && (!row.off_shift || member.off_shift.candidates(0, read.at).contains(&true));
         findings.check(Promise::Converged, ever_set, || format!("{}, which it had never set", what()));
     }
     for &device in placements.visitors(&unit).iter().filter(|&&device| row_of(roster, device).is_none()) {

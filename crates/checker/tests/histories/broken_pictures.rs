@@ -94,6 +94,17 @@ fn a_summary_that_counts_capabilities_which_their_device_has_cause_to_doubt() {
 }
 
 #[test]
+fn a_mark_of_off_shift_that_is_invented_or_lost() {
+    let mut history = History::new();
+    alter!(history, "ic", ..CHECK, Roster(roster) => roster.members[0].off_shift = true);
+    history.breaks(&[Converged], "which it had never set");
+
+    let (mut history, off) = (History::new(), echelon_api::Duty { on: false });
+    history.add(write(s(5), HIDDEN, Request::SetDuty(off), Outcome::Reply(Reply::Duty(off))));
+    history.breaks(&[Converged], "present, off shift");
+}
+
+#[test]
 fn digests_that_differ() {
     let mut history = History::new();
     alter!(history, HIDDEN, CHECK.., Summary(summary) => summary.commands_digest.push('x'));

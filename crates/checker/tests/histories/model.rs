@@ -395,6 +395,7 @@ impl Model {
             outside_age_ms: None,
             outside_names: None,
             reasons: Default::default(),
+            off_shift: Vec::new(),
         };
         let request = Request::RollCall { id: command.id.clone(), query: RollCallQuery::default() };
         self.records.push(read(at, &command.issuer, request, Reply::RollCall(roll)));
@@ -412,6 +413,7 @@ impl Model {
     fn roster(&self, unit: NodeId, at: Micros) -> Roster {
         let member = |device| Member {
             radio: None,
+            off_shift: false,
             kind: None,
             device: self.tree.name(device),
             crew: self.tree.name(self.crew(device, at)),
@@ -436,6 +438,7 @@ impl Model {
             let (sent, event) = self.latest(device, at);
             let Position { lat, lon } = event.position.unwrap();
             let properties = Sighting {
+                off_shift: false,
                 doubts: Vec::new(),
                 device: event.origin.clone(),
                 age_ms: Some((at - sent) / 1000),
@@ -499,6 +502,7 @@ impl Model {
         let (name, tier) = (self.tree.name(node), self.tree.tier(node));
         let parent = if tier == Tier::Device { Some(self.crew(node, at)) } else { self.tree_at(at).parent(node) };
         let status = Status {
+            off_shift: false,
             uptime_ms: 0,
             node: name.clone(),
             tier: tier.name().into(),

@@ -80,7 +80,7 @@ fn an_added_device_is_counted_only_from_its_addition_and_is_there_at_the_check()
     let mut history = with_new_crew(s(3));
     alter!(history, "ic", s(93)..s(94), Roster(roster) => {
         let first = roster.members[0].clone();
-        roster.members.push(Member { device: NEWCOMER.into(), crew: "d2-s2-c3".into(), present: false, capabilities: [].into(), ..first });
+        roster.members.push(Member { device: NEWCOMER.into(), crew: "d2-s2-c3".into(), present: false, off_shift: false, capabilities: [].into(), ..first });
     });
     history.breaks(&[Promise::CountedOnce], "which is not where it was");
 

@@ -39,6 +39,7 @@ pub fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, l
         outside_age_ms: None,
         outside_names: None,
         reasons: Default::default(),
+        off_shift: Vec::new(),
     };
     read(at, node, Request::RollCall { id: command.id.clone(), query: RollCallQuery::default() }, Reply::RollCall(roll))
 }

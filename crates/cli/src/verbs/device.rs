@@ -1,4 +1,4 @@
-//! `inbox`, `reply`, `move` and `capabilities`
+//! `inbox`, `reply`, `move`, `capabilities` and `duty`
 
 use anyhow::Result;
 use echelon_api::{
@@ -8,7 +8,7 @@ use echelon_api::{
 
 use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_node_is_stale, warn_if_rewound};
 use super::{KeyArg, order_text};
-use crate::output::{Feed, line, pairs, word};
+use crate::output::{Feed, line, pairs, word, yes_or_no};
 use crate::parse;
 use crate::session::{HOLD_S, NamedNode, SessionArgs, call};
 
@@ -159,4 +159,24 @@ pub fn capabilities(args: CapabilitiesArgs) -> Result<()> {
         "" => line("Saved: no capabilities"),
         list => line(format_args!("Saved: {list}")),
     })
+}
+
+#[derive(clap::Args)]
+pub struct DutyArgs {
+    /// Whether its holder is on shift
+    #[arg(value_parser = ["on", "off"])]
+    shift: String,
+    #[command(flatten)]
+    node: NamedNode,
+}
+
+pub fn duty(args: DutyArgs) -> Result<()> {
+    let session = SessionArgs::from(args.node).open()?;
+    let saved = call!(session, Request::SetDuty(echelon_api::Duty { on: args.shift == "on" }) => Duty)?;
+    session.show(&saved, |_| line(format_args!("Saved: {} shift. Orders reach it either way.", args.shift)))
+}
+
+/// For a table's column of who is present.
+pub fn presence(is_present: bool, is_off_shift: bool) -> String {
+    yes_or_no(is_present) + if is_off_shift { ", off shift" } else { "" }
 }

@@ -5,7 +5,7 @@ use echelon_api::{NEAREST_DEFAULT, Nearby, NearestQuery, Position, Request, Stal
 
 use super::StaleArg;
 use super::caveats::warn_if_stale;
-use crate::output::{age, line, table, yes_or_no};
+use crate::output::{age, line, table};
 use crate::parse;
 use crate::session::{Session, SessionArgs, call};
 
@@ -45,7 +45,15 @@ fn locate(session: &Session, device: &str) -> Result<Position> {
 fn row(it: &Nearby) -> [String; 7] {
     let (distance, bearing) = (format!("{} m", it.distance_m), format!("{:03}°", it.bearing_deg));
     let amount = it.amount.map(|amount| amount.to_string()).unwrap_or_default();
-    [it.device.clone(), it.crew.clone(), distance, bearing, age(it.age_ms), yes_or_no(it.present), amount]
+    [
+        it.device.clone(),
+        it.crew.clone(),
+        distance,
+        bearing,
+        age(it.age_ms),
+        super::device::presence(it.present, it.off_shift),
+        amount,
+    ]
 }
 
 pub fn nearest(args: NearestArgs) -> Result<()> {

@@ -31,6 +31,9 @@ pub fn status(args: SessionArgs) -> Result<()> {
     session.show(&session.status()?, |status| {
         let under = status.parent.as_ref().map(|parent| format!(", under {parent}")).unwrap_or_default();
         line(format_args!("{} ({}{under}): {}", status.node, status.tier, word(status.state).replace('_', " ")))?;
+        if status.off_shift {
+            line("Off shift. Orders still reach it.")?;
+        }
         warn_of_clashes(status)?;
         warn_if_isolated(status, "")?;
         warn_of_silent_post(status)?;
@@ -120,7 +123,13 @@ pub fn roster(args: UnitArgs) -> Result<()> {
         let roster = body_of!(Roster)(reply);
         let rows = roster.members.iter().map(|member| {
             let (kind, capabilities) = (member.kind.clone().unwrap_or_default(), pairs(&member.capabilities));
-            [member.device.clone(), member.crew.clone(), yes_or_no(member.present), kind, capabilities]
+            [
+                member.device.clone(),
+                member.crew.clone(),
+                super::device::presence(member.present, member.off_shift),
+                kind,
+                capabilities,
+            ]
         });
         table(["DEVICE", "CREW", "PRESENT", "KIND", "CAPABILITIES"], rows)?;
         let present = roster.members.iter().filter(|member| member.present).count();

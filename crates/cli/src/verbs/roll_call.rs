@@ -214,7 +214,7 @@ fn sought(roll_call: &RollCall) -> impl Iterator<Item = (&str, Vec<Sought<'_>>)>
     let lists = [("Unable", &roll_call.unable), (left, &roll_call.left), (pending, &roll_call.pending)];
     let unsaved: HashSet<&str> = roll_call.shown_unsaved.iter().map(String::as_str).collect();
     let mut shown = Vec::new();
-    let lists = lists.map(|(title, names)| {
+    let mut lists = lists.map(|(title, names)| {
         let all = names.iter().map(String::as_str).zip(&mut places);
         let mut names = Vec::from_iter(all.filter(|(name, _)| !released.contains(name)));
         shown.extend(names.extract_if(.., |(name, _)| unsaved.contains(name)));
@@ -224,7 +224,14 @@ fn sought(roll_call: &RollCall) -> impl Iterator<Item = (&str, Vec<Sought<'_>>)>
         true => ("Shown on a radio whose disk failed, and MISSING the cancellation, so they may still obey it", shown),
         false => ("Shown on a radio whose disk failed, and NOT CONFIRMED", shown),
     };
-    lists.into_iter().chain([shown]).filter(|(_, names)| !names.is_empty())
+    let off_shift: HashSet<&str> = roll_call.off_shift.iter().map(String::as_str).collect();
+    let [.., (_, missing)] = &mut lists;
+    let off_shift = missing.extract_if(.., |(name, _)| off_shift.contains(name)).collect();
+    let off_shift = match is_cancelled {
+        true => ("Off shift, and MISSING the cancellation, so they may still obey the order", off_shift),
+        false => ("Off shift, and MISSING", off_shift),
+    };
+    lists.into_iter().chain([off_shift, shown]).filter(|(_, names)| !names.is_empty())
 }
 
 fn list_released(roll_call: &RollCall) -> Result<()> {

@@ -9,7 +9,7 @@ import { ago, count, place } from "../words.js";
 /** @import { Nearest } from "../nearest.js" */
 /** @import { Corner } from "../types.js" */
 
-/** @typedef {{geometry: {coordinates: Corner}, properties: {device: string, age_ms: number | null}}} Feature */
+/** @typedef {{geometry: {coordinates: Corner}, properties: {device: string, age_ms: number | null, off_shift?: boolean}}} Feature */
 
 export class Mates {
   #isOpen = false;
@@ -47,9 +47,15 @@ export class Mates {
         geometry: {
           coordinates: [lon, lat],
         },
-        properties: { device, age_ms },
+        properties: { device, age_ms, off_shift },
       },
-    ) => h("li", { key: device }, h("b", {}, quoted(device)), ` · ${place({ lat, lon })} · ${ago(at.aged(age_ms))}`);
+    ) =>
+      h(
+        "li",
+        { key: device },
+        h("b", {}, quoted(device), off_shift && " · Off shift"),
+        ` · ${place({ lat, lon })} · ${ago(at.aged(age_ms))}`,
+      );
     const rows =
       found?.devices.filter(({ device }) => device !== this.device).map((it) => nearbyRow(it, at)) ??
       features.map(plain);

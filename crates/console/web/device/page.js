@@ -27,11 +27,17 @@ export function devicePage(contact) {
     return h("article.card.message", { key: message.id }, title, messages.lines(message));
   };
   return () => {
-    const { node, parent, revoked } = contact.status;
+    const { node, parent, revoked, off_shift, doubts } = contact.status;
+    const isShiftUnsure = doubts?.some(({ code }) => code === "maybe_off_shift");
     const bar = h(
       "header.bar",
       {},
-      h("div.who", {}, h("h1", {}, quoted(node)), h("small", {}, "Crew ", quoted(parent ?? ""))),
+      h(
+        "div.who",
+        {},
+        h("h1", {}, quoted(node)),
+        h("small", {}, "Crew ", quoted(parent ?? ""), off_shift && " · off shift"),
+      ),
       contact.badge(),
     );
     const warnings = h(
@@ -50,6 +56,15 @@ export function devicePage(contact) {
       messages.sendButton(""),
       messages.all.map(messageCard),
       mates.view(),
+      !revoked &&
+        h(
+          "p",
+          { key: "shift" },
+          off_shift && "You are off shift. Orders still reach you. ",
+          (off_shift || isShiftUnsure) && dutyButton(true),
+          " ",
+          !off_shift && dutyButton(false),
+        ),
       h("details", {}, h("summary", {}, "Radio links"), contact.links(), button("small", "Sign out", askToSignOut)),
     );
     const calls = maydays.view((id) => orders.tellsOfClearing(id));
@@ -91,6 +106,13 @@ function whichCrew({ parent, maybe_crew: other }) {
   const choices = [parent, other].flatMap((crew) => [" ", button("", [quoted(crew), "…"], () => askToJoin(crew))]);
   const doubt = "Your radio can't tell which of two moves came last. Ask your crew boss, then choose.";
   return banner("warn", "Which crew are you with?", doubt, ...choices);
+}
+
+/** @param {boolean} on */
+function dutyButton(on) {
+  const deed = on ? "Go on shift" : "Go off shift";
+  const body = () => [heading(`${deed}?`), h("p", {}, "Rosters and roll calls show it. You get orders either way.")];
+  return button("small", `${deed}…`, () => ask({ body, yes: () => deed, act: () => put("/v1/duty", { on }) }));
 }
 
 /** @param {string} crew */

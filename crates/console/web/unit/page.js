@@ -134,6 +134,7 @@ function deviceCard(desk) {
       { "aria-label": "Chosen device" },
       h("h2", {}, quoted(device.name), h("small", {}, "Crew ", quoted(device.crew))),
       device.present ? h("p.good", {}, `✓ Radio ${heard(picture.at)}`) : h("p", {}, h("b.bad", {}, "✕ No contact")),
+      device.isOffShift && h("p", {}, h("b", {}, "Off shift")),
       h("p", {}, lastSeen(device), device.position && device.isStale && h("span.tag", {}, "stale")),
       doubtsOf(known),
       h("ul.chips", {}, chips),

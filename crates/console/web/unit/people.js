@@ -8,16 +8,23 @@ import { remembered } from "./remembered.js";
 /** @import { Desk } from "./desk.js" */
 /** @import { Device, Picture } from "./picture.js" */
 
+/** Stands for a heading. No unit or device can have this name. */
+const OFF_SHIFT = "\noff shift";
+
 /**
- * Puts each strike team's devices under its name, in the roster's order. Those who are not in the picture go last.
+ * Puts each strike team's devices under its name, in the roster's order. Then come those who are not in the picture, and
+ * then those who are off shift.
  * @param {Picture} picture
  * @param {string[]} devices
  */
 function byTeam(picture, devices) {
   const isListed = new Uint8Array(picture.size);
+  /** @type {number[]} */
+  const offShift = [];
   const strangers = devices.filter((name) => {
     const place = picture.devicePlaces.get(name);
-    if (place !== undefined) isListed[place] = 1;
+    if (place !== undefined && picture.offShift.has(place)) offShift.push(place);
+    else if (place !== undefined) isListed[place] = 1;
     return place === undefined;
   });
   /** @type {Map<string, number>} */
@@ -32,7 +39,10 @@ function byTeam(picture, devices) {
     teams.set(team, (teams.get(team) ?? 0) + members.length);
     names.push(...members);
   });
-  return { names: names.concat(strangers), teams };
+  teams.set(OFF_SHIFT, offShift.length);
+  const apart =
+    offShift.length > 0 ? [OFF_SHIFT].concat(picture.names(offShift.sort((one, other) => one - other))) : [];
+  return { names: names.concat(strangers, apart), teams };
 }
 
 /**
@@ -67,11 +77,13 @@ export class People {
     const { names, teams } = this.#arrange(picture, devices);
     const row = (/** @type {string} */ name) => {
       const size = teams.get(name);
-      if (size) return { props: { class: "team" }, cells: [quoted(name), h("span", {}, count(size, "device"))] };
+      const title = name === OFF_SHIFT ? "Off shift" : quoted(name);
+      if (size) return { props: { class: "team" }, cells: [title, h("span", {}, count(size, "device"))] };
       const device = picture.device(name);
       const remark = remarks?.get(name);
-      let state = h("span.faint", {}, device ? heard(picture.at) : "not in this unit");
-      if (device && (remark || !device.present)) state = h("b.bad", { title: remark }, remark ?? "✕ no contact");
+      const shift = device?.isOffShift && "off shift · ";
+      let state = h("span.faint", {}, shift, device ? heard(picture.at) : "not in this unit");
+      if (device && (remark || !device.present)) state = h("b.bad", { title: remark }, shift, remark ?? "✕ no contact");
       const below = device ? whereabouts(device) : [remark && h("b.bad", {}, remark)];
       const cells = [h("span", {}, h("b", { title: name }, quoted(name)), state), h("small", {}, below)];
       return { props: { class: "person" }, cells };

@@ -12,6 +12,7 @@ export const STALE_AFTER_MS = 60_000;
  * @property {string} name
  * @property {string} crew
  * @property {boolean} present
+ * @property {boolean} isOffShift
  * @property {Position | null} position
  * @property {number | null} age Of the position, as of now.
  * @property {boolean} isStale
@@ -30,6 +31,7 @@ export class Picture {
     this.doubts = doubts;
     this.units = units;
     this.devices = devices;
+    this.offShift = new Set(this.devices.off_shift);
     /** @type {Map<string, number>} */
     this.unitPlaces = new Map(units.map(({ name }, place) => [name, place]));
     /** @type {Map<string, number>} */
@@ -76,6 +78,7 @@ export class Picture {
       name,
       crew: this.unitAt(crew[place])?.name ?? "",
       present: present[place] === true,
+      isOffShift: this.offShift.has(place),
       position: north == null || east == null ? null : { lat: north, lon: east },
       age,
       isStale: age === null || age > STALE_AFTER_MS,

@@ -159,6 +159,8 @@ routes! {
     GET "/v1/events": Events { 0: query } => OK Events;
     /// Replace what a device can do
     PUT "/v1/capabilities": SetCapabilities { 0: body } => OK Capabilities;
+    /// Say that a device's holder is on shift or off
+    PUT "/v1/duty": SetDuty { 0: body } => OK Duty;
     /// Move a device to a crew
     PUT "/v1/placement": Place { 0: body } => OK Placed;
     /// A unit's devices, their presence and capabilities

@@ -108,6 +108,7 @@ async fn every_request_survives_the_trip() {
         {"roll_call": {"id": id, "query": {"names": true, "wait": 2.0}}},
         {"inbox": {"after": "7"}},
         {"answer": {"id": id, "answer": {"reply": "unable"}}},
+        {"set_duty": {"on": false}},
         {"say": {"message": {"to": "ic", "text": id}, "key": "k"}},
         {"messages": {"after": "7", "wait": 2.0}},
         {"message": {"id": id}},

@@ -28,6 +28,8 @@ pub enum Effect {
     Receipt(CommandId, u8),
     /// With whether it is "unable", and its reason.
     Answer(CommandId, bool, String),
+    /// A person has said so. The card follows.
+    Shift(echelon_crdt::Shift),
     Memo(echelon_crdt::Memo),
     Inbox(InboxLine),
     Amendment(Arc<Amendment>),

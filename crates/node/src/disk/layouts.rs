@@ -242,11 +242,13 @@ impl Decode<Stored> for Receipts {
     }
 }
 
-/// It ends its row, in its raises, its question and its later tries if it has any.
+/// It ends its row, in its raises, its question, its later tries and its duty if it has any.
 impl Encode<Stored> for Provenance {
     fn encode(&self, out: &mut Vec<u8>) {
         Encode::<Stored>::encode(&(&self.moved_by, self.order, &self.visits, &self.set_by), out);
-        if self.later_tries > 0 {
+        if self.duty.was_ever_set() {
+            Encode::<Stored>::encode(&(&self.raised_from, &self.maybe_set, self.later_tries, self.duty.0), out);
+        } else if self.later_tries > 0 {
             Encode::<Stored>::encode(&(&self.raised_from, &self.maybe_set, self.later_tries), out);
         } else if !self.raised_from.is_empty() || self.maybe_set.is_some() {
             Encode::<Stored>::encode(&(&self.raised_from, Tail(self.maybe_set.clone())), out);
@@ -257,8 +259,17 @@ impl Encode<Stored> for Provenance {
 impl Decode<Stored> for Provenance {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let (moved_by, order, visits, set_by) = Decode::<Stored>::decode(bytes)?;
-        let (Tail(raised_from), Tail(maybe_set), Tail(later_tries)) = Decode::<Stored>::decode(bytes)?;
-        Ok(Self { moved_by, order, visits, set_by, raised_from, maybe_set, later_tries })
+        let (Tail(raised_from), Tail(maybe_set), Tail(later_tries), Tail(duty)) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self {
+            moved_by,
+            order,
+            visits,
+            set_by,
+            raised_from,
+            maybe_set,
+            later_tries,
+            duty: echelon_crdt::Duty(duty),
+        })
     }
 }
 

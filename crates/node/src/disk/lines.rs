@@ -132,12 +132,14 @@ impl Saving<'_> {
         let effects = &mut self.saver.out.as_mut().expect("a batch is out").effects;
         let moved_by = effects.extract_if(.., |effect| matches!(effect, Effect::Reassigned(..))).last();
         let Some(Effect::Reassigned(order, _)) = moved_by else { return };
+        let sets_shift = effects.iter().any(|effect| matches!(effect, Effect::Shift(_)));
         effects.retain_mut(|effect| match effect {
             Effect::Receipt(id, Receipts::MOVED) => *id != order,
             Effect::Card(card, written) if !written.crew => {
                 let set = std::mem::replace(card, self.replica.card(self.me));
                 card.take_capabilities_of(&set);
-                written.capabilities
+                card.past.duty = set.past.duty;
+                written.capabilities || sets_shift
             }
             _ => true,
         });

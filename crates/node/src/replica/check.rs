@@ -14,7 +14,7 @@ use super::retree::Recount;
 pub enum Invariant {
     /// Every part goes by the replica's tree.
     OneTree,
-    /// The lists of who is away, and who has travelled, are those of the cards.
+    /// The lists of who is away, who has travelled and who is off shift are those of the cards.
     Whereabouts,
     /// The lists of standing and of cancelled commands are those of the log.
     Standing,
@@ -76,6 +76,8 @@ impl Replica {
                 travelled.insert(device.0);
             }
         }
+        let off_shift = self.cards.iter().filter(|(_, card)| card.past.duty.shift() == echelon_crdt::Shift::Off);
+        Invariant::Whereabouts.agree("off shift", &self.off_shift, &off_shift.map(|(device, _)| device.0).collect())?;
         Invariant::Whereabouts.agree("away", &self.away, &away)?;
         Invariant::Whereabouts.agree("travelled", &self.travelled, &travelled)
     }

@@ -90,6 +90,8 @@ pub struct Replica {
     away: BTreeMap<NodeId, NodeId>,
     /// The devices whose cards name crews that they have left.
     travelled: IdSet,
+    /// Those whose cards say so.
+    off_shift: IdSet,
     /// For the moves that it has heard of since the start.
     last_moves: BTreeMap<NodeId, LastMove>,
     started_at: Time,
@@ -150,6 +152,7 @@ impl Replica {
             cards: PackedMap::default(),
             away: BTreeMap::new(),
             travelled: IdSet::default(),
+            off_shift: IdSet::default(),
             last_moves: BTreeMap::new(),
             started_at: now,
             moves: 0,
@@ -222,6 +225,10 @@ impl Replica {
     pub fn came_from(&self, device: NodeId) -> Option<NodeId> {
         let last = self.cards.get(&device)?.past.visits.0.first().copied()?;
         (self.last_move(device).is_exact && last.is_exact && last.before_s == 0).then_some(last.crew)
+    }
+
+    pub fn off_shift(&self) -> &IdSet {
+        &self.off_shift
     }
 
     pub fn travelled(&self) -> &IdSet {
@@ -299,6 +306,11 @@ impl Replica {
             self.travelled.insert(device.0);
         } else {
             self.travelled.remove(device.0);
+        }
+        if card.as_ref().is_some_and(|card| card.past.duty.shift() == echelon_crdt::Shift::Off) {
+            self.off_shift.insert(device.0);
+        } else {
+            self.off_shift.remove(device.0);
         }
         if card.is_none() {
             self.last_moves.remove(&device);

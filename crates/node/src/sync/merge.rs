@@ -50,6 +50,7 @@ impl Replicating<'_> {
             return;
         }
         self.changes.push_back(Change::Card);
+        self.changes.extend((card.past.duty > held.past.duty).then_some(Change::Duty));
         self.saver.mark(self.now, Row::Card(device));
         let stays = visits.iter().rev().map(|visit| visit.crew).chain([self.replica.crew_of(device)]);
         stays.skip_while(|&crew| crew == from).for_each(|to| self.saver.note(self.now, device, || Fact::Moved { to }));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_api::{self as api, Feature, Positions, Reply, Roster, Sighting, UnitQuery};
-use echelon_crdt::{Fix, IdSet, Member, Values};
+use echelon_crdt::{Duty, Fix, IdSet, Member, Shift, Values};
 use echelon_incident::{NodeId, Tier};
 
 use super::View;
@@ -32,14 +32,17 @@ impl Rows for RosterRows {
             let radio = view.incident.tree.is_spare(device).then(|| view.incident.tree.code(device));
             // Either of two radios with one id may be the one that answers.
             let present = present && !view.replica.amendments.contested().contains(device.0);
+            let doubts =
+                [card.past.maybe_set.map(|other| view.doubt_of_capabilities(&other)), doubt_of_shift(card.past.duty)];
             let member = api::Member {
                 device: String::new(),
                 crew,
                 present,
                 radio,
+                off_shift: view.is_off_shift(device),
                 kind: None,
                 capabilities,
-                doubts: Vec::from_iter(card.past.maybe_set.map(|other| view.doubt_of_capabilities(&other))),
+                doubts: doubts.into_iter().flatten().collect(),
             };
             for name in view.replica.names(device) {
                 let kind = view.replica.listing_as(device, &name).map(|listing| listing.kind.to_owned());
@@ -74,6 +77,7 @@ impl Rows for Positions {
             device: view.name(device),
             age_ms: view.age_ms(fix.at),
             readings: view.readings(&latest.readings),
+            off_shift: view.is_off_shift(device),
             doubts: view.doubt_of_position(device, fix).into_iter().collect(),
         };
         self.features.push(Feature { geometry: api::Point { coordinates: [lon, lat] }, properties });
@@ -84,7 +88,21 @@ impl Rows for Positions {
     }
 }
 
+pub(super) fn doubt_of_shift(duty: Duty) -> Option<api::Doubt> {
+    let text = "This radio has run on two disks, and can't tell whether it last went on shift or off. It counts as on shift \
+        until its holder says which.";
+    (duty.shift() == Shift::Unsure).then(|| api::Doubt::new("maybe_off_shift", text))
+}
+
 impl View<'_> {
+    /// The word of one of two radios with one id or name must not pass for the other's. Nor may the last word of one that has
+    /// left the division, as its next won't come here.
+    pub(super) fn is_off_shift(&self, device: NodeId) -> bool {
+        self.replica.off_shift().contains(device.0)
+            && self.replica.is_only_bearer(device)
+            && self.route.interest.is_near(&self.incident.tree, device, self.replica.crew_of(device))
+    }
+
     pub(super) fn doubt_of_position(&self, device: NodeId, fix: Fix) -> Option<api::Doubt> {
         let text = "This radio has run on disks that can't be put in order, so it may have reported another position after this one. \
             Ask where it is.";

@@ -46,6 +46,7 @@ impl View<'_> {
             device: self.name(device),
             crew: self.name(self.replica.crew_of(device)),
             present: self.replica.is_present(device) && !self.replica.amendments.contested().contains(device.0),
+            off_shift: self.is_off_shift(device),
             distance_m,
             bearing_deg: Haversine.bearing(from, point.into()).round() as u16 % 360,
             position: position(point),

@@ -38,6 +38,7 @@ impl Rows for WhereaboutsRows {
         // It may have left since the read began.
         let Some(crew) = parent else { return };
         let (point, age_ms) = view.last_position(id);
+        devices.off_shift.extend(view.is_off_shift(id).then_some(devices.name.len() as u32));
         devices.name.push(view.name(id));
         devices.crew.push(crew);
         devices.present.push(view.replica.is_present(id));

@@ -32,6 +32,7 @@ impl Revising {
         let changed: &mut [&mut u64] = match *change {
             Change::Link | Change::Clashes | Change::Upstream(_) | Change::Side(_) => &mut [status],
             Change::Card | Change::Presence => &mut [roster, maydays],
+            Change::Duty => &mut [status, roll_calls],
             Change::Memos => &mut [messages],
             Change::Readings => &mut [readings],
             // A team-mate's mayday is no event of a device's, and a client that knows no `maydays` part goes by `commands`.

@@ -1,6 +1,6 @@
 //! The reply that says who has a command, by name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::{Answer, Doubt, LastSeen, Released, Reply, RollCall, RollCallQuery};
 use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
@@ -26,11 +26,15 @@ struct RollRows {
     /// Those who are to be named as outside, and their positions' ages by name.
     outside: (IdSet, BTreeMap<(String, NodeId), Option<u64>>),
     has_all_names: bool,
+    off_shift: BTreeSet<String>,
     sightings: Option<Sightings>,
 }
 
 impl Rows for RollRows {
     fn add(&mut self, view: &View, device: NodeId) {
+        if view.is_off_shift(device) {
+            self.off_shift.extend(view.replica.names_on_roll(device));
+        }
         if self.outside.0.contains(device.0) {
             self.outside.1.insert((view.name(device), device), view.last_position(device).1);
         }
@@ -51,7 +55,7 @@ impl Rows for RollRows {
         let outside = self.outside.1.into_iter().map(|((name, _), age_ms)| (name, age_ms));
         let (outside_names, outside_age_ms) =
             (self.has_all_names && self.call.outside.is_some()).then(|| outside.unzip()).unzip();
-        let call = RollCall { outside_names, outside_age_ms, ..self.call };
+        let call = RollCall { outside_names, outside_age_ms, off_shift: Vec::from_iter(self.off_shift), ..self.call };
         Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, last_seen, ..call })
     }
 }
@@ -167,7 +171,7 @@ impl View<'_> {
         let (released, reasons) = (self.show_released(id, &roll), self.reasons(id, &roll));
         let partial = self.sight_of_roll_call(id, entry);
         let silent = self.may_have_moved(entry, &roll);
-        let next = digest(fingerprint(&(
+        let state = fingerprint(&(
             &silent,
             &roll,
             &released,
@@ -177,7 +181,10 @@ impl View<'_> {
             stale,
             &unheard,
             &partial,
-        )));
+        ));
+        let off_shift =
+            self.replica.off_shift().intersection(&IdSet::union([&roll.targets, &roll.left, &roll.outside]));
+        let next = digest(if off_shift.is_empty() { state } else { fingerprint(&(state, off_shift)) });
         if may_wait
             && (query.after.is_some() || !roll.pending.is_empty())
             && *query.after.get_or_insert(next.clone()) == next
@@ -197,6 +204,7 @@ impl View<'_> {
             accepted: roll.accepted.len(),
             unable: Vec::new(),
             reasons,
+            off_shift: Vec::new(),
             pending: Vec::new(),
             left: Vec::new(),
             outside: entry.area().map(|_| roll.outside.len()),
@@ -221,6 +229,10 @@ impl View<'_> {
         let (mut named, outside) = (outside.clone(), (outside, BTreeMap::new()));
         lists.iter().for_each(|(devices, _)| _ = named.join(devices));
         let sightings = (query.last_seen == Some(true)).then(Sightings::default);
-        Ok(Some(Read::listing(Lane::RollCall, named, RollRows { call, lists, outside, has_all_names, sightings })))
+        Ok(Some(Read::listing(
+            Lane::RollCall,
+            named,
+            RollRows { call, lists, outside, has_all_names, off_shift: BTreeSet::new(), sightings },
+        )))
     }
 }

@@ -90,6 +90,7 @@ impl View<'_> {
                 .collect(),
             clashes: clashes.into_iter().collect(),
             revoked: self.is_revoked(),
+            off_shift: self.is_off_shift(self.me),
             cannot_save: self.saver.cannot_save,
             unheard: self.unheard(self.me),
             stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),
@@ -98,6 +99,9 @@ impl View<'_> {
             doubts: self
                 .doubts_of_inbox()
                 .chain(self.doubt_of_other_post())
+                .chain(
+                    self.replica.cards().get(&self.me).and_then(|card| super::members::doubt_of_shift(card.past.duty)),
+                )
                 .chain(self.doubts_of_thefts())
                 .chain(self.doubts_of_tree())
                 .chain(self.clash_doubts(&self.replica.placed_in(self.me)))

@@ -9,6 +9,7 @@ mod bans;
 mod cancellations;
 mod clearings;
 mod draft;
+mod duty;
 mod enrol;
 mod inbox;
 mod late_entries;
@@ -83,6 +84,7 @@ impl Writing<'_> {
                 self.sync.own_mayday_was_saved(id, sample);
             }
             Effect::Clearing(id, clearing) => self.sync.own_clearing_was_saved(id, clearing),
+            Effect::Shift(shift) => self.own.card.duty = duty::DutySource::Holder(shift),
             Effect::Card(card, written) => self.own_card_was_saved(&card, written),
             Effect::Reassigned(id, issued) => self.own.card.reassigned(id, issued),
             Effect::Command(id, entry) => self.sync.own_command_was_saved(id, &entry),
@@ -159,6 +161,7 @@ impl Writing<'_> {
             let own = self.sync.replica.card(self.sync.me);
             let mut card = card.clone();
             card.take_capabilities_of(&own);
+            card.past.duty = own.past.duty;
             self.weigh_own_card(self.sync.me, &card);
             self.sync.take_back_own_move(&card, by);
         } else {

@@ -105,6 +105,7 @@ impl Own {
         match request {
             Emit { .. }
             | SetCapabilities(_)
+            | SetDuty(_)
             | Place(_)
             | Issue { .. }
             | Cancel { .. }

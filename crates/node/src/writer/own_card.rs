@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use echelon_crdt::{
-    Card, CommandId, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values, fingerprint,
-    store_version,
+    Card, CommandId, Duty, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values,
+    fingerprint, store_version,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::SigningKey;
 
 use super::Writing;
+use super::duty::DutySource;
 use super::reassigned::Backlog;
 use super::stays::Stays;
 use crate::disk::{CardParts, InboxLine};
@@ -37,6 +38,8 @@ pub struct OwnCard {
     asks_at: Time,
     pub(super) backlog: Backlog,
     pub(super) stays: Stays,
+    pub(super) duty: DutySource,
+    has_duty_leapt: bool,
     /// A digest of what it has last seen of its call sign's earlier radios.
     evidence: u64,
     /// What it has set aside, of two disks' writes that can't be put in order.
@@ -148,8 +151,10 @@ impl Writing<'_> {
             capabilities: written.capabilities && held.capabilities_rank() > card.capabilities_rank(),
         };
         self.overrule(&mut card, &held, beaten);
+        let saved_duty = card.past.duty;
+        card.past.duty = self.own.card.duty.rule(saved_duty, held.past.duty);
         let moved = LastMove { by: now, is_exact: true, slack: 0 };
-        if beaten.any() {
+        if beaten.any() || card.past.duty != saved_duty {
             self.rewrite_own_card(card, moved)
         } else {
             self.sync.merge_card(self.sync.me, &card, moved, None)
@@ -179,6 +184,7 @@ impl Writing<'_> {
             return;
         }
         self.refute_false_move(theirs);
+        self.weigh_duty(theirs.past.duty);
         let mut card = self.sync.replica.card(device);
         let beaten = CardParts {
             crew: theirs.crew_rank() > card.crew_rank() && self.stands_by_crew(&card, theirs),
@@ -190,6 +196,16 @@ impl Writing<'_> {
             self.own.card.written = self.own.card.written.or(beaten);
             self.overrule(&mut card, theirs, beaten);
             self.rewrite_own_card(card, self.sync.replica.last_move(device));
+        }
+    }
+
+    fn weigh_duty(&mut self, theirs: Duty) {
+        let mut card = self.sync.replica.card(self.sync.me);
+        let ours = card.past.duty;
+        card.past.duty = self.own.card.duty.rule(ours, theirs);
+        if card.past.duty > ours.max(theirs) {
+            self.own_disk_was_old();
+            self.rewrite_own_card(card, self.sync.replica.last_move(self.sync.me));
         }
     }
 
@@ -273,11 +289,15 @@ impl Writing<'_> {
             crew: own.written.crew && !own.has_leapt.crew,
             capabilities: own.written.capabilities && !own.has_leapt.capabilities,
         };
-        if !own.was_old || !leaps.any() {
+        let duty_leaps = matches!(own.duty, DutySource::Holder(_)) && !own.has_duty_leapt;
+        if !own.was_old || !(leaps.any() || duty_leaps) {
             return;
         }
         own.has_leapt = own.written;
         let mut card = self.sync.replica.card(self.sync.me);
+        if duty_leaps {
+            (card.past.duty, own.has_duty_leapt) = (card.past.duty.leap(), true);
+        }
         if leaps.crew {
             card.leap();
         }

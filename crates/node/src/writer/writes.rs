@@ -49,6 +49,14 @@ impl Drafting<'_> {
                 self.own.card.set(self.draft_card(draft), values, self.incarnation, self.progress.may_apply);
                 Ok(Reply::Capabilities(capabilities.clone()))
             }
+            Request::SetDuty(duty) => {
+                self.require_device("goes on or off shift")?;
+                let shift = if duty.on { echelon_crdt::Shift::On } else { echelon_crdt::Shift::Off };
+                draft.own.effects.push(Effect::Shift(shift));
+                let past = &mut self.draft_card(draft).past;
+                past.duty = past.duty.then(shift);
+                Ok(Reply::Duty(*duty))
+            }
             Request::Place(placement) => {
                 self.require_device("moves")?;
                 let crew = self.find_crew(&placement.crew)?;

@@ -152,6 +152,7 @@ impl Conductor {
                 this.graph.plan_move(device, crew);
                 this.grant(due, device, Wish::Move { crew }, None);
             }),
+            Deed::Duty(duty) => nodes.for_each(|device| this.grant(due, device, Wish::SetDuty(*duty), None)),
             Deed::Burst(step) => {
                 let mut devices: Vec<_> = nodes.flat_map(|node| this.whereabouts().below(node, Tier::Device)).collect();
                 devices.retain(|&device| this.share().has(device));

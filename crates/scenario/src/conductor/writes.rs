@@ -89,6 +89,7 @@ impl Conductor {
         let (request, write) = match wish {
             Wish::Emit(event) => (Request::Emit { event, key: None }, Write::Plain),
             Wish::SetCapabilities(capabilities) => (Request::SetCapabilities(capabilities), Write::Plain),
+            Wish::SetDuty(duty) => (Request::SetDuty(duty), Write::Plain),
             Wish::Move { crew } => (Request::Place(Placement { crew: self.name(crew) }), Write::Move { crew }),
             Wish::Issue { command, cancel_after } => (
                 Request::Issue { command, key: None },

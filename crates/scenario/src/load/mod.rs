@@ -43,6 +43,7 @@ impl Stream {
 pub(crate) enum Wish {
     Emit(NewEvent),
     SetCapabilities(Capabilities),
+    SetDuty(echelon_api::Duty),
     Move { crew: NodeId },
     Issue { command: NewCommand, cancel_after: Option<Micros> },
 }

@@ -80,6 +80,7 @@ impl StandIns {
                 counters: BTreeMap::new(),
                 clashes: Vec::new(),
                 revoked: false,
+                off_shift: false,
                 unheard: Vec::new(),
                 stranger: (self.strayed == Some(node)).then(|| "d1-s1-c1".to_owned()),
                 doubts: Vec::new(),

@@ -79,6 +79,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
             raised_from: vec![0],
             maybe_set: Some([(0, 2)].into_iter().collect()),
             later_tries: 0,
+            duty: Default::default(),
         },
         crew: Register { version: 1, value: crew },
         capabilities: Register { version: 1, value: [(0, 1)].into_iter().collect() },

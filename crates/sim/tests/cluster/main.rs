@@ -22,6 +22,7 @@ mod criticals;
 mod current;
 mod custody;
 mod deputy;
+mod duty;
 mod ended_orders;
 mod enrol;
 mod event_limits;

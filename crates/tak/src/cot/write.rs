@@ -84,7 +84,14 @@ pub fn contact(me: &Contact, now: Timestamp) -> String {
 
 /// Its time is that of the fix. ATAK ignores that, and greys a marker 1.5 × (`stale` − `start`) after it arrives. So
 /// those two span two thirds of the freshness that the fix has left.
-pub fn marker(device: &str, at: Position, age: Option<Duration>, battery_pct: Option<f64>, now: Timestamp) -> String {
+pub fn marker(
+    device: &str,
+    at: Position,
+    age: Option<Duration>,
+    battery_pct: Option<f64>,
+    is_off_shift: bool,
+    now: Timestamp,
+) -> String {
     let time = shifted(now, -signed(age.unwrap_or(DAY)));
     let [start, stale] = match FRESH.checked_sub(age.unwrap_or(DAY)) {
         Some(left) => [now, later(now, left * 2 / 3)],
@@ -92,8 +99,9 @@ pub fn marker(device: &str, at: Position, age: Option<Duration>, battery_pct: Op
         None => [shifted(now, SignedDuration::from_secs(-1)); 2],
     };
     let track = Element::new("track").set("course", UNKNOWN).set("speed", UNKNOWN);
+    let remarks = Vec::from_iter(is_off_shift.then(|| "Off shift".to_owned()).into_iter().chain(doubt(age)));
     // ATAK keeps the remarks of an earlier event unless they are replaced.
-    let remarks = Element::new("remarks").text(doubt(age).unwrap_or_default());
+    let remarks = Element::new("remarks").text(remarks.join(". "));
     let mut detail = vec![Element::new("contact").set("callsign", device), group("Team Member"), track, remarks];
     detail.extend(battery_pct.map(|pct| Element::new("status").set("battery", pct.round())));
     event(&device_uid(device), MEMBER, [time, start, stale], Some(at), detail)

@@ -20,6 +20,7 @@ const SAME_FIX: Duration = Duration::from_secs(1);
 pub struct Marker {
     pub position: Position,
     pub battery_pct: Option<f64>,
+    pub is_off_shift: bool,
     /// The generation in which it last changed.
     pub generation: u64,
     asked_at: Moment,
@@ -56,11 +57,14 @@ impl Markers {
             let marker = Marker {
                 position: Position { lat, lon },
                 battery_pct: properties.readings.get("battery_pct").copied(),
+                is_off_shift: properties.off_shift,
                 generation: self.generation,
                 asked_at,
                 age_then: properties.age_ms.map(Duration::from_millis),
             };
-            let unchanged = before.remove(&properties.device).filter(|old| old.is_same_fix(&marker));
+            let unchanged = before
+                .remove(&properties.device)
+                .filter(|old| old.is_same_fix(&marker) && old.is_off_shift == marker.is_off_shift);
             self.by_device.insert(properties.device, unchanged.unwrap_or(marker));
         }
     }

@@ -336,6 +336,14 @@ impl<'a> Listener<'a> {
             // An order names its issuer, so people answer it there too.
             message => message,
         };
+        if let Some(duty) = words::duty(text).filter(|_| room == self.gateway.contact().uid) {
+            let subject = format!("{:?} shift", self.handset.uid());
+            if self.is_overtaken(&subject, mark, now) {
+                return self.post("NOT PASSED ON: word of your shift came late. Your newer one stands.".into());
+            }
+            self.gateway.marks.send_modify(|marks| marks.note(&subject, mark, now));
+            return self.send(Errand::SetDuty(duty));
+        }
         let orders = self.gateway.feeds.orders.borrow();
         let (text, reason) = words::split_reason(text);
         match words::answer(text, &orders) {

@@ -310,7 +310,9 @@ impl<'a> Told<'a> {
             markers.by_device.range((after, Bound::Unbounded)).filter(|&(device, _)| Some(device) != own.as_ref());
         let some: Vec<_> = rest.filter(|(_, marker)| marker.generation > newer_than).take(MARKERS_AT_ONCE).collect();
         self.pass = some.last().map(|&(device, _)| Pass { newer_than, after: Bound::Excluded(device.clone()) });
-        let events = some.iter().map(|(device, at)| write::marker(device, at.position, at.age(), at.battery_pct, now));
+        let events = some
+            .iter()
+            .map(|(device, at)| write::marker(device, at.position, at.age(), at.battery_pct, at.is_off_shift, now));
         events.collect()
     }
 }

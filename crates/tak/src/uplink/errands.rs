@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use echelon_api::{Answer, ApiError, Command, ErrorCode, NewMessage, Request};
+use echelon_api::{Answer, ApiError, Command, Duty, ErrorCode, NewMessage, Request};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
@@ -29,6 +29,7 @@ pub enum Errand {
     /// With its reason.
     Answer(Command, Answer, #[serde(default)] Option<String>),
     Say(NewMessage),
+    SetDuty(Duty),
     /// With the call sign of its sender.
     Report(Item, Option<String>),
 }
@@ -40,7 +41,7 @@ impl Errand {
             Self::Raise(_) | Self::Cancel(_) => 0,
             Self::Report(item, _) if item.class == ItemClass::Casevac => 1,
             Self::Answer(..) => 2,
-            Self::Say(_) => 3,
+            Self::Say(_) | Self::SetDuty(_) => 3,
             Self::Report(..) => 4,
         }
     }
@@ -48,6 +49,7 @@ impl Errand {
     fn subjects(&self) -> &[String] {
         std::slice::from_ref(match self {
             Self::Cancel(uids) => return uids,
+            Self::SetDuty(_) => return &[],
             Self::Raise(emergency) => &emergency.alert.uid,
             Self::Answer(order, ..) => &order.id,
             Self::Say(message) => &message.to,
@@ -57,7 +59,8 @@ impl Errand {
 
     /// Whether the two must be saved in the order in which they came.
     fn is_related(&self, other: &Self) -> bool {
-        self.rank() == other.rank() && self.subjects().iter().any(|subject| other.subjects().contains(subject))
+        matches!((self, other), (Self::SetDuty(_), Self::SetDuty(_)))
+            || (self.rank() == other.rank() && self.subjects().iter().any(|subject| other.subjects().contains(subject)))
     }
 
     /// Whether saving either does for both, if they are related.
@@ -74,6 +77,7 @@ impl Errand {
         match self {
             Self::Raise(_) => "your emergency".into(),
             Self::Cancel(_) => "the cancelling of your emergency".into(),
+            Self::SetDuty(duty) => format!("your going {}", words::shift(*duty)),
             Self::Say(message) => format!("your message to {}", message.to),
             Self::Answer(order, ..) => format!("your answer to order {}", words::number(order)),
             Self::Report(item, _) => reports::label(item),
@@ -385,7 +389,7 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
     let role = gateway.role.borrow().clone();
     let device = role.ok_or_else(|| CallError::Unreachable("it has not answered yet".into()))?.name;
     let attempt = Attempt { gateway, waiting, device };
-    if matches!(waiting.errand, Errand::Cancel(_) | Errand::Answer(..) | Errand::Say(_)) {
+    if matches!(waiting.errand, Errand::Cancel(_) | Errand::Answer(..) | Errand::Say(_) | Errand::SetDuty(_)) {
         let refuse = |code, why| Err(CallError::Refused(ApiError::new(code, why)));
         match gateway.standing(waiting.unchecked.as_ref()) {
             Standing::Unconfirmed if matches!(waiting.errand, Errand::Cancel(_)) => {
@@ -401,6 +405,11 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
         Errand::Cancel(uids) => emergencies::cancel(uids, &attempt).await,
         Errand::Report(item, from) => gateway.uplink.reports.save(item, from.as_deref(), &attempt).await,
         Errand::Answer(order, reply, reason) => answers::save(order, *reply, reason.clone(), &attempt).await,
+        Errand::SetDuty(duty) => {
+            gateway.node.call(Request::SetDuty(*duty)).await?;
+            attempt.say(format!("Saved on the radio: you are {}. Orders reach you either way.", words::shift(*duty)));
+            Ok(())
+        }
         Errand::Say(NewMessage { to, text }) => {
             let (text, loss) = super::shortened(text.clone());
             let (message, key) = (NewMessage { to: to.clone(), text }, Some(waiting.key.clone()));

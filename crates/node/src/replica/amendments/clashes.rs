@@ -59,6 +59,12 @@ impl Replica {
         names
     }
 
+    /// Whether no other radio has its id, and no other on the roster has its name.
+    pub fn is_only_bearer(&self, radio: NodeId) -> bool {
+        !self.amendments.contested.contains(radio.0)
+            && self.amendments.named(&self.name(radio)).all(|other| other == radio || !self.is_on_roster(other))
+    }
+
     /// The shared ids that have been shut out, and have left a name with no radio.
     pub fn shut_out_with_another(&self) -> IdSet {
         let retired = self.amendments.contested.intersection(&self.amendments.retired);
