@@ -85,7 +85,7 @@ impl Topology {
     }
 
     /// Whether a signature counts that this key of the unit has made.
-    pub(crate) fn trusts(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
+    pub fn trusts(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
         match self.kept_of(unit, key).next() {
             Some(_) => self.is_kept(unit, key, signature),
             None => !self.is_stolen(unit, key),

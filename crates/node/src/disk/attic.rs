@@ -8,6 +8,7 @@
 //! sum is first marked as unknown, and readers go through all its tracks until the next move has added them up again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use echelon_crdt::{IdSet, Time, Track, TrackId};
 use echelon_incident::layout::layouts;
@@ -133,15 +134,26 @@ impl Saver {
     }
 
     /// From memory, or else from the disk.
-    pub fn amendment(
-        &self,
-        replica: &Replica,
-        id: AmendmentId,
-    ) -> Result<Option<std::sync::Arc<Amendment>>, DiskError> {
+    pub fn amendment(&self, replica: &Replica, id: AmendmentId) -> Result<Option<Arc<Amendment>>, DiskError> {
         match replica.amendments.records().get(&id) {
             None if replica.holds_amendment(id) => self.get(&under(Table::OldEnrolments, &Row::Amendment(id).key())),
             held => Ok(held.cloned()),
         }
+    }
+
+    /// Visits the enrolments of the resting radios.
+    pub fn each_resting_enrolment(
+        &self,
+        replica: &Replica,
+        mut visit: impl FnMut(Arc<Amendment>),
+    ) -> Result<(), DiskError> {
+        Table::OldEnrolments.scan(&*self.disk, &Table::OldEnrolments.key(&[]), |enrolment: Arc<Amendment>, _| {
+            let id = enrolment.id();
+            if replica.resting.get(id.device).is_some_and(|rest| rest.enrolment_id() == Some(id)) {
+                visit(enrolment);
+            }
+            true
+        })
     }
 
     /// Before any track of the device that may be an old one comes back into memory.

@@ -1,6 +1,7 @@
 //! All that one relay of a command post has signed, so that a person can say where its thief took over.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use echelon_api::{ApiError, Deeds, DeedsQuery, ErrorCode};
 use echelon_crdt::{SECOND, Time};
@@ -47,7 +48,7 @@ impl View<'_> {
         };
         let mut deeds = Vec::from_iter(self.old_deeds(post)?);
         deeds.extend(
-            self.changes_under(post, key).chain(self.amendments_under(key)).chain(self.commands_under(post, key)),
+            self.changes_under(post, key).chain(self.amendments_under(key)?).chain(self.commands_under(post, key)),
         );
         deeds.sort_by_key(|deed| (deed.age_ms.map(Reverse), Reverse(deed.min_age_ms)));
         let (stale, unheard) = self.staleness(self.me);
@@ -85,17 +86,27 @@ impl View<'_> {
         }
     }
 
-    fn amendments_under(&self, key: &Key) -> impl Iterator<Item = Row> {
+    fn amendments_under(&self, key: &Key) -> Outcome<Vec<Row>> {
         let describe = |amendment: &Amendment| match amendment.newcomer() {
             Some(newcomer) if newcomer.replaces.is_empty() => format!("enrolled {}", newcomer.name),
             Some(newcomer) => format!("gave {} a new radio", newcomer.name),
             None => format!("revoked {}", self.name(amendment.id().device)),
         };
-        let all = self.replica.amendments.records().iter().filter(|(_, it)| it.ban().is_none() && it.is_under(key));
-        all.map(move |(&id, it)| {
-            let [earliest, latest] = self.replicator.forgeries.amended_between(id);
-            self.deed(&it.signature, describe(it), Made { earliest, latest }, Deed::Roster(it.clone()))
-        })
+        let mut deeds = Vec::new();
+        let mut add = |it: Arc<Amendment>| {
+            if it.ban().is_none() && it.is_under(key) {
+                let [earliest, latest] = self.replicator.forgeries.amended_between(it.id());
+                deeds.push(self.deed(
+                    &it.signature,
+                    describe(&it),
+                    Made { earliest, latest },
+                    Deed::Roster(it.clone()),
+                ));
+            }
+        };
+        self.saver.each_resting_enrolment(self.replica, &mut add)?;
+        self.replica.amendments.records().values().cloned().for_each(add);
+        Ok(deeds)
     }
 
     /// A clearing goes with its notice.

@@ -160,7 +160,7 @@ impl View<'_> {
             return Err(bad_request(format!("{} is a unit; give it as the unit, not the device", self.name(latest))));
         }
         let name = self.name(latest);
-        let radios = self.replica.amendments.named(&name).chain(tree.find(&name)).chain([latest]);
+        let radios = self.replica.namesakes(&name).into_iter().chain([latest]);
         Ok(radios.filter(|&radio| tree.is_device(radio)).map(|radio| radio.0).collect())
     }
 

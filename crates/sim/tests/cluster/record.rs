@@ -228,3 +228,16 @@ fn archiving_drops_only_lines_that_the_copy_has_and_leaves_a_gap_and_no_rows() {
     let firsts = ["E", "es", "en", "ei"].map(|table| least(&cluster, table));
     assert!(dropped > 100 && firsts.iter().all(|first| first + 10 > dropped), "{firsts:?} after {dropped} lines");
 }
+
+#[test]
+fn a_name_gives_the_lines_of_its_earlier_radios_after_those_have_left_memory() {
+    let mut cluster = Cluster::changing("1x1x3x1", false, &[], 1);
+    for crew in ["d1-s1-c2", "d1-s1-c3"] {
+        cluster.call("ic", enrolment(newcomer("Engine 7", crew))).unwrap();
+        cluster.call("ic", retirement(crew, true)).unwrap();
+        cluster.run_for(25 * MINUTE);
+    }
+    assert!(cluster.at("ic").counter("held_amendments") < 2);
+    let lines = read(&mut cluster, "ic", json!({"device": "Engine 7"}));
+    assert_eq!(whats(&lines).iter().filter(|&&what| what == Enrolled).count(), 2, "{lines:?}");
+}

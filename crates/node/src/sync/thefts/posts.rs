@@ -63,11 +63,12 @@ impl Replicating<'_> {
     pub(super) fn follow_warrant(&mut self, change: &TreeChange) {
         match change.act {
             _ if !self.incident.tree.is_post(change.unit) => {}
-            Act::Distrust { part, .. } => {
+            Act::Distrust { part, ref key, .. } => {
+                let resting = self.distrusted_at_rest(change.unit, key, part.count);
                 let is_covered = |signature: &Signature| part.covers(&signature_digest(signature));
-                self.void_among(|it| is_covered(&it.signature), |it| is_covered(&it.signature));
+                self.void_among(|it| is_covered(&it.signature), |it| is_covered(&it.signature), &resting);
             }
-            Act::Replace { .. } => self.void_among(|it| it.unit == change.unit, |_| false),
+            Act::Replace { .. } => self.void_among(|it| it.unit == change.unit, |_| false, &[]),
             _ => {}
         }
     }
@@ -77,28 +78,37 @@ impl Replicating<'_> {
         let tree = &self.incident.tree;
         let has_warrant = |post| tree.was_robbed(post) || tree.last_replacement(post).is_some();
         if tree.chain_of_command(tree.top()).any(has_warrant) {
-            self.void_among(|_| true, |amendment| !amendment.retires().is_empty());
+            self.void_among(|_| true, |amendment| !amendment.retires().is_empty(), &[]);
         }
     }
 
+    /// The resting radios' enrolments that a revocation in so many parts does not keep. They are on the disk alone, so they are read
+    /// only once all its parts have come.
+    fn distrusted_at_rest(&mut self, post: NodeId, stolen: &[u8; 32], parts: u32) -> Vec<Arc<Amendment>> {
+        let (tree, mut found) = (self.replica.tree(), Vec::new());
+        let is_part = |it: &&Arc<TreeChange>| matches!(&it.act, Act::Distrust { key, .. } if key == stolen);
+        if tree.changes_of(post).filter(is_part).count() >= parts as usize {
+            let visit = |it: Arc<Amendment>| found.extend((!tree.trusts(post, stolen, &it.signature)).then_some(it));
+            self.counters.disk_errors += u64::from(self.saver.each_resting_enrolment(self.replica, visit).is_err());
+        }
+        found
+    }
+
     /// It checks the signatures of those that it is told to.
-    fn void_among(&mut self, changes: impl Fn(&TreeChange) -> bool, amendments: impl Fn(&Amendment) -> bool) {
+    fn void_among(
+        &mut self,
+        changes: impl Fn(&TreeChange) -> bool,
+        amendments: impl Fn(&Amendment) -> bool,
+        resting: &[Arc<Amendment>],
+    ) {
         let incident = self.replica.incident.clone();
         let (before, all) = (&incident.tree, || incident.tree.changes().iter().map(|held| &held.change));
         let unsigned = Vec::from_iter(all().filter(|change| changes(change) && !change.is_genuine(&incident)));
         let is_orphan =
             |claim: &TreeChange| claim.claimant().is_some_and(|key| unsigned.iter().any(|it| it.key() == Some(key)));
         let changes = Vec::<&Arc<TreeChange>>::from_iter(all().filter(|it| unsigned.contains(it) || is_orphan(it)));
-        let records = self.replica.amendments.records().values();
-        // All of these are plain enrolments, so one tells whether any is to be checked.
-        let resting = self
-            .replica
-            .resting
-            .enrolments(0..u32::MAX)
-            .filter_map(|id| self.saver.amendment(self.replica, id).ok()?);
-        let records = records.cloned().chain(resting.take_while(|it| amendments(it)));
-        let amendments =
-            Vec::from_iter(records.filter(|it| amendments(it) && !it.is_genuine(&incident)).map(|it| it.id()));
+        let records = self.replica.amendments.records().values().filter(|it| amendments(it)).chain(resting);
+        let amendments = Vec::from_iter(records.filter(|it| !it.is_genuine(&incident)).map(|it| it.id()));
         if changes.is_empty() && amendments.is_empty() {
             return;
         }

@@ -143,3 +143,35 @@ fn neither_post_can_sign_a_change_to_the_other() {
         assert_eq!([NodeId::IC, deputy.node].map(|post| holds(post, act.clone())), [false, act == address]);
     }
 }
+
+#[test]
+fn enrolments_that_have_left_memory_are_kept_or_voided_like_any_others() {
+    let mut cluster = Cluster::changing("1x1x3x1", true, &[], 1);
+    let mut send_home = |crew: &str, prefix: &str| {
+        for seat in 0..8 {
+            cluster.call("ic", enrolment(newcomer(&format!("{prefix} {seat}"), crew))).unwrap();
+        }
+        cluster.call("ic", retirement(crew, true)).unwrap();
+    };
+    send_home("d1-s1-c2", "Engine");
+    send_home("d1-s1-c3", "Spy");
+    cluster.run_for(25 * MINUTE);
+    assert_eq!(cluster.at("ic2").counter("held_amendments"), 0);
+    cluster.kill("ic");
+
+    let list = deeds(&mut cluster, "ic2", "ic", 0);
+    assert_eq!(list.deeds.iter().filter(|deed| deed.what.starts_with("enrolled")).count(), 16);
+    revoke_post(&mut cluster, "ic2", &list, |deed| deed.what.starts_with("enrolled Engine"));
+    for _ in 0..2 {
+        cluster.run_for(5 * MINUTE);
+        for node in ["ic2", "d1", DEVICE] {
+            let names = cluster.at(node).roster("d1").members.into_iter().map(|member| member.device);
+            let enrolled = Vec::from_iter(names.filter(|name| !name.starts_with("d1")));
+            assert!(
+                enrolled.len() == 8 && enrolled.iter().all(|name| name.starts_with("Engine")),
+                "{node}: {enrolled:?}"
+            );
+        }
+        ["ic2", "d1", DEVICE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+    }
+}

@@ -1,0 +1,27 @@
+Status: fixed
+
+# Three readers of enrolments forgot the radios that had gone home
+
+## Found by
+Reading every user of the enrolments in memory, while tracing [the memory of day 120](../day-120.md).
+
+## How it showed
+Each needs a radio that was enrolled, and was retired over ten minutes earlier.
+
+- `record --device NAME` lacked the lines of that radio, once its name had been given to another. It did not say so.
+- A post's list of deeds lacked that enrolment, so no revocation of the post could keep it. Its signature was then void. If the thief's retirement was undone too, a real radio lost its place.
+- A revocation in several parts voided those enrolments only as far as the first that its part did not cover. So a thief's radio could stay, on some nodes and not on others. This one was found by reading, and was not run.
+
+## Cause
+Such a radio *rests*: its enrolment is on the disk alone. The first two looked only in memory. The third took one enrolment to stand for all.
+
+## Fix
+The record finds a name's radios as every other read does. The list of deeds also reads the resting enrolments, and fails if it can't.
+A revocation reads them once, when its last part has come, and checks only those that it does not keep. To read them for each part would be 150,000 rows a part on a season's post.
+
+## Cost
+The list of deeds checks each enrolment's signature, and late in a season there are five times as many. That was not timed.
+
+## Test
+`record::a_name_gives_the_lines_of_its_earlier_radios_after_those_have_left_memory` found one enrolment of two before the fix, and
+`new_relays::posts::enrolments_that_have_left_memory_are_kept_or_voided_like_any_others` none of 16.
