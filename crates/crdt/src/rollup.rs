@@ -160,11 +160,36 @@ impl Unit {
     }
 }
 
+/// Late in a season most units are retired, so only those that have had a member or a command take any room.
+#[derive(Debug, Clone)]
+struct Units {
+    /// `used` has them in the same order.
+    ids: IdSet,
+    used: Vec<Option<Box<Unit>>>,
+    empty: Unit,
+}
+
+impl Units {
+    fn get(&self, id: NodeId) -> Option<&Unit> {
+        Some(self.used[self.ids.position(id.0)?].as_deref().unwrap_or(&self.empty))
+    }
+
+    fn get_mut(&mut self, id: NodeId) -> Option<&mut Unit> {
+        Some(self.used[self.ids.position(id.0)?].get_or_insert_with(|| self.empty.clone().into()))
+    }
+
+    /// Visits `unit` and those above it, up to the root. Nothing, if it is outside the root.
+    fn update(&mut self, tree: &Topology, unit: NodeId, mut change: impl FnMut(&mut Unit)) {
+        for above in tree.lineage(unit) {
+            let Some(above) = self.get_mut(above) else { return };
+            change(above);
+        }
+    }
+}
+
 #[derive(Debug, Clone)]
 pub struct Rollup {
-    /// The ids of the units, which `units` holds in the same order.
-    ids: IdSet,
-    units: Vec<Unit>,
+    units: Units,
     members: FxHashMap<NodeId, (Member, u64)>,
 }
 
@@ -173,28 +198,16 @@ impl Rollup {
         let totals = Totals::empty(&incident.settings.catalogue);
         let ids = incident.tree.units_in(incident.tree.place(root));
         let empty = Unit { totals, heard: [NO_MEMBER; 2], loose: false, members: Vec::new() };
-        let units = vec![empty; ids.len() as usize];
-        Self { ids, units, members: FxHashMap::default() }
-    }
-
-    fn index(&self, unit: NodeId) -> Option<usize> {
-        self.ids.position(unit.0)
+        let used = vec![None; ids.len() as usize];
+        Self { units: Units { ids, used, empty }, members: FxHashMap::default() }
     }
 
     pub fn holds(&self, unit: NodeId) -> bool {
-        self.index(unit).is_some()
+        self.units.ids.contains(unit.0)
     }
 
     pub fn member(&self, device: NodeId) -> Option<&Member> {
         self.members.get(&device).map(|(member, _)| member)
-    }
-
-    /// Visits `unit` and those above it, up to the root. Nothing, if it is outside the root.
-    fn update(&mut self, tree: &Topology, unit: NodeId, mut change: impl FnMut(&mut Unit)) {
-        for above in tree.lineage(unit) {
-            let Some(index) = self.index(above) else { return };
-            change(&mut self.units[index]);
-        }
     }
 
     /// Replaces a device's part. A device whose crew is outside the root has none.
@@ -203,46 +216,44 @@ impl Rollup {
         if let Some((old, _)) = self.members.get_mut(&device)
             && (old.crew, old.present, &old.capabilities) == (member.crew, member.present, &member.capabilities)
         {
-            for above in tree.lineage(member.crew) {
-                let Some(index) = self.ids.position(above.0) else { break };
-                self.units[index].remove_readings(old);
-                self.units[index].add_readings(&member);
-            }
+            self.units.update(tree, member.crew, |unit| {
+                unit.remove_readings(old);
+                unit.add_readings(&member);
+            });
             *old = member;
             return;
         }
         self.remove(tree, device);
-        if let Some(index) = self.index(member.crew) {
-            self.units[index].members.push(device);
+        if let Some(crew) = self.units.get_mut(member.crew) {
+            crew.members.push(device);
             let digest = Member::digest(device, member.crew, member.present, &member.capabilities);
-            self.update(tree, member.crew, |unit| unit.add(&member, digest));
+            self.units.update(tree, member.crew, |unit| unit.add(&member, digest));
             self.members.insert(device, (member, digest));
         }
     }
 
     pub fn remove(&mut self, tree: &Topology, device: NodeId) {
         let Some((old, digest)) = self.members.remove(&device) else { return };
-        self.update(tree, old.crew, |unit| unit.remove(&old, digest));
-        let index = self.index(old.crew).expect("a member's crew is held");
-        self.units[index].members.retain(|&other| other != device);
+        self.units.update(tree, old.crew, |unit| unit.remove(&old, digest));
+        self.units.get_mut(old.crew).expect("a member's crew is held").members.retain(|&other| other != device);
     }
 
     /// Adds to the commands digest of `unit` and those above it. Adding the negation takes it out again.
     pub fn add_command(&mut self, tree: &Topology, unit: NodeId, digest: u64) {
-        self.update(tree, unit, |unit| unit.totals.commands_digest = unit.totals.commands_digest.wrapping_add(digest));
+        self.units
+            .update(tree, unit, |unit| unit.totals.commands_digest = unit.totals.commands_digest.wrapping_add(digest));
     }
 
     /// A unit's totals, and the earliest `heard` of its absent and of its present members (`Time::MAX` for none).
     pub fn totals(&mut self, tree: &Topology, unit: NodeId) -> Option<(&Totals, [Option<Time>; 2])> {
-        let index = self.index(unit)?;
-        if self.units[index].loose {
-            self.tighten(tree, unit, index);
+        if self.units.get(unit)?.loose {
+            self.tighten(tree, unit);
         }
-        Some((&self.units[index].totals, self.units[index].heard))
+        self.units.get(unit).map(|unit| (&unit.totals, unit.heard))
     }
 
-    fn tighten(&mut self, tree: &Topology, id: NodeId, index: usize) {
-        let unit = &mut self.units[index];
+    fn tighten(&mut self, tree: &Topology, id: NodeId) {
+        let unit = self.units.get_mut(id).expect("it is held");
         unit.loose = false;
         unit.heard = [NO_MEMBER; 2];
         unit.totals.readings.fill(Stat::default());
@@ -260,6 +271,7 @@ impl Rollup {
             readings.iter_mut().zip(&part.readings).for_each(|(sum, &stat)| sum.add(stat));
             heard = [heard[0].min(part_heard[0]), heard[1].min(part_heard[1])];
         }
-        (self.units[index].totals.readings, self.units[index].heard) = (readings, heard);
+        let unit = self.units.get_mut(id).expect("it is held");
+        (unit.totals.readings, unit.heard) = (readings, heard);
     }
 }

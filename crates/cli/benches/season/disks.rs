@@ -25,7 +25,8 @@ const CRITICAL_SHARE: f64 = 0.25;
 /// Of those. The last shift's 200 are open.
 const MAYDAY_SHARE: f64 = 0.02;
 const TELEMETRY_EVENTS: u32 = 43_200;
-const MINUTE: u64 = 60_000_000;
+const SECOND: u64 = 1_000_000;
+const MINUTE: u64 = 60 * SECOND;
 
 /// The same on every node.
 fn write_starts(device: NodeId, season: &Season, last_shift: u32, meta: &mut Meta, writes: &mut Vec<Write>) {
@@ -120,7 +121,8 @@ pub fn settle(data: &Path, incident: &Arc<Incident>, credentials: &Credentials) 
                 busy_at = if batch.len() > 3 { now } else { busy_at };
             }
             Some(_) => {}
-            None => now += MINUTE,
+            // A node that is catching up takes a longer step for a pause, and begins its waits again.
+            None => now += if now < 2 * MINUTE { SECOND } else { MINUTE },
         }
     }
     Ok(())

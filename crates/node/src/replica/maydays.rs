@@ -81,6 +81,8 @@ impl Cleared {
             }
         }
         self.latest.truncate(CLEARED_HELD_MAX - 1);
+        // Most callers have one, and a post keeps a whole season's.
+        self.latest.reserve_exact(1);
         self.latest.push_front((id, seal));
     }
 

@@ -108,7 +108,8 @@ pub struct Replica {
     pub silences: Silences,
     pub notes: IssuerNotes,
     tracks: BTreeMap<TrackId, Track>,
-    pasts: BTreeMap<NodeId, Past>,
+    /// Boxed, as a start adds them in order, which leaves half of the map's places empty.
+    pasts: BTreeMap<NodeId, Box<Past>>,
     pub starts_heard: StartsHeard,
     /// The devices whose tracks are all on disk alone.
     dropped: IdSet,
@@ -391,7 +392,7 @@ impl Replica {
     }
 
     fn all_starts(&self, device: NodeId) -> Past {
-        let mut all = self.pasts.get(&device).cloned().unwrap_or_default();
+        let mut all = self.folded_past(device);
         self.tracks_in_order(device).into_iter().for_each(|(_, track)| all.add(track));
         all
     }

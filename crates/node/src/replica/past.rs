@@ -130,9 +130,14 @@ impl Replica {
         in_memory.or_else(|| self.pasts.get(&device)?.located)
     }
 
+    /// The starts that are on disk alone.
+    pub(super) fn folded_past(&self, device: NodeId) -> Past {
+        self.pasts.get(&device).map(|past| Past::clone(past)).unwrap_or_default()
+    }
+
     /// All but the device's latest start. It is the same whether they are in memory or not.
     pub fn past(&self, device: NodeId) -> Past {
-        let mut past = self.pasts.get(&device).cloned().unwrap_or_default();
+        let mut past = self.folded_past(device);
         let mut tracks = self.tracks_in_order(device);
         tracks.pop();
         tracks.into_iter().for_each(|(id, track)| past.fold(id, track));
@@ -165,7 +170,7 @@ impl Replica {
         let mut earlier: Vec<TrackId> = self.tracks_in_order(device).into_iter().map(|(id, _)| id).collect();
         earlier.pop();
         if !earlier.is_empty() {
-            self.pasts.insert(device, Past { has_newest: true, ..self.past(device) });
+            self.pasts.insert(device, Past { has_newest: true, ..self.past(device) }.into());
             earlier.iter().for_each(|id| _ = self.tracks.remove(id));
         }
     }
@@ -190,7 +195,7 @@ impl Replica {
 
     /// Takes the sum of a device's old tracks at a start, before its others.
     pub fn load_past(&mut self, device: NodeId, past: Past) {
-        self.pasts.extend((past.starts > 0).then_some((device, past)));
+        self.pasts.extend((past.starts > 0).then(|| (device, past.into())));
     }
 
     /// Takes a track from the disk at a start, after the cards.
@@ -240,7 +245,7 @@ impl Replica {
     /// Takes all of a device's tracks that were on disk alone.
     pub fn unfold(&mut self, device: NodeId, Unfolding { past, kept }: Unfolding) {
         let differed_at = self.pasts.remove(&device).and_then(|past| past.differed_at);
-        self.pasts.extend((past.starts > 0).then_some((device, Past { differed_at, ..past })));
+        self.pasts.extend((past.starts > 0).then(|| (device, Past { differed_at, ..past }.into())));
         self.dropped.remove(device.0);
         self.resting.asleep.remove(device.0);
         self.tracks.extend(kept);
