@@ -189,6 +189,9 @@ impl Turn {
         let not_before = exchange.scheduler.sent_at.map(|at| at + grant.copy_gap);
         let repeats: ByClass<_> = std::array::from_fn(|class| repeats[class].map(|at| at.max(not_before[class])));
         let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
+        // While an order waits behind one that is on its way, each frame is a copy of that.
+        let orders = Class::Orders as usize;
+        agenda[orders] = agenda[orders].map(|at| at.max(not_before[orders]));
         let (probe_at, unconfirmed_at) = exchange.probe_times(role, session, is_silent.then_some(&agenda), is_lossy);
         if is_silent {
             agenda = ByClass::default();

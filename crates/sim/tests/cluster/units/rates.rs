@@ -75,6 +75,8 @@ fn an_orders_copies_do_not_fill_a_fast_link() {
         cluster.run_for(MINUTE);
         let [_, before] = cluster.air_bytes("d1");
         (0..5).for_each(|_| cluster.expect_service(DEVICE));
+        (0..5).for_each(|_| _ = cluster.at("ic").evacuate("d1"));
+        cluster.expect_service(DEVICE);
         cluster.air_bytes("d1")[1] - before
     });
     assert!(faster < 2 * slower, "{slower} bytes, and then {faster}");
