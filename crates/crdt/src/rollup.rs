@@ -4,6 +4,8 @@
 //! extreme can't be un-done by difference, so when its holder retreats the unit is marked, and the next read takes
 //! that unit's extremes from its children again.
 
+use std::collections::hash_map::Entry;
+
 use echelon_incident::{Catalogue, Incident, NodeId, Topology};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -163,19 +165,21 @@ impl Unit {
 /// Late in a season most units are retired, so only those that have had a member or a command take any room.
 #[derive(Debug, Clone)]
 struct Units {
-    /// `used` has them in the same order.
     ids: IdSet,
-    used: Vec<Option<Box<Unit>>>,
+    used: FxHashMap<NodeId, Unit>,
     empty: Unit,
 }
 
 impl Units {
     fn get(&self, id: NodeId) -> Option<&Unit> {
-        Some(self.used[self.ids.position(id.0)?].as_deref().unwrap_or(&self.empty))
+        self.used.get(&id).or_else(|| self.ids.contains(id.0).then_some(&self.empty))
     }
 
     fn get_mut(&mut self, id: NodeId) -> Option<&mut Unit> {
-        Some(self.used[self.ids.position(id.0)?].get_or_insert_with(|| self.empty.clone().into()))
+        match self.used.entry(id) {
+            Entry::Occupied(unit) => Some(unit.into_mut()),
+            Entry::Vacant(place) => self.ids.contains(id.0).then(|| place.insert(self.empty.clone())),
+        }
     }
 
     /// Visits `unit` and those above it, up to the root. Nothing, if it is outside the root.
@@ -198,8 +202,7 @@ impl Rollup {
         let totals = Totals::empty(&incident.settings.catalogue);
         let ids = incident.tree.units_in(incident.tree.place(root));
         let empty = Unit { totals, heard: [NO_MEMBER; 2], loose: false, members: Vec::new() };
-        let used = vec![None; ids.len() as usize];
-        Self { units: Units { ids, used, empty }, members: FxHashMap::default() }
+        Self { units: Units { ids, used: FxHashMap::default(), empty }, members: FxHashMap::default() }
     }
 
     pub fn holds(&self, unit: NodeId) -> bool {
