@@ -1,5 +1,7 @@
 //! Command posts. Only a *warrant*, which the holder of `authority.key` signs, adds, replaces or revokes one.
 
+use std::cmp::Reverse;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +18,12 @@ pub struct DeedsQuery {
     /// Which of the post's relays: 0 is the present one, and 1 the one before it.
     #[serde(default)]
     pub back: u32,
+    /// The `next` of the page before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
 }
 
-/// All that one relay of a post has signed, as far as this node holds it.
+/// A page of what one relay of a post has signed, as far as this node holds it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Deeds {
     pub post: String,
@@ -28,6 +33,31 @@ pub struct Deeds {
     pub deeds: Vec<Deed>,
     pub stale: bool,
     pub unheard: Vec<String>,
+    /// While there are more pages. The ages on all of them are as of the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<String>,
+}
+
+impl Deeds {
+    /// Joins all the pages, each of which `read` gives.
+    pub fn read_whole<E>(back: u32, mut read: impl FnMut(DeedsQuery) -> Result<Self, E>) -> Result<Self, E> {
+        let mut whole = read(DeedsQuery { back, after: None })?;
+        while whole.next.is_some() {
+            let page = read(DeedsQuery { back, after: whole.next })?;
+            whole.deeds.extend(page.deeds);
+            whole.next = page.next;
+            if page.stale {
+                (whole.stale, whole.unheard) = (true, page.unheard);
+            }
+        }
+        Ok(whole.sorted())
+    }
+
+    #[must_use]
+    pub fn sorted(mut self) -> Self {
+        self.deeds.sort_by_key(|deed| (deed.age_ms.map(Reverse), Reverse(deed.min_age_ms)));
+        self
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

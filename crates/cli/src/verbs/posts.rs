@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use echelon_api::{Deed, Deeds, DeedsQuery, Request, UnitAdded, UnitChange, Warrant};
+use echelon_api::{Deed, Deeds, Request, UnitAdded, UnitChange, Warrant};
 use echelon_daemon::folder::{DIR_DEFAULT, IncidentDir, NodeFolder, SpareFolder};
 use echelon_incident::{Credentials, DEPUTY_NAME, NodeId, Tier, TreeChange, address, name};
 
@@ -122,7 +122,7 @@ pub fn post(verb: PostVerb) -> Result<()> {
 
 impl RelayOfPost {
     fn deeds(&self, session: &Session) -> Result<Deeds> {
-        call!(session, Request::Deeds { name: self.name.clone(), query: DeedsQuery { back: self.back } } => Deeds)
+        Deeds::read_whole(self.back, |query| call!(session, Request::Deeds { name: self.name.clone(), query } => Deeds))
     }
 }
 

@@ -1,7 +1,6 @@
 //! All that one relay of a command post has signed, so that a person can say where its thief took over.
 
-use std::cmp::Reverse;
-use std::sync::Arc;
+use std::ops::Range;
 
 use echelon_api::{ApiError, Deeds, DeedsQuery, ErrorCode};
 use echelon_crdt::{SECOND, Time};
@@ -18,6 +17,17 @@ type Row = echelon_api::Deed;
 
 /// An age that has crossed links errs towards the old. This allows for the slowest of them.
 const AGE_SLACK: Time = 30 * SECOND;
+/// Of each of three kinds. Each one's signature is checked, and no order is taken meanwhile.
+const PAGE_RECORDS: usize = 300;
+
+/// The first node of its page, and the time of the list's first page.
+fn read_cursor(cursor: &str, prefix: &str) -> Outcome<(u32, Time)> {
+    let parts = cursor.strip_prefix(prefix).and_then(|rest| rest.split_once('.'));
+    parts.and_then(|(first, began)| first.parse().ok().zip(began.parse().ok())).ok_or_else(|| {
+        let cause = "this node has restarted since, the post has a new relay, or it is no page's `next`";
+        ApiError::new(ErrorCode::Conflict, format!("after is {cursor:?}, but {cause}; read from the first page"))
+    })
+}
 
 /// When a deed was made.
 #[derive(Default)]
@@ -46,13 +56,35 @@ impl View<'_> {
             let message = format!("this node knows of {} earlier relays of {}", relays.len() - 1, self.name(post));
             return Err(ApiError::new(ErrorCode::NotFound, message));
         };
-        let mut deeds = Vec::from_iter(self.old_deeds(post)?);
-        deeds.extend(
-            self.changes_under(post, key).chain(self.amendments_under(key)?).chain(self.commands_under(post, key)),
-        );
-        deeds.sort_by_key(|deed| (deed.age_ms.map(Reverse), Reverse(deed.min_age_ms)));
-        let (stale, unheard) = self.staleness(self.me);
-        Ok(Deeds { post: self.name(post), serial: *serial, deeds, stale, unheard })
+        let prefix = format!("{}.{serial}.", hex::encode(self.incarnation));
+        let cursor = query.after.as_ref().map(|cursor| read_cursor(cursor, &prefix)).transpose()?;
+        let (first, began) = cursor.unwrap_or((0, self.now));
+        let end = self.end_of_deeds_page(first);
+        let nodes = first..end.unwrap_or(u32::MAX);
+
+        let mut deeds = Vec::from_iter(if cursor.is_none() { self.old_deeds(post)? } else { None });
+        deeds.extend(self.changes_under(post, key, &nodes).chain(self.amendments_under(key, &nodes)?));
+        if cursor.is_none() {
+            deeds.extend(self.commands_under(post, key));
+        }
+        let since_ms = self.age_ms(Some(began)).unwrap_or(0);
+        for deed in &mut deeds {
+            deed.age_ms = deed.age_ms.map(|age| age.saturating_sub(since_ms));
+            deed.min_age_ms = deed.min_age_ms.saturating_sub(since_ms);
+        }
+        let ((stale, unheard), next) = (self.staleness(self.me), end.map(|end| format!("{prefix}{end}.{began}")));
+        Ok(Deeds { post: self.name(post), serial: *serial, deeds, stale, unheard, next }.sorted())
+    }
+
+    /// A page is for a range of nodes, so none is missed as records come and go. `None` for the last page.
+    fn end_of_deeds_page(&self, first: u32) -> Option<u32> {
+        let end = |nodes: &mut dyn Iterator<Item = NodeId>| nodes.filter(|node| node.0 > first).nth(PAGE_RECORDS);
+        let ends = [
+            end(&mut self.incident.tree.changes().iter().map(|held| held.change.unit)),
+            end(&mut self.replica.amendments.records().keys().map(|id| id.device)),
+            end(&mut self.replica.resting.enrolments(first..u32::MAX).map(|id| id.device)),
+        ];
+        ends.into_iter().flatten().min().map(|node| node.0)
     }
 
     fn deed(&self, signature: &Signature, what: String, made: Made, record: Deed) -> Row {
@@ -61,8 +93,9 @@ impl View<'_> {
         Row { id, what, age_ms: self.age_ms(made.earliest), min_age_ms, moved: None, record: record.to_text() }
     }
 
-    fn changes_under(&self, post: NodeId, key: &Key) -> impl Iterator<Item = Row> {
+    fn changes_under(&self, post: NodeId, key: &Key, nodes: &Range<u32>) -> impl Iterator<Item = Row> {
         let changes = self.incident.tree.changes().iter().map(|held| &held.change);
+        let changes = changes.filter(|change| nodes.contains(&change.unit.0));
         changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
             let at = Made::by_age(self.replica.tree_changed_at.get(&change.id()).copied());
             let moved = change.parents().nth(1).map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
@@ -86,16 +119,19 @@ impl View<'_> {
         }
     }
 
-    fn amendments_under(&self, key: &Key) -> Outcome<Vec<Row>> {
+    fn amendments_under(&self, key: &Key, nodes: &Range<u32>) -> Outcome<Vec<Row>> {
         let describe = |amendment: &Amendment| match amendment.newcomer() {
             Some(newcomer) if newcomer.replaces.is_empty() => format!("enrolled {}", newcomer.name),
             Some(newcomer) => format!("gave {} a new radio", newcomer.name),
             None => format!("revoked {}", self.name(amendment.id().device)),
         };
+        let held = self.replica.amendments.records().keys().copied().filter(|id| nodes.contains(&id.device.0));
         let mut deeds = Vec::new();
-        let mut add = |it: Arc<Amendment>| {
-            if it.ban().is_none() && it.is_under(key) {
-                let [earliest, latest] = self.replicator.forgeries.amended_between(it.id());
+        for id in held.chain(self.replica.resting.enrolments(nodes.clone())) {
+            if let Some(it) =
+                self.saver.amendment(self.replica, id)?.filter(|it| it.ban().is_none() && it.is_under(key))
+            {
+                let [earliest, latest] = self.replicator.forgeries.amended_between(id);
                 deeds.push(self.deed(
                     &it.signature,
                     describe(&it),
@@ -103,9 +139,7 @@ impl View<'_> {
                     Deed::Roster(it.clone()),
                 ));
             }
-        };
-        self.saver.each_resting_enrolment(self.replica, &mut add)?;
-        self.replica.amendments.records().values().cloned().for_each(add);
+        }
         Ok(deeds)
     }
 

@@ -5,10 +5,8 @@ use echelon_incident::{Credentials, NodeId};
 use super::*;
 
 fn deeds(cluster: &mut Cluster, node: &str, post: &str, back: u32) -> Deeds {
-    match cluster.call(node, Request::Deeds { name: post.to_owned(), query: DeedsQuery { back } }) {
-        Ok(Reply::Deeds(list)) => list,
-        other => panic!("expected deeds, got {other:?}"),
-    }
+    let read = |query| cluster.call(node, Request::Deeds { name: post.to_owned(), query }).map(body_of!(Deeds));
+    Deeds::read_whole(back, read).unwrap()
 }
 
 /// The padding makes it take several parts.
@@ -174,4 +172,31 @@ fn enrolments_that_have_left_memory_are_kept_or_voided_like_any_others() {
         }
         ["ic2", "d1", DEVICE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
     }
+}
+
+#[test]
+fn a_long_list_of_deeds_comes_in_pages_that_have_each_once_with_its_age_at_the_first() {
+    let mut cluster = Cluster::changing("1x40x5x1", false, &[], 1);
+    cluster.kill("d1");
+    let began = cluster.now();
+    for number in 0..400 {
+        let crew = format!("d1-s{}-c{}", 1 + number % 40, 1 + number / 40 % 5);
+        cluster.call("ic", enrolment(newcomer(&format!("Engine {number}"), &crew))).unwrap();
+        cluster.call("ic", addition(&format!("Crew {number}"), STRIKE)).unwrap();
+    }
+    let (oldest_ms, mut last) = ((cluster.now() - began) / 1_000 + 1_000, None);
+    let read = |query| {
+        let request = last.insert(Request::Deeds { name: "ic".to_owned(), query });
+        let page = cluster.call("ic", request.clone()).map(body_of!(Deeds));
+        cluster.run_for(5 * SECOND);
+        page.inspect(|page| assert!(page.deeds.len() < 700))
+    };
+    let list = Deeds::read_whole(0, read).unwrap().deeds;
+    let ids = std::collections::BTreeSet::from_iter(list.iter().map(|deed| &deed.id));
+    assert_eq!([list.len(), ids.len()], [800; 2]);
+    let mut additions = list.iter().filter(|deed| deed.what.starts_with("added"));
+    assert!(additions.all(|deed| deed.age_ms.is_some_and(|age| age <= oldest_ms)));
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.at("ic").refusal(last.unwrap()), ErrorCode::Conflict);
 }
