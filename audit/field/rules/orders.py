@@ -126,9 +126,12 @@ def _list(h: History, v: Verdict, orders: dict[str, Write], read: Call) -> None:
             v.timely("an ended order leaves the list", not ended, read, row)
     if not (unit := h.unit_of(read)):
         return
+    # A device that works directly for a higher unit may say that it lacks the orders inside that unit.
+    direct = h.tiers[read.node] == "device" and h.tiers.get(unit) != "crew"
+    holds_all = not (direct and "whole_on" in read.reply.get("partial", {}))
     for text, order in orders.items():
         names = order.body.get("targets") or [order.body["target"]]
-        within = any({unit, order.origin} <= h.lately_above(name, read) for name in names)
+        within = holds_all and any({unit, order.origin} <= h.lately_above(name, read) for name in names)
         if stands(h, order, read.end) and (within or binds(order, h.lately_above(unit, read))):
             issue = order.tries[-1]
             if h.owed(order, read):
