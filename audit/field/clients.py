@@ -44,6 +44,7 @@ class Clients:
             self._move: 20,
             self._reassign: 40,
             self._capabilities: 10,
+            self._duty: 12,
         }
 
         async def repeat(act: Act, gap_s: float, rng: random.Random) -> None:
@@ -157,6 +158,11 @@ class Clients:
         device = self._any(rng, "device")
         async with device.writing:
             await device.call("PUT", "/v1/capabilities", {"pump_lpm": next(self._numbers)})
+
+    async def _duty(self, rng: random.Random) -> None:
+        device = rng.choice([rng.choice(self._movers), self._any(rng, "device")])
+        async with device.writing:
+            await device.call("PUT", "/v1/duty", {"on": rng.random() < 0.35})
 
     async def look(self, node: Node, purpose: str = "load") -> bool:
         """A holder reads the status and the inbox, and turns the knobs. Says whether the node is ready."""

@@ -79,7 +79,7 @@ class History:
         self.endings: dict[str, Write] = defaultdict(Write)
         """Cancellations and clearings, by the words of what they end."""
         self.reports: dict[str, list[Call]] = defaultdict(list)
-        self.capabilities: dict[str, list[Call]] = defaultdict(list)
+        self._settings: dict[tuple[str, str], list[Call]] = defaultdict(list)
         self._index_writes()
 
     def _index_writes(self) -> None:
@@ -87,8 +87,8 @@ class History:
         for call in self.sent:
             if not (call.ok or call.status in (0, 500)):
                 continue
-            if call.path == "/v1/capabilities":
-                self.capabilities[call.node].append(call)
+            if call.method == "PUT":
+                self._settings[call.node, next(iter(call.body))].append(call)
             if call.method != "POST":
                 continue
             if call.path.endswith(("/cancel", "/clear")):
@@ -140,6 +140,15 @@ class History:
             return False
         kills = self.faults(witness.node, ["kill"], witness.start, until)
         return all(fault.disk == "kept" or fault.copied > witness.end for fault in kills)
+
+    def settings(self, device: str, name: str, default: int, read: Call) -> set[int]:
+        """Each value that a read may give for something that a device sets. A lost disk leaves several."""
+        values = {default}
+        for call in self._settings[device, name]:
+            if call.start < read.end:
+                sure = settled(read) and call.ok and self.kept(device, 0, read.end)
+                values = {call.body[name]} | (set() if sure else values)
+        return values
 
     def owed(self, write: Write, read: Call) -> bool:
         """Whether the reader has had a path, for a whole deadline, to a disk that holds the write."""

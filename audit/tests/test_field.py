@@ -98,6 +98,8 @@ LIES: list[tuple[str, str, Lie]] = [
     ("a device moves only when told", "status", put(parent="ic")),
     ("the tree is what the posts asked for", "units", lambda reply: reply["units"].pop()),
     ("rates are what the posts asked for", "units", each("units", kbps=9)),
+    ("a shift mark is the holder's word", "roster", each("members", off_shift=True)),
+    ("a roll call's shift marks are true", "commands/", put(off_shift=DEVICES[:1])),
     ("no device is listed twice", "roster", doubled("members")),
     ("no device drops off a roster", "roster", lambda reply: reply["members"].pop()),
     ("a roster is true", "roster", each("members", present=False)),

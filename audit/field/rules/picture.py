@@ -69,19 +69,12 @@ def _members(h: History, read: Call) -> list[str]:
     return [device for device in h.devices if read.reply["unit"] in h.lately_above(device, read)]
 
 
-def _pumps(h: History, device: str, read: Call) -> set[int]:
-    """Each value that the device's capability may have."""
-    values = {0}
-    for call in h.capabilities[device]:
-        if call.start < read.end:
-            sure = call.ok and h.kept(device, 0, read.end)
-            values = {call.body["pump_lpm"]} | (set() if sure else values)
-    return values
-
-
 def _roster(h: History, v: Verdict, read: Call) -> None:
     rows = {row["device"]: row for row in read.reply["members"]}
     v.true("no device is listed twice", len(rows) == len(read.reply["members"]), read)
+    for device, row in rows.items():
+        said = (not row.get("off_shift")) in h.settings(device, "on", True, read)
+        (v.timely if settled(read) else v.true)("a shift mark is the holder's word", said, read, row)
     faults = [f for f in h.record.faults if f.start < read.start - DEADLINE_S - 3 and f.end > read.end]
     for device in h.devices:
         if read.reply["unit"] in h.above(device, 0, read.end):
@@ -96,14 +89,14 @@ def _roster(h: History, v: Verdict, read: Call) -> None:
         v.timely("a roster is true", shown == true, read, {"shown": shown - true, "true": true - shown})
         for device, row in rows.items():
             pump = row["capabilities"].get("pump_lpm", 0)
-            v.timely("capabilities are true", pump in _pumps(h, device, read), read, row)
+            v.timely("capabilities are true", pump in h.settings(device, "pump_lpm", 0, read), read, row)
 
 
 def _summary(h: History, v: Verdict, read: Call) -> None:
     members, summary = _members(h, read), read.reply
     counts = summary["devices"], summary["present"]
     v.timely("a summary counts each device once", counts == (len(members),) * 2, read, (counts, len(members)))
-    pumps = [_pumps(h, device, read) for device in members]
+    pumps = [h.settings(device, "pump_lpm", 0, read) for device in members]
     pump = summary["capabilities"].get("pump_lpm", 0)
     v.timely("capabilities add up", sum(map(min, pumps)) <= pump <= sum(map(max, pumps)), read, pump)
     reports = [report for device in members if (report := last_report(h, device, read))]

@@ -47,6 +47,11 @@ def _names(h: History, v: Verdict, order: Write, read: Call) -> None:
         v.true("only those outside are called so", may_be_spared(h, order, device), read, device)
     for device in set(roll["pending"]) & h.tiers.keys():
         v.true("only targets are awaited", binds(order, h.ever_above(device, read)), read, device)
+    for device in {*roll["applied_names"], *roll["pending"], *roll.get("off_shift", [])}:
+        on = device not in roll.get("off_shift", [])
+        if not on or (settled(read) and read.node in h.lately_above(device, read)):
+            true = on in h.settings(device, "on", True, read)
+            (v.timely if settled(read) else v.true)("a roll call's shift marks are true", true, read, device)
     if roll["state"] != "cancelled":
         names = roll["applied_names"] + roll["pending"] + roll["left"]
         counts = roll["applied"] == len(roll["applied_names"])
