@@ -11,6 +11,7 @@ from copy import deepcopy
 from dataclasses import replace
 from pathlib import Path
 
+from audit.field.clients import EAST
 from audit.field.rules import judge
 from audit.record import Call, Fault, Json, Record
 
@@ -159,6 +160,13 @@ class FieldJudge(unittest.TestCase):
         inboxes = [call for call in RECORD.calls if call.route == "/v1/inbox" and call.purpose == "last"]
         entries = [entry for inbox in inboxes for entry in inbox.reply["entries"]]
         self.assert_wrong("only targets get an order", told("inbox", put(entries=entries), DEVICES[-1:]))
+
+    def test_an_area_binds_someone_far_outside(self) -> None:
+        record = deepcopy(RECORD)
+        for call in record.calls:
+            if "position" in (call.body or {}):
+                call.body["position"]["lon"] = EAST
+        self.assert_wrong("an area spares those well outside", record)
 
     def test_a_dead_device_is_present(self) -> None:
         faults = [*RECORD.faults, Fault("kill", DEVICES[:1], 1, 1000)]

@@ -96,9 +96,16 @@ def _entries(h: History, v: Verdict, read: Call, before: Call | None) -> None:
                 )
         newest[order.origin] = max(newest[order.origin], order.start)
         if before and new and may_be_spared(h, order, read.node) and order.start > started:
-            fixes = [c for c in h.reports[read.node] if c.ok and c.boot == read.boot]
-            clear = any(read.end - DEADLINE_S < fix.start and fix.end < before.start for fix in fixes)
-            v.true("an area spares those well outside", not clear, read, entry)
+            v.true("an area spares those well outside", _lacked_a_fix(h, order, read), read, entry)
+
+
+def _lacked_a_fix(h: History, order: Write, read: Call) -> bool:
+    """Whether the device has gone a minute without a fix since the issue. Once it is bound, it stays so."""
+    good_until = order.start
+    for fix in h.reports[read.node]:
+        if fix.ok and fix.boot == read.boot and fix.end <= good_until:
+            good_until = max(good_until, fix.start + DEADLINE_S)
+    return good_until < read.end
 
 
 def _deliveries(h: History, v: Verdict, orders: dict[str, Write], read: Call) -> None:
