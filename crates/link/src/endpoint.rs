@@ -412,8 +412,7 @@ impl<T> Endpoint<T> {
         let unheeded = self.count_unheeded(from);
         let offer = self.links.values().flat_map(|link| link.offers.iter()).find(|offer| offer.from == from);
         let welcome = offer.map_or(Digest::default(), |offer| digest(&offer.welcome));
-        let relay = self.identity.directory.initial_of(self.identity.node, &self.identity.public_key);
-        let reset = self.hint(from, Packet::Reset(mark_of(sealed), welcome, relay), sealed)?;
+        let reset = self.hint(from, Packet::Reset(mark_of(sealed), welcome, self.initial()), sealed)?;
         if unheeded.checked_sub(RESETS_UNHEEDED).is_some_and(|beyond| beyond % 4 == 0) {
             return Some(Transmit { bytes: Packet::Terms(&self.terms.to_bytes()).to_bytes(), ..reset });
         }

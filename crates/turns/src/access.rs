@@ -11,7 +11,7 @@ use self::caller::REST;
 use self::station::BLIND_KNOCK_PERIOD;
 use crate::burst::Burst;
 use crate::floor::{Floor, caller_name, skips};
-use crate::frame::{Frame, Letter};
+use crate::frame::{Frame, Initial, Letter};
 use crate::load::Load;
 use crate::parts::Parts;
 use crate::roll::{RECEIPT_BYTES, Reply, Roll};
@@ -90,6 +90,9 @@ pub struct Access {
     home: NodeId,
     net: NodeId,
     caller: NodeId,
+    /// Our own, and that of the head that we last followed.
+    initial: Initial,
+    net_initial: Initial,
     /// When the radio seems to have left that net, unless it hears more of it, and when it last heard anything of its head's rounds.
     leaves_at: Time,
     head_heard_at: Time,
@@ -161,6 +164,8 @@ impl Access {
             home,
             net: home,
             caller: home,
+            initial: None,
+            net_initial: None,
             leaves_at: now + timing.scaled(NET_LEFT_AFTER),
             head_heard_at: now,
             is_head_slow: false,
@@ -205,6 +210,14 @@ impl Access {
         }
     }
 
+    /// For a relay that has replaced another.
+    pub fn set_initial(&mut self, initial: Initial) {
+        self.initial = initial;
+        if self.role == Role::Head {
+            self.net_initial = initial;
+        }
+    }
+
     /// The head of the net that the radio seems to be on.
     pub fn net(&self) -> NodeId {
         self.net
@@ -236,6 +249,11 @@ impl Access {
     /// How many share the channel with their rounds, counting this one.
     pub fn callers(&self) -> usize {
         self.floor.callers() as usize
+    }
+
+    /// Those of other nets.
+    fn callers_beside(&self) -> Time {
+        self.floor.callers_beside(self.net, self.net_initial)
     }
 
     pub fn set_need(&mut self, need: Need) {
@@ -328,32 +346,42 @@ impl Access {
     }
 
     fn stands_in_at(&self) -> Time {
-        let hindrances = self.floor.callers_beside(self.net) + Time::from(self.is_head_slow);
+        let hindrances = self.callers_beside() + Time::from(self.is_head_slow);
         let wait = |time| self.timing.scaled(time) * (1 + 2 * hindrances);
         let unsent = self.order_in_reserve.filter(|&(_, has_heard)| !has_heard);
         let for_order = unsent.map_or(Time::MAX, |(since, _)| since + wait(HEAD_SILENT_ON_ORDER_AFTER));
         for_order.min(self.head_heard_at + wait(HEAD_SILENT_AFTER))
     }
 
-    /// `None` for what is not a frame of ours. A child only joins a net whose head `may_serve` it.
-    pub fn hear(&mut self, now: Time, bytes: &[u8], may_serve: impl Fn(NodeId) -> bool) -> Option<Heard> {
+    /// `None` for what is not a frame of ours. A child only joins a net whose head `may_serve` it. A relay that
+    /// `is_replaced` counts as a station of another net on this channel.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        bytes: &[u8],
+        may_serve: impl Fn(NodeId) -> bool,
+        is_replaced: impl Fn(NodeId, Initial) -> bool,
+    ) -> Option<Heard> {
         let frame = Frame::parse(bytes)?;
-        let has_left = now > self.leaves_at;
-        if self.role == Role::Child && frame.call.is_some() && (frame.net == self.home || has_left) {
+        let (has_left, is_heeded) = (now > self.leaves_at, !is_replaced(frame.from, frame.initial));
+        if self.role == Role::Child && frame.call.is_some() && is_heeded && (frame.net == self.home || has_left) {
             let net = if may_serve(frame.net) { frame.net } else { self.net };
             if std::mem::replace(&mut self.net, net) != net {
                 (self.turn_had_at, self.knocks, self.rounds_without_head) = (LONG_AGO, 0, 0);
                 (self.head_start, self.beside_at) = (None, LONG_AGO);
             }
         }
-        let (is_ours, until) = (frame.net == self.net, now + Time::from(frame.taken) * self.timing.step());
+        // A head leaves alone those who follow its successor, but not those who have yet to hear of it.
+        let may_be_ours = || frame.net_initial == self.initial || is_replaced(frame.net, frame.net_initial);
+        let is_on_our_net = frame.net == self.net && (self.role != Role::Head || may_be_ours());
+        let (is_ours, until) = (is_on_our_net && is_heeded, now + Time::from(frame.taken) * self.timing.step());
         if is_ours && (frame.role != Role::Child || frame.taken > 0) {
             // Hearing a net that shares the channel is no sign that the knob has been turned.
             let is_shared = now - self.beside_at < NET_LEFT_AFTER_MAX;
             let wait = if is_shared { Time::MAX } else { self.timing.scaled(NET_LEFT_AFTER).max(self.period) };
             self.leaves_at = now + wait.min(NET_LEFT_AFTER_MAX);
         }
-        self.beside_at = if is_ours { self.beside_at } else { now };
+        self.beside_at = if frame.net == self.net { self.beside_at } else { now };
         // Of two callers whose long bursts have begun together, one waits for the other's round.
         if self.burst.is_under_way() && frame.role != Role::Child && caller_name(&frame) < self.name() {
             self.burst_until = self.burst_until.max(until);
@@ -371,7 +399,7 @@ impl Access {
                 self.role == Role::Child && self.head_start.replace(frame.wish).is_some_and(|it| it != frame.wish);
             self.head_back_at = if self.is_head_gone() { now } else { self.head_back_at };
             self.order_in_reserve.iter_mut().for_each(|(_, has_heard)| *has_heard = true);
-            self.rounds_without_head = 0;
+            (self.rounds_without_head, self.net_initial) = (0, frame.initial);
             self.is_head_slow = self.is_crowded || now < self.burst_until + self.timing.scaled(WAITED_ON_FOR);
             self.roll.keep_only_lost();
             if self.roll.present() == 0 {
@@ -381,8 +409,8 @@ impl Access {
         (self.heard_at, self.unheard_turns) = (now, 0);
         if frame.role == Role::Head {
             self.floor.hear_caller(now, caller_name(&frame));
-        } else if frame.role == Role::Child && frame.is_first && !is_ours {
-            self.floor.hear_turn(now, frame.net);
+        } else if frame.role == Role::Child && frame.is_first && !is_on_our_net {
+            self.floor.hear_turn(now, frame.net, frame.net_initial);
         }
         if let Some(call) = &frame.call {
             self.floor.hear_call(now, caller_name(&frame), call.next, self.name(), self.random.random());
@@ -403,10 +431,12 @@ impl Access {
             Role::Standby if is_ours && frame.role == Role::Child && (frame.is_lost || self.stands_in(now)) => {
                 self.roll.hear(now, &frame, bytes.len())
             }
-            _ if frame.role == Role::Child => self.roll.remove(frame.from),
+            _ if frame.role == Role::Child && is_heeded => self.roll.remove(frame.from),
             _ => {}
         }
-        let is_for_us = |to: Option<NodeId>| is_ours && frame.role != self.role && to.is_none_or(|to| to == self.me);
+        // A relay that seems replaced may bring the proof that it is not.
+        let is_for_us =
+            |to: Option<NodeId>| is_on_our_net && frame.role != self.role && to.is_none_or(|to| to == self.me);
         let letters: Vec<_> = frame.letters.iter().filter(|(letter, _)| is_for_us(letter.to)).cloned().collect();
         let letters = letters.into_iter().filter_map(|(letter, part)| self.parts.add(frame.from, letter, part));
         Some(Heard { from: frame.from, letters: letters.collect(), has_restarted })
@@ -453,6 +483,8 @@ impl Access {
         Frame {
             net: self.net,
             from: self.me,
+            net_initial: self.net_initial,
+            initial: self.initial,
             role: self.role,
             wish: self.wish,
             need: self.need,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use echelon_incident::{NodeId, Role};
 
-use crate::frame::Frame;
+use crate::frame::{Frame, Initial};
 use crate::timing::Timing;
 use crate::{MILLISECOND, SECOND, Time};
 
@@ -19,7 +19,16 @@ const HANDED_OVER_WITHIN: Time = 300 * MILLISECOND;
 
 /// A relay may call on one channel both as a head and as a standby, so each role has a name of its own.
 pub(crate) fn caller_name(frame: &Frame) -> NodeId {
-    NodeId(frame.net.0 << 1 | u32::from(frame.role == Role::Standby))
+    if frame.role == Role::Standby { standbys_name(frame.net) } else { heads_name(frame.net, frame.net_initial) }
+}
+
+/// A replaced head that runs on is one more caller on the channel.
+fn heads_name(net: NodeId, initial: Initial) -> NodeId {
+    NodeId((net.0 << 1) ^ (initial.map_or(0, |it| u32::from(it) + 1) << 23))
+}
+
+fn standbys_name(net: NodeId) -> NodeId {
+    NodeId(net.0 << 1 | 1)
 }
 
 /// Whether a caller that names this one as next leaves `me` out.
@@ -63,8 +72,8 @@ impl Floor {
     }
 
     /// Those of other nets.
-    pub fn callers_beside(&self, net: NodeId) -> Time {
-        self.rivals.keys().filter(|name| name.0 >> 1 != net.0).count() as Time
+    pub fn callers_beside(&self, net: NodeId, initial: Initial) -> Time {
+        self.rivals.keys().filter(|name| ![heads_name(net, initial), standbys_name(net)].contains(name)).count() as Time
     }
 
     /// A standby that lets its round go by has no more to do.
@@ -94,9 +103,9 @@ impl Floor {
     }
 
     /// A turn on another net shows that it has a caller, though that may have gone unheard.
-    pub fn hear_turn(&mut self, now: Time, net: NodeId) {
-        if !self.rivals.contains_key(&NodeId(net.0 << 1 | 1)) {
-            self.add_rival(now, NodeId(net.0 << 1));
+    pub fn hear_turn(&mut self, now: Time, net: NodeId, initial: Initial) {
+        if !self.rivals.contains_key(&standbys_name(net)) {
+            self.add_rival(now, heads_name(net, initial));
         }
     }
 
@@ -111,12 +120,12 @@ impl Floor {
         }
     }
 
-    pub fn has_head(&self, net: NodeId) -> bool {
-        self.rivals.contains_key(&NodeId(net.0 << 1))
+    pub fn has_head(&self, net: NodeId, initial: Initial) -> bool {
+        self.rivals.contains_key(&heads_name(net, initial))
     }
 
-    pub fn forget_head(&mut self, net: NodeId) {
-        self.rivals.remove(&NodeId(net.0 << 1));
+    pub fn forget_head(&mut self, net: NodeId, initial: Initial) {
+        self.rivals.remove(&heads_name(net, initial));
     }
 
     pub fn take_at(&mut self, at: Time) {

@@ -9,6 +9,10 @@ use crate::timing::Size;
 /// In place of its role.
 const LOST_CHILD: u8 = 3;
 
+/// What tells one of a unit's relays from the others, as one that was replaced may run on beside its successor. A unit's first relay
+/// has none, and nor has a device.
+pub type Initial = Option<u8>;
+
 /// Sealed bytes for one station, or with no addressee for all who can read them.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Letter {
@@ -43,6 +47,8 @@ pub(crate) struct Call {
     /// The caller that has the channel after this round.
     pub next: Option<NodeId>,
     pub turns: Vec<(NodeId, Size)>,
+    /// Whose each of those is.
+    pub initials: Vec<Initial>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -50,6 +56,9 @@ pub(crate) struct Frame {
     /// The head of the sender's net.
     pub net: NodeId,
     pub from: NodeId,
+    /// Those of the head that the sender follows, and of the sender.
+    pub net_initial: Initial,
+    pub initial: Initial,
     pub role: Role,
     /// The turn that the sender would like next, and how soon.
     pub wish: Size,
@@ -139,6 +148,7 @@ impl Call {
             is_roll_call,
             next: node(next),
             turns: steps.into_iter().map(turn).collect(),
+            initials: Vec::new(),
         })
     }
 }
@@ -157,6 +167,13 @@ impl Frame {
         put(&mut bytes, (u64::from(self.net.0) << 3 | flags, self.from, self.taken));
         self.call.iter().for_each(|call| call.write(&mut bytes));
         self.letters.iter().for_each(|(letter, part)| letter.write(*part, &mut bytes));
+        let mut initials = vec![self.net_initial, self.initial];
+        initials.extend(self.call.iter().flat_map(|call| &call.initials));
+        if let Some(last) = initials.iter().rposition(Option::is_some) {
+            // They follow the mark that ends the letters, so that padding reads as none.
+            bytes.push(0);
+            initials[..=last].iter().for_each(|initial| put(&mut bytes, initial.map_or(0, |it| u16::from(it) + 1)));
+        }
         bytes
     }
 
@@ -180,12 +197,15 @@ impl Frame {
         let [is_ours, has_call] = [0, 3].map(|bit| first >> bit & 1 == 1);
         let role = is_ours.then_some(first >> 1 & 3)?;
         let (is_lost, role) = (role == LOST_CHILD, *Role::ALL.get(usize::from(role)).unwrap_or(&Role::Child));
-        let call = if has_call { Some(Call::read(&mut bytes)?) } else { None };
+        let mut call = if has_call { Some(Call::read(&mut bytes)?) } else { None };
         let mut letters = Vec::new();
         while let Some(head) = take::<u64>(&mut bytes).and_then(|head| head.checked_sub(1)) {
             let part = if head & 1 == 1 { Some(take(&mut bytes)?) } else { None };
             letters.push((Letter { to: node(head >> 1), bytes: take::<&[u8]>(&mut bytes)?.to_vec() }, part));
         }
-        Some(Self { net, from, role, wish: Size(first >> 4), need, is_lost, is_first, taken, call, letters })
+        let mut next_initial = || u8::try_from(take::<u16>(&mut bytes)?.checked_sub(1)?).ok();
+        let (net_initial, initial, wish) = (next_initial(), next_initial(), Size(first >> 4));
+        call.iter_mut().for_each(|call| call.initials = call.turns.iter().map(|_| next_initial()).collect());
+        Some(Self { net, from, net_initial, initial, role, wish, need, is_lost, is_first, taken, call, letters })
     }
 }

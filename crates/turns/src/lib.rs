@@ -17,7 +17,7 @@ mod roll;
 mod timing;
 
 pub use access::{Access, Grant, Heard, Need, Slot};
-pub use frame::Letter;
+pub use frame::{Initial, Letter};
 pub use load::Load;
 pub use parts::PARTS_MAX;
 pub use roll::Reply;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use echelon_incident::NodeId;
 
-use crate::frame::Frame;
+use crate::frame::{Frame, Initial};
 use crate::timing::{Size, Timing};
 use crate::{LONG_AGO, MILLISECOND, Need, SECOND, Time};
 
@@ -53,6 +53,7 @@ pub enum Reply {
 }
 
 struct Station {
+    initial: Initial,
     heard_at: Time,
     /// When it was last heard in a turn as long as it wished, and the size of its last turn.
     served_at: Time,
@@ -123,6 +124,7 @@ impl Roll {
     pub fn add(&mut self, id: NodeId) {
         if self.stations.len() < STATIONS_MAX {
             self.stations.entry(id).or_insert(Station {
+                initial: None,
                 heard_at: LONG_AGO,
                 called_at: LONG_AGO,
                 misses: 0,
@@ -164,7 +166,7 @@ impl Roll {
         if frame.is_first && station.misses == 1 && station.turn_at.is_some() {
             self.turns_heard.0 += 1.0;
         }
-        (station.heard_at, station.misses) = (now, 0);
+        (station.heard_at, station.misses, station.initial) = (now, 0, frame.initial);
         if station.turn_at.is_some_and(|at| at <= now) {
             station.owes = None;
             station.served_at = if station.size >= station.wish.min(Size::FRAME) { now } else { station.served_at };
@@ -179,6 +181,11 @@ impl Roll {
         if let Some(error) = error.filter(|&error| error < GUARD_MAX && frame.is_first) {
             self.jitter += (error.min(2 * self.jitter + 4 * GUARD_MIN) - self.jitter) / 8;
         }
+    }
+
+    /// That of the relay which was last heard under this id.
+    pub fn initial(&self, id: NodeId) -> Initial {
+        self.stations.get(&id)?.initial
     }
 
     pub fn expect(&mut self, id: NodeId, reply: Reply) {

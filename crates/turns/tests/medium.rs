@@ -73,7 +73,7 @@ impl Channel {
         self.arriving.make_contiguous().sort();
         while let Some((_, to, bytes)) = self.arriving.pop_front_if(|(at, ..)| *at <= now) {
             let Some(station) = self.stations.get_mut(to).filter(|station| station.is_on) else { continue };
-            let heard = station.access.hear(now, &bytes, |_| true).unwrap();
+            let heard = station.access.hear(now, &bytes, |_| true, |_, _| false).unwrap();
             station.heard.extend(heard.letters.into_iter().map(|letter| (now, heard.from.0 as usize, letter.bytes)));
         }
         for station in self.stations.iter_mut().filter(|station| station.is_on && station.access.due() <= now) {
@@ -188,6 +188,6 @@ fn a_standby_with_no_net_is_silent_and_other_programs_frames_are_refused() {
     assert!(
         [&b""[..], &[1], b"N0CALL>APRS:!4903.50N/07201.75W-"]
             .iter()
-            .all(|bytes| access.hear(0, bytes, |_| true).is_none())
+            .all(|bytes| access.hear(0, bytes, |_| true, |_, _| false).is_none())
     );
 }

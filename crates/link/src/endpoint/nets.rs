@@ -21,6 +21,16 @@ pub fn broadcast_overhead_bytes(to: &IdSet) -> usize {
 }
 
 impl<T> Endpoint<T> {
+    /// What tells this relay from its unit's others.
+    pub fn initial(&self) -> Option<u8> {
+        self.identity.directory.initial_of(self.identity.node, &self.identity.public_key)
+    }
+
+    /// Whether the relay with this initial is known to serve that unit no more.
+    pub fn is_replaced(&self, unit: NodeId, initial: Option<u8>) -> bool {
+        self.identity.directory.serves(unit, initial) == Some(false)
+    }
+
     /// What the next letter to this peer adds to its payload.
     pub fn letter_overhead_bytes(&self, now: Time, peer: NodeId) -> Option<usize> {
         Some(self.session(peer)?.overhead_bytes(now) + KEY_FLAG_BYTES)

@@ -28,7 +28,8 @@ impl Node {
         });
         let routine = if tree.is_crew(me) { ROUTINE_OF_DEVICES } else { ROUTINE_OF_CREWS };
         let home = if role == Role::Child { self.replica.parent() } else { settings.net_of(tree, me, role) };
-        let access = Access::new(told, me, role, home.unwrap_or(me), routine, self.random.random(), now);
+        let mut access = Access::new(told, me, role, home.unwrap_or(me), routine, self.random.random(), now);
+        access.set_initial(self.endpoint.initial());
         self.endpoint.set_period(nets.radio, access.period());
         nets.all.retain(|net| net.role != role);
         nets.all.reserve_exact(1);
@@ -50,7 +51,8 @@ impl Node {
         let Some(net) = nets.get_mut(role) else { return };
         let before = net.access.net();
         let may_serve = |head| tree.is_unit(head) && tree.tier(head) == tree.tier(before);
-        let Some(Heard { from, letters, has_restarted }) = net.access.hear(now, bytes, may_serve) else {
+        let is_replaced = |unit, initial| tree.is_unit(unit) && self.endpoint.is_replaced(unit, initial);
+        let Some(Heard { from, letters, has_restarted }) = net.access.hear(now, bytes, may_serve, is_replaced) else {
             self.counters.net_frames_foreign += 1;
             return;
         };

@@ -41,7 +41,7 @@ impl Access {
             Role::Standby | Role::Head => LONG_AGO,
         };
         // Nets that share a channel get an order at the same moment, and would all cut in.
-        if self.need == Need::Order && self.floor.callers_beside(self.net) == 0 {
+        if self.need == Need::Order && self.callers_beside() == 0 {
             let is_free_at = match self.role {
                 Role::Standby => self.floor.taken_until.min(self.stands_in_at()),
                 _ => LONG_AGO,
@@ -85,7 +85,7 @@ impl Access {
             self.unheard_turns = 0;
         }
         if self.stands_in(now) {
-            self.floor.forget_head(self.net);
+            self.floor.forget_head(self.net, self.net_initial);
         }
         // Voice silences a head too.
         if self.stands_in(now) && self.heard_at <= self.head_heard_at {
@@ -122,7 +122,7 @@ impl Access {
         let (held_until, stood_in) = (self.round_until.max(now), self.stands_in(now));
         let frames = self.burst_frames(now, grant);
         // A head that waits for our round to end has not fallen silent.
-        if !stood_in && self.floor.has_head(self.net) {
+        if !stood_in && self.floor.has_head(self.net, self.net_initial) {
             let held = self.round_until - held_until;
             self.head_heard_at += held;
             self.order_in_reserve.iter_mut().for_each(|(since, _)| *since += held);
@@ -200,6 +200,7 @@ impl Access {
             is_crowded: self.is_crowded,
             is_roll_call: self.roll.is_answering(now),
             next,
+            initials: turns.iter().map(|&(station, _)| self.roll.initial(station)).collect(),
             turns,
         };
         let with_call = |letters| {

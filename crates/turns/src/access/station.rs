@@ -55,8 +55,9 @@ impl Access {
             (self.rounds_without_head, self.standby_turns_at) = (self.rounds_without_head.saturating_add(1), turns_at);
         }
         self.put_off_blind_knock(now);
+        let is_ours = |(&(station, _), &initial)| (station, initial) == (self.me, self.initial);
         let (place, gap) =
-            (call.turns.iter().position(|&(station, _)| station == self.me), Time::from(call.gap_ms) * MILLISECOND);
+            (call.turns.iter().zip(&call.initials).position(is_ours), Time::from(call.gap_ms) * MILLISECOND);
         let before = call.turns[..place.unwrap_or(call.turns.len())].iter();
         let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + gap).sum();
         let is_eager = place.is_none()
