@@ -21,6 +21,10 @@ impl Period {
         Self(steps.min(Self::STEPS_MAX))
     }
 
+    pub(crate) fn at_least(time: Time) -> Self {
+        Self::from_steps(((time + Self::STEP - 1) / Self::STEP).try_into().unwrap_or(u8::MAX))
+    }
+
     pub(crate) fn steps(self) -> u8 {
         self.0
     }
@@ -31,7 +35,7 @@ impl Period {
 
     /// Each change costs an advert on every link, so it falls only once the estimate is under half of it. Returns whether it changed.
     pub(crate) fn follow(&mut self, estimate: Time) -> bool {
-        let next = Self::from_steps(((estimate + Self::STEP - 1) / Self::STEP).try_into().unwrap_or(u8::MAX));
+        let next = Self::at_least(estimate);
         let changes = next > *self || 2 * next.0 < self.0;
         if changes {
             *self = next;

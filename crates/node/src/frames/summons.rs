@@ -10,7 +10,8 @@ use echelon_link::{Address, RadioId};
 
 use super::Framing;
 use crate::disk::Row;
-use crate::period::Timer;
+use crate::peer::Net;
+use crate::period::{Period, Timer};
 
 const SUMMONS_PERIOD: Timer = Timer::new(5 * SECOND, 20);
 
@@ -21,7 +22,8 @@ impl Framing<'_> {
         if tree.changes().is_empty() || self.is_device {
             return;
         }
-        let (second, period) = (self.now / SECOND, SUMMONS_PERIOD.at(self.replica.path_period) / SECOND);
+        let own_period = self.own_net().map_or(Period::NONE, |net| Period::at_least(net.access.period()));
+        let (second, period) = (self.now / SECOND, SUMMONS_PERIOD.at(self.replica.path_period + own_period) / SECOND);
         let has_turn = |child: &u32| (second + Time::from(*child)) % period == 0;
         for unit in Vec::from_iter(self.unseen_spares().filter(|unit| has_turn(&unit.0))) {
             self.summon(unit, [].into_iter());
@@ -36,10 +38,17 @@ impl Framing<'_> {
             let moves = tree.changes_of(child).filter(|change| change.is_move());
             // Its key has brought it what its first parent was added with.
             let may_be_lost = moves.clone().count() > 0 || self.own_particulars().any(|change| change.name().is_none());
-            if may_be_on && may_be_lost && !self.peers.get(&child).is_some_and(|peer| peer.is_alive) {
+            // A child that hears a net answers its calls, whatever it knows. So only one that is heard is worth the air.
+            let is_heard = || self.own_net().is_some_and(|net| net.access.misses(child).is_some());
+            let may_hear = !self.is_on_net(child) || is_heard();
+            if may_be_on && may_be_lost && may_hear && !self.peers.get(&child).is_some_and(|peer| peer.is_alive) {
                 self.summon(child, moves.map(|change| &**change));
             }
         }
+    }
+
+    fn own_net(&self) -> Option<&Net> {
+        self.peers.nets.as_ref()?.get(Role::Head)
     }
 
     /// On an added unit, those that should have dialled it as a spare. It may be their only way to the news.
