@@ -30,6 +30,12 @@ pub struct Probe {
     ranges: Vec<(Range<u64>, [u8; 4])>,
     /// In a leaf of our own, the records that it was made from.
     asked_about: Vec<Record>,
+    /// In any of our own, how many of those were cards.
+    cards: usize,
+}
+
+fn count_cards(records: &[Record]) -> usize {
+    records.iter().filter(|record| matches!(record.key, Key::Card(_))).count()
 }
 
 /// Salted with its range, so that records whose hashes collide in one split are told apart in the next.
@@ -70,7 +76,13 @@ impl Probe {
         let ranges = ends.map(|end| std::mem::replace(&mut start, end)..end);
         let ranges = ranges.map(|range| (range.clone(), digest(within(records, &range), &range))).collect();
         let leaf = step == 1;
-        Self { section, leaf, ranges, asked_about: if leaf { records.to_vec() } else { Vec::new() } }
+        Self {
+            section,
+            leaf,
+            ranges,
+            asked_about: if leaf { records.to_vec() } else { Vec::new() },
+            cards: count_cards(records),
+        }
     }
 
     pub fn from_wire(section: Section, leaf: bool, mut start: u64, widths: Vec<(u64, [u8; 4])>) -> Self {
@@ -78,7 +90,7 @@ impl Probe {
             let end = start.saturating_add(width.wrapping_sub(1));
             (std::mem::replace(&mut start, end)..end, digest)
         };
-        Self { section, leaf, ranges: widths.into_iter().map(range).collect(), asked_about: Vec::new() }
+        Self { section, leaf, ranges: widths.into_iter().map(range).collect(), asked_about: Vec::new(), cards: 0 }
     }
 
     pub fn ranges(&self) -> impl Iterator<Item = &Range<u64>> {
@@ -90,6 +102,11 @@ impl Probe {
     pub fn is_worth_skipping(&self, round_trip: Time, is_dense: bool) -> bool {
         let most = if is_dense { SKIPPED_MAX } else { SKIPPED_MAX.min((round_trip / TRIP_PER_RANGE) as usize) };
         !self.leaf && (2..=most).contains(&self.ranges.len())
+    }
+
+    /// How many more cards its span has, now that it has these records.
+    pub fn cards_gained(&self, records: &[Record]) -> usize {
+        count_cards(records).saturating_sub(self.cards)
     }
 
     pub fn span(&self) -> Range<u64> {

@@ -9,6 +9,7 @@ use super::marks::Proof;
 use super::{Conditions, Difference, Lack, Upstream};
 use crate::peer::Key;
 use crate::sync::probe::{Probe, mark_of, probes_max, within};
+use crate::sync::resync::refill::MANY_CARDS;
 use crate::sync::resync::sections::sections_where;
 use crate::sync::shared::Record;
 use crate::wire::{Section, Verdict};
@@ -238,11 +239,17 @@ impl Round {
         // A range that is only to be split needs no list yet.
         let settled = probe.findings(verdict).filter(|finding| finding.is_final).map(|finding| finding.range.clone());
         let span = settled.reduce(|first, last| first.start..last.end);
+        let may_be_outdated =
+            probe.section == Section::Roster && probe.findings(verdict).filter(|finding| !finding.is_final).count() > 1;
+        let span = if may_be_outdated { Some(probe.span()) } else { span };
         let records = span.map(|span| shared(probe.section, span)).unwrap_or_default();
+        // Most of what differed has then come since. One more probe shows that, where a search of each range would take many.
+        let is_outdated = may_be_outdated && probe.cards_gained(&records) > MANY_CARDS;
+        self.unasked.extend(is_outdated.then(|| Unasked::new(probe.section, &probe.span(), true)));
         let differing = verdict.differs.count_ones() as usize;
         let is_dense = differing > 1 && 4 * differing >= 3 * probe.ranges().count();
         let mut lacked = Vec::new();
-        for finding in probe.findings(verdict) {
+        for finding in probe.findings(verdict).filter(|finding| finding.is_final || !is_outdated) {
             if !finding.is_final {
                 self.unasked.insert(Unasked { is_dense, ..Unasked::new(probe.section, finding.range, true) });
                 continue;

@@ -146,6 +146,17 @@ impl Bench {
 }
 
 #[test]
+fn cards_that_overtake_a_verdict_are_not_searched_for() {
+    let all = Records::of(Section::Roster, 0..2_000);
+    let mut bench = Bench::new(Records::of(Section::Roster, (0..2_000).step_by(2)), all.clone());
+    bench.settle_only(&[Section::Orders, Section::History, Section::Tracks]);
+    let before = bench.link.probes_sent;
+    bench.link.ours = all;
+    assert!(bench.settle().contains(&Step::Current));
+    assert_eq!(bench.link.probes_sent - before, 1);
+}
+
+#[test]
 fn a_round_leaves_both_ends_with_all_that_either_had() {
     let mut random = ChaCha8Rng::seed_from_u64(7);
     for case in 0..200 {
