@@ -8,6 +8,7 @@ mod bulletin;
 mod bursts;
 mod letters;
 mod needs;
+mod stragglers;
 mod turns;
 
 use echelon_crdt::{SECOND, Time};

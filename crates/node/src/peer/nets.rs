@@ -33,6 +33,7 @@ pub struct Net {
     pub haste: Time,
     /// When a broadcast may next take summaries.
     pub news_at: Time,
+    pub stragglers_awaited_since: Option<Time>,
     /// When a head next looks for children that have dropped out.
     pub seeks_at: Time,
     /// Whether this standby has begun to call its head's children.
@@ -55,6 +56,7 @@ impl Net {
             is_lean: false,
             haste: 0,
             news_at: LONG_AGO,
+            stragglers_awaited_since: None,
             seeks_at: LONG_AGO,
             stands_in: false,
         }

@@ -203,7 +203,11 @@ impl Framing<'_> {
         let mut listeners = self.listeners(sending);
         let awaited = |id| self.endpoint.session(id).map_or(0, |session| session.awaited());
         listeners.retain(|&id| scope == Scope::FreshOrder || awaited(id) < AWAITED_MAX);
-        let runs = self.shared_runs(sending, &listeners, scope);
+        let mut runs = self.shared_runs(sending, &listeners, scope);
+        let has_many_cards = runs.iter().any(|run| is_card(&run.keys[0].1) && run.keys.len() > BULK_CARDS_MIN);
+        if has_many_cards && self.awaits_stragglers(sending, &listeners) {
+            runs.retain(|run| !matches!(run.keys[0], (Class::Roster, Key::Card(_))));
+        }
         let can_wait = |run: &Run| is_card(&run.keys[0].1) && run.keys.len() <= BULK_CARDS_MIN;
         let is_awaited = |id: &NodeId| self.peers[id].exchange.as_ref().is_some_and(|it| it.resync.is_answering());
         if scope == Scope::Records && runs.iter().all(|run| can_wait(run) && !run.audience.iter().any(is_awaited)) {

@@ -1,0 +1,48 @@
+//! Nodes that start on nets: a whole division at once, and a unit's new relay.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+
+use echelon_incident::Tier;
+use echelon_scenario::{Report, Scenario};
+use echelon_sim::{Options, run};
+
+fn play(shape: &str, seed: u64, steps: &str) -> Report {
+    let text = format!("shape = '{shape}'\nduration_s = 90\nnet = {{ tiers = ['crew', 'strike'] }}\nstep = [{steps}]");
+    let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+    assert!(report.ok, "seed {seed}:\n{report}");
+    report
+}
+
+#[test]
+fn a_whole_division_that_starts_at_once_is_ready_in_two_minutes() {
+    let text = "shape = '1x40x5x10'\nstartup_s = 150\nduration_s = 1\nnet = { tiers = ['crew', 'strike'] }";
+    let file = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("division-starts.jsonl");
+    let report = run(&text.parse().unwrap(), &Options { history: Some(file.clone()), ..Options::default() }).unwrap();
+    let lines = BufReader::new(File::open(&file).unwrap()).lines();
+    let mut lines = lines.map(|line| serde_json::from_str::<serde_json::Value>(&line.unwrap()).unwrap());
+    let ready_s = lines.find(|line| line["phase"] == "load").unwrap()["at_us"].as_f64().unwrap() / 1e6;
+    std::fs::remove_file(file).unwrap();
+    assert!(ready_s < 120.0 && report.ok, "ready after {ready_s} s\n{report}");
+}
+
+#[test]
+fn a_teams_new_relay_catches_up_while_the_stolen_one_calls_its_crews() {
+    (1..=3).for_each(|seed| _ = play("1x2x3x3", seed, "{ at_s = 10, do = 'replace_relay', nodes = 'd1-s1' }"));
+}
+
+#[test]
+fn a_crews_new_relay_catches_up_while_the_stolen_one_is_on_both_its_nets() {
+    (1..=3).for_each(|seed| _ = play("1x2x3x3", seed, "{ at_s = 10, do = 'replace_relay', nodes = 'd1-s1-c1' }"));
+}
+
+#[test]
+fn a_new_relay_spends_no_air_on_summoning_crews_that_are_not_on_its_net() {
+    let kill = "{ at_s = 0, do = 'kill', nodes = { tier = 'crew', count = 5 } }";
+    let replace = "{ at_s = 1, every_s = 4, times = 3, do = 'replace_relay', nodes = 'd1-s1', stolen = false }";
+    let [first, new] = [kill, &format!("{replace}, {kill}")].map(|it| play("1x1x5x1", 1, it).nets[&Tier::Strike].busy);
+    assert!(
+        new < 1.6 * first,
+        "the net is busy for {first} of the time under its first relay, and {new} under a new one"
+    );
+}
