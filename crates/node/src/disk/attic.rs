@@ -245,6 +245,10 @@ impl<'a> Moving<'a> {
             let mut past = self.sum(device, &ids)?;
             tracks.iter().for_each(|(id, track)| past.fold(*id, track));
             self.writes.push(put_past(device, Some(past.into())));
+            // Late news may have brought back one that had seemed to be replaced.
+            let staying = ids.iter().filter(|id| !has_more && !spent.contains(id));
+            self.writes
+                .extend(staying.map(|&id| Write::Delete { key: under(Table::OldTracks, &Row::Track(id).key()) }));
             self.in_memory.extend(tracks.iter().map(|&(id, _)| id).filter(|id| in_memory.contains_key(id)));
         } else {
             return Ok(false);

@@ -5,22 +5,19 @@ mod tracks;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Card, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Receipts, Sample, StreamId, Sweep, Time, Totals,
+    Card, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Receipts, StreamId, Sweep, Time, Totals,
 };
 use echelon_incident::{Amendment, Credentials, Held, Incident, NodeId, Tier, TreeChange};
 
 use crate::disk::{
-    Attic, CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, check_catalogue,
-    get, read_maydays, sound,
+    Attic, CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Meta, Row, Saver, Table, check_catalogue, get,
+    read_maydays, sound,
 };
 use crate::replica::{Published, Replica, Silences};
 use crate::writer::{LateEntries, Own};
 
 use crate::telemetry::{AllPeaks, Recent};
 use crate::{Disk, DiskError, StartError};
-
-/// How many chunks of its history a device offers again, in case it was stopped before they had all gone.
-const RESENT_CHUNKS: u64 = 1_500;
 
 pub struct Found {
     pub clock: Time,
@@ -88,18 +85,7 @@ pub fn read_back(
     }
 
     if incident.tree.is_device(me) {
-        let from = Table::History.nth(meta.ledger.counts.chunks.saturating_sub(RESENT_CHUNKS));
-        let is_resent = |entry: &Logged| {
-            entry.folded.is_none()
-                && entry.sample.at > Some(meta.clock - Recent::KEPT_FOR)
-                && sound::logged(&incident.tree, entry)
-        };
-        Table::History.scan(&*disk, &from, |(_, entries): (Incarnation, Vec<Logged>), _| {
-            for Logged { track, last, sample, .. } in entries.into_iter().filter(is_resent) {
-                recent.insert(meta.clock, track, last, &Sample { at: None, ..sample });
-            }
-            true
-        })?;
+        tracks::read_recent(&*disk, &incident.tree, &meta, &mut recent)?;
     }
     let format = get::<u32>(&*disk, &Table::Format.key(&[]))?;
     let clock = meta.clock;

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use echelon_api::{EntryType, Request};
+use echelon_api::{EntryType, EventClass, NewEvent, Request};
 use echelon_incident::{Settings, Tree};
 use echelon_radio::{LinkConditions, LinkOverride};
 use echelon_scenario::{CutDirection, Scenario};
@@ -161,4 +161,21 @@ fn notices_to_one_division_hold_up_no_others_evacuation() {
 #[test]
 fn a_division_that_reboots_delivers_the_orders_that_it_missed() {
     assert_keeps_every_promise("division-reboots.toml");
+}
+
+/// Bug 1740.
+#[test]
+fn readings_of_unknown_age_come_whole_after_a_restart() {
+    for seed in SEEDS {
+        let mut cluster = on_links("1x1x1x1", LinkConditions::default(), seed);
+        cluster.cut(DEVICE);
+        let ids = [Some(0), None, Some(1)]
+            .map(|uptime_ms| cluster.at(DEVICE).emit(NewEvent { uptime_ms, ..reading("wind_kph", 30.0) }));
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.heal();
+        cluster.expect("all are whole", |cluster| {
+            let events = cluster.at("ic").page(EventClass::Telemetry, None).events;
+            ids.iter().all(|id| events.iter().any(|event| event.id == *id && event.whole))
+        });
+    }
 }

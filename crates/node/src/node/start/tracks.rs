@@ -1,12 +1,36 @@
 //! Reads devices' tracks back at a start: the few that have their newest values, and what stands for the rest.
 
-use echelon_crdt::{IdSet, Time};
-use echelon_incident::NodeId;
+use echelon_crdt::{IdSet, Incarnation, Sample, Time};
+use echelon_incident::{NodeId, Topology};
 
-use crate::disk::{AllTracks, Attic, PastRow, Table, TrackRow, sound};
+use crate::disk::{AllTracks, Attic, Logged, Meta, PastRow, Table, TrackRow, sound};
 use crate::replica::Replica;
-use crate::telemetry::{AllPeaks, Peaks};
+use crate::telemetry::{AllPeaks, Peaks, Recent};
 use crate::{Disk, DiskError};
+
+/// How many chunks of its history a device offers again, in case it was stopped before they had all gone.
+const RESENT_CHUNKS: u64 = 1_500;
+
+/// A device's own last events. One whose age is unknown was saved before the next that has one, so it is old if that is.
+pub fn read_recent(disk: &dyn Disk, tree: &Topology, meta: &Meta, recent: &mut Recent) -> Result<(), DiskError> {
+    let from = Table::History.nth(meta.ledger.counts.chunks.saturating_sub(RESENT_CHUNKS));
+    let mut keep = |Logged { track, last, sample, .. }| {
+        recent.insert(meta.clock, track, last, &Sample { at: None, ..sample });
+    };
+    let mut undated = Vec::new();
+    Table::History.scan(disk, &from, |(_, entries): (Incarnation, Vec<Logged>), _| {
+        for entry in entries.into_iter().filter(|entry| entry.folded.is_none() && sound::logged(tree, entry)) {
+            match entry.sample.at {
+                None => undated.push(entry),
+                Some(at) if at > meta.clock - Recent::KEPT_FOR => keep(entry),
+                Some(_) => undated.clear(),
+            }
+        }
+        true
+    })?;
+    undated.into_iter().for_each(keep);
+    Ok(())
+}
 
 /// Returns the resting radios that have tracks.
 pub fn read_resting(disk: &dyn Disk, replica: &mut Replica) -> Result<IdSet, DiskError> {
