@@ -148,10 +148,8 @@ impl Records<'_> {
                 };
                 Item::TreeSaved { id, nodes: Some(nodes).filter(|nodes| !nodes.is_empty())? }
             }
-            Key::Dates(stream, is_question) => {
-                dates_item(replica, now, stream.command(0), is_question, exchange.interest.is_device())
-            }
-            Key::LaterDates(first) => dates_item(replica, now, first, false, exchange.interest.is_device()),
+            Key::Dates(stream, is_question) => dates_item(replica, now, stream.command(0), is_question, exchange),
+            Key::LaterDates(first) => dates_item(replica, now, first, false, exchange),
             Key::Gap(stream) => exchange.gap_item(replica, stream)?,
             Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
             Key::Critical(_)

@@ -85,6 +85,8 @@ pub struct Exchange {
     pub asked_until: Time,
     /// The hearsay that the peer has asked about, and that we can't yet vouch for either.
     pub doubted: Numbers,
+    /// Whether the peer has asked for the ages of cancelled commands.
+    pub wants_cancelled_dated: bool,
     pub presence: PresenceOnLink,
     pub telemetry: Sender,
     pub readings: Receiver,

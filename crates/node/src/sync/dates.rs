@@ -10,7 +10,7 @@ use echelon_incident::NodeId;
 use super::Replicating;
 use super::Replicator;
 use crate::change::Change;
-use crate::peer::{Class, Key};
+use crate::peer::{Class, Exchange, Key};
 use crate::period::{Period, Timer};
 use crate::replica::Replica;
 use crate::wire::{Age, Item};
@@ -37,24 +37,34 @@ fn key_of(id: CommandId) -> Key {
     }
 }
 
-/// A device shows the cancellation of an order that it lacks, unless the order is younger than its start.
-fn is_worth_dating(entry: &Entry, is_to_device: bool) -> bool {
-    !entry.is_dead() || (entry.cancel.is_some() && is_to_device)
+/// A device shows the cancellation of an order that it lacks, unless the order is younger than its start. A unit needs such an age
+/// only to pass on, and is told only if it asks.
+fn is_worth_dating(entry: &Entry, to: &Exchange) -> bool {
+    !entry.is_dead() || (entry.cancel.is_some() && (to.interest.is_device() || to.wants_cancelled_dated))
+}
+
+fn is_loosely_cancelled(entry: &Entry) -> bool {
+    entry.cancel.is_some() && matches!(entry.issued, IssuedAt::Between(..))
 }
 
 /// For the block that begins at `first`.
-pub fn dates_item(replica: &Replica, now: Time, first: CommandId, is_question: bool, is_to_device: bool) -> Item {
+pub fn dates_item(replica: &Replica, now: Time, first: CommandId, is_question: bool, to: &Exchange) -> Item {
     let stream = first.stream;
     let block = first..stream.command(first.number.saturating_add(BLOCK));
     // A captured device must not be able to age a command, so devices only ask.
     let is_believed = !replica.is_of_device();
-    let open = replica.commands().range(block).filter(|(_, entry)| is_believed && is_worth_dating(entry, is_to_device));
+    let open = replica.commands().range(block).filter(|(_, entry)| is_believed && is_worth_dating(entry, to));
     let (mut ages, mut least_ages, mut last) = (Vec::new(), Vec::new(), 0);
     for (id, entry, at) in open.filter_map(|(&id, entry)| Some((id, entry, entry.issued.known()?))) {
         ages.push((id.number - std::mem::replace(&mut last, id.number), Age::at_least(now - at)));
         if entry.is_reassignment() && least_ages.len() < LEAST_AGES_MAX {
             least_ages.push((id.number, Age::at_most(now - replica.issued_by(id, now))));
         }
+    }
+    // To name a cancelled command is to ask for the ages of those too.
+    let mut asked = replica.commands().range(stream.commands()).take_while(|_| is_believed && is_question);
+    if let Some((&id, _)) = asked.find(|(_, entry)| is_loosely_cancelled(entry)) {
+        least_ages.push((id.number, Age::at_most(now - replica.issued_by(id, now))));
     }
     Item::Dates { stream, ages, least_ages, is_question }
 }
@@ -80,9 +90,11 @@ impl Replicating<'_> {
     /// A frame that has waited out a pause can be dated only loosely. The next can do better. Likewise a
     /// command that a device has handed on has no age, and its dated copy is seldom far behind.
     pub(super) fn ask_for_closer_date(&mut self, id: CommandId, from: NodeId) {
-        let straddles_start = |entry: &Entry| entry.issued.earliest().is_some_and(|at| at <= self.started_at);
+        // A unit can't know when its devices started.
+        let may_be_before_start = |at| !self.is_device || at <= self.started_at;
         let matters = |entry: &Entry| {
-            entry.standing().is_some() || (self.is_device && entry.cancel.is_some() && straddles_start(entry))
+            entry.standing().is_some()
+                || (entry.cancel.is_some() && entry.issued.earliest().is_some_and(may_be_before_start))
         };
         if self
             .replica
@@ -113,12 +125,12 @@ impl Replicating<'_> {
         is_question: bool,
     ) {
         self.peers.exchange_mut(from).into_iter().for_each(|exchange| exchange.resync.dates_have_come(stream));
-        if is_question && !self.is_device {
-            let held = self
-                .replica
-                .commands()
-                .range(stream.commands())
-                .filter(|(_, entry)| is_worth_dating(entry, self.incident.tree.is_device(from)));
+        if let Some(exchange) = self.peers.exchange_mut(from).filter(|_| is_question && !self.is_device) {
+            let mut named =
+                least_ages.iter().filter_map(|&(number, _)| self.replica.commands().get(&stream.command(number)));
+            exchange.wants_cancelled_dated |= named.any(|entry| entry.cancel.is_some());
+            let held =
+                self.replica.commands().range(stream.commands()).filter(|(_, entry)| is_worth_dating(entry, exchange));
             let keys: BTreeSet<Key> = held.map(|(&id, _)| key_of(id)).chain([Key::Dates(stream, false)]).collect();
             keys.into_iter().for_each(|key| self.answer_source(Some(from), key, true));
         }

@@ -1,6 +1,7 @@
 //! A radio confirms a cancellation only once it has shown it to a holder who may have seen the order.
 
 use echelon_api::{Answer, CommandState, EntryType, NewCommand};
+use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use super::doubts::{listed, with};
@@ -212,6 +213,27 @@ fn a_radio_that_was_only_cut_off_confirms_unseen_what_was_given_and_cancelled_me
         cluster.call("ic", cancel(&id)).unwrap();
         cluster.run_for(seed * 3 * SECOND);
         cluster.heal();
+        assert_eq!(when_confirmed(&mut cluster, &id), [], "{seed}");
+    }
+}
+
+/// Bug 1741. `ic` answers a frame that has waited out its pause, so the division can date the order only loosely.
+#[test]
+fn a_unit_asks_for_the_age_of_a_cancelled_order_that_it_has_dated_loosely() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        cluster.run_for(20 * SECOND);
+        cluster.pause("ic");
+        cluster.at(DEVICE).emit_critical("spot fire");
+        cluster.run_for(2 * SECOND);
+        let outage = cluster.cut_uplink("d1", CutDirection::Up);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(8 * SECOND);
+        cluster.resume("ic");
+        let id = cluster.at("ic").evacuate(CREW);
+        cluster.call("ic", cancel(&id)).unwrap();
+        cluster.run_for(SECOND / 2);
+        cluster.mend(outage);
         assert_eq!(when_confirmed(&mut cluster, &id), [], "{seed}");
     }
 }

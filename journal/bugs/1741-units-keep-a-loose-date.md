@@ -1,0 +1,25 @@
+Status: fixed
+
+# 1741: Units keep the loose date of a cancelled order, so radios doubt it needlessly
+
+## Found by
+Swarm seed 1580237, at `9f440dfe`.
+
+## How it showed
+`ic` cancelled an evacuation 6 ms after it gave it. All six radios showed the cancellation with `maybe_unseen`, though they had been running for 34 s.
+
+## Cause
+A log of each hop's date showed that the division could date that frame only as later than the start of its session, which was 34 s before. Each unit passed the loose bounds on.
+The radios asked for a closer date, as [945](945-needless-doubt-of-an-early-leaver.md) has them do. But units neither asked nor told each other the ages of cancelled orders, so the crews had none to give.
+
+## Fix
+A unit asks for the age of a cancelled order that it has dated loosely. A unit that has asked is told those ages for the rest of the session, and passes them on.
+
+## What failed
+At first every unit was told them, which took out a special case. That changed the traffic after every restart, and two tests of restarts failed: one of a mass cancellation, and one of a deadline on a slow link.
+
+## Cost
+About 3 B for each cancelled order in the dates of a unit that has asked.
+
+## Test
+`ended_orders::lost_entries::a_unit_asks_for_the_age_of_a_cancelled_order_that_it_has_dated_loosely`, which failed without the fix. It gets its loose frame from a pause, so it rests on no draw.
