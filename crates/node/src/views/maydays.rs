@@ -50,12 +50,15 @@ impl View<'_> {
         let is_cleared =
             only.map(|id| self.holds_clearing(id).map(|holds| holds || noticed.contains(&id))).transpose()?;
         let open = self.replica.maydays.open().iter().filter(|&(&id, _)| only.is_none_or(|only| only == id));
+        // Its own card can overtake the addition of its crew, and any caller may then be a team-mate.
+        let is_team_unknown = query.unit.is_none() && !self.incident.tree.is_placed(self.replica.unit_of(self.me));
         // The caller's enrolment may have yet to come.
         let is_in_scope = |device| {
             let earlier = self.replica.dropped_crew(device).into_iter().chain(self.last_known_crew(device));
             let mut crews = earlier.chain([self.replica.crew_of(device)]);
             let heir = self.replica.amendments.current_radio(device);
-            [device, heir].contains(&scope)
+            is_team_unknown
+                || [device, heir].contains(&scope)
                 || (heir == self.me && self.incident.tree.contains(scope, self.replica.crew_of(heir)))
                 || crews.any(|crew| self.incident.tree.contains(scope, crew))
         };
@@ -85,7 +88,7 @@ impl View<'_> {
         let lacks_any = !unnamed.is_empty()
             || self.replicator.mayday_watch().lacks_any_of(&members)
             || self.replica.maydays.callers().any(|caller| is_in_scope(caller) && is_cut_short(caller));
-        let stale = stale || lacks_any || open.iter().any(is_in_doubt);
+        let stale = stale || is_team_unknown || lacks_any || open.iter().any(is_in_doubt);
         let (partial, cleared) = (self.sight_of_maydays(scope), self.own_cleared_maydays());
         let is_any_undated = open.iter().any(|(id, _)| self.replica.maydays.open()[id].at.is_none());
         let shown = Vec::from_iter(open.iter().map(|&(id, _)| {

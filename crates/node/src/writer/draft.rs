@@ -57,6 +57,19 @@ fn key_of(request: &Request) -> Option<&str> {
     }
 }
 
+impl Draft {
+    /// A retry waits for the batch that has its first try. A change to the roster or the tree waits for one that has an order, as it
+    /// keeps names only on the roll calls that the replica holds.
+    fn can_take(&self, request: &Request, key: Option<KeyHash>) -> bool {
+        use Request::{AddUnit, ChangeUnit, Enrol, RetireUnit, Revoke, Warrant};
+        let amends = matches!(
+            request,
+            Enrol { .. } | Revoke { .. } | AddUnit { .. } | ChangeUnit { .. } | RetireUnit { .. } | Warrant(_)
+        );
+        !(self.amends || (amends && self.last_issued.is_some()) || key.is_some_and(|key| self.keys.contains(&key)))
+    }
+}
+
 fn reused_key() -> ApiError {
     let message = "this Idempotency-Key was used for a different request; use a new key for each new request";
     ApiError::new(ErrorCode::Conflict, message)
@@ -97,13 +110,9 @@ impl Drafting<'_> {
             self.review_open_revocations(&mut draft);
         }
         let hash = |request: &Request| key_of(request).map(|key| KeyHash::from(blake3::hash(key.as_bytes())));
-        // A retry waits for the batch that has its first try.
         while draft.own.acknowledgments.len() < BATCH_WRITES_MAX
-            && !draft.amends
-            && let Some((id, request)) = self
-                .own
-                .requests
-                .pop_front_if(|(_, request)| hash(request).is_none_or(|key| !draft.keys.contains(&key)))
+            && let Some((id, request)) =
+                self.own.requests.pop_front_if(|(_, request)| draft.can_take(request, hash(request)))
         {
             match self.first_reply(&request, hash(&request)).transpose() {
                 Some(outcome) => replies.push((id, outcome)),

@@ -14,17 +14,22 @@ fn released(cluster: &mut Cluster, node: &str, id: &str) -> Vec<String> {
     cluster.at(node).roll_call(id).released.into_iter().map(|it| it.device).collect()
 }
 
+/// `DEVICE` sends its card alone, and is left switched off.
+fn join_unknown_crew(cluster: &mut Cluster) {
+    let unknown = cluster.incident().tree.free_unit_id(NodeId::IC, Tier::Crew, 0).unwrap();
+    let mut card = Card::at_home(unknown, Default::default());
+    card.crew.version = 1;
+    let mut radio = Captured::take(cluster, DEVICE);
+    radio.link(cluster, CREW);
+    radio.say(cluster, CREW, &[Item::Card { device: radio.id(), card, stay: None }]);
+}
+
 #[test]
 fn a_mayday_stays_listed_while_its_callers_card_is_ahead_of_the_new_crew() {
     let mut cluster = Cluster::changing("1x1x1x1", false, &[], 1);
     let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
     cluster.run_for(10 * SECOND);
-    let unknown = cluster.incident().tree.free_unit_id(NodeId::IC, Tier::Crew, 0).unwrap();
-    let mut card = Card::at_home(unknown, Default::default());
-    card.crew.version = 1;
-    let mut radio = Captured::take(&mut cluster, DEVICE);
-    radio.link(&mut cluster, CREW);
-    radio.say(&mut cluster, CREW, &[Item::Card { device: radio.id(), card, stay: None }]);
+    join_unknown_crew(&mut cluster);
     cluster.run_for(MINUTE);
     for node in [CREW, STRIKE, "d1"] {
         let list = list(&mut cluster, node);
@@ -160,4 +165,35 @@ fn a_crew_that_had_left_a_team_is_in_no_roll_call_of_the_teams_next_division() {
         assert!(![roll.pending, roll.left, roll.maybe_left].concat().contains(&DEVICE.to_owned()));
     }
     assert_eq!(cluster.at("d2").roll_call(&id).applied, 5);
+}
+
+/// Bug 1742.
+#[test]
+fn a_radio_lists_its_maydays_while_its_own_card_is_ahead_of_the_new_crew() {
+    let mut cluster = Cluster::changing("1x1x1x2", false, &[], 1);
+    let id = cluster.at(MATE).emit(critical("mayday", "trapped"));
+    cluster.run_for(20 * SECOND);
+    join_unknown_crew(&mut cluster);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect("it takes the card", |cluster| cluster.at(DEVICE).status().parent.as_deref() != Some(CREW));
+    let list = list(&mut cluster, DEVICE);
+    assert!(list.maydays.iter().any(|it| it.id == id) && list.stale, "{list:?}");
+}
+
+/// Bug 1747. The disk is busy, so the order and the change both wait for the next batch.
+#[test]
+fn an_order_keeps_those_who_are_retired_or_revoked_before_it_is_saved() {
+    for request in [retirement(CREW, true), revocation(DEVICE)] {
+        let mut cluster = Cluster::changing("1x1x2x1", false, &[], 1);
+        cluster.kill(DEVICE);
+        cluster.set_disk_stalled("ic", true);
+        for request in [issue(notice("d1-s1-c2")), issue(evacuation("ic")), request] {
+            cluster.begin_call("ic", request);
+            cluster.run_for(SECOND / 10);
+        }
+        cluster.set_disk_stalled("ic", false);
+        cluster.run_for(20 * SECOND);
+        let ids = cluster.at("ic").standing();
+        assert_eq!(Vec::from_iter(ids.iter().flat_map(|id| released(&mut cluster, "ic", id))), [DEVICE]);
+    }
 }
