@@ -40,6 +40,8 @@ struct Case {
 struct Listing {
     shown: Micros,
     dropped: Micros,
+    /// Whether this start has listed it again before.
+    was_reopened: bool,
 }
 
 pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
@@ -80,11 +82,13 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
             if list.has(case.id) {
                 look.judge_listed(findings);
                 look.judge_last_position(members, findings);
-                listings.insert((node, case.id), Listing { shown: list.read.sent, dropped: NEVER });
+                let before = before.filter(|before| !truth.facts.faults.of(node).started_within(before.shown, at));
+                let was_reopened = before.is_some_and(|before| before.was_reopened || before.dropped < list.read.sent);
+                listings.insert((node, case.id), Listing { shown: list.read.sent, dropped: NEVER, was_reopened });
             } else if list.is_whole {
                 look.judge_missing(&witnesses, findings);
-                if let Some(Listing { shown, dropped }) = before.filter(|before| look.is_unbroken(before.shown)) {
-                    listings.insert((node, case.id), Listing { shown, dropped: dropped.min(at) });
+                if let Some(before) = before.filter(|before| look.is_unbroken(before.shown)) {
+                    listings.insert((node, case.id), Listing { dropped: before.dropped.min(at), ..before });
                 }
             }
         }
@@ -277,14 +281,25 @@ impl Look<'_> {
     }
 
     /// Whether a true clearing can be why the reader dropped it. One that only a thief's can have reached must list it again.
-    fn may_have_closed(&self, dropped: Micros) -> bool {
+    fn may_have_closed(&self, Listing { dropped, was_reopened, .. }: Listing) -> bool {
         let (truth, case) = (self.truth, self.case);
         let all = truth.facts.maydays.clearings.iter().filter(|clearing| clearing.value == case.id);
         let calls = all.map(|clearing| clearing.call).filter(|call| call.fate != Fate::Refused && call.sent <= dropped);
         let may_have = |is_stolen| {
             calls.clone().any(|it| it.is_stolen == is_stolen && truth.may_have_word(it, self.list.read.node, dropped))
         };
-        dropped != NEVER && case.true_clearing_sent <= dropped && (!may_have(true) || may_have(false))
+        let is_refilling = || !was_reopened && calls.clone().any(|call| self.may_have_lost_theft(&call, dropped));
+        let may_be_thiefs = || may_have(true) && (!may_have(false) || is_refilling());
+        dropped != NEVER && case.true_clearing_sent <= dropped && !may_be_thiefs()
+    }
+
+    /// Whether the reader has lost its disk since this call's relay was stolen, and may not have heard of that again by `at`.
+    fn may_have_lost_theft(&self, call: &Call, at: Micros) -> bool {
+        let (truth, node) = (self.truth, self.list.read.node);
+        let loss = truth.facts.faults.of(node).losses.iter().rfind(|loss| loss.started <= at);
+        truth.facts.tree.theft_of(call).zip(loss).is_some_and(|(theft, loss)| {
+            theft.sent <= loss.started && at <= truth.heard_by(node, theft.node, loss.started)
+        })
     }
 
     fn judge_listed(&self, findings: &mut Findings) {
@@ -292,7 +307,7 @@ impl Look<'_> {
         let faults = truth.facts.faults.of(node);
         let cleared_here = |call: &Call| call.node == node && call.done < sent && faults.lost_at(call.done) > at;
         let had_closed = self.before.is_some_and(|before| {
-            self.may_have_closed(before.dropped) && before.dropped < sent && !faults.started_within(before.shown, at)
+            self.may_have_closed(before) && before.dropped < sent && !faults.started_within(before.shown, at)
         });
         let is_reopened = had_closed || case.clearings.iter().any(cleared_here);
         let is_closed = is_reopened || (is_final && case.ends_open == Some(false));

@@ -52,6 +52,11 @@ fn judge_retirement(truth: &Truth, call: Call, unit: NodeId, listed: &[NodeId], 
         Certainty::Surely => truth.placements.surely_in(node, unit),
         Certainty::Maybe => truth.placements.maybe_in(node, unit),
     };
+    // The post may have a device in a crew that it has left, and that crew may have been moved in since.
+    let seemed_there = |node, since| {
+        let is_in = |crew| inside(crew, Certainty::Maybe).touches(call.sent, call.done);
+        truth.tree.is_device(node) && truth.placements.of(node).crews_within(since, call.done).any(is_in)
+    };
     for node in truth.tree.nodes() {
         let is_listed = listed.contains(&node);
         if !is_listed && inside(node, Certainty::Surely).first().is_none() {
@@ -59,7 +64,8 @@ fn judge_retirement(truth: &Truth, call: Call, unit: NodeId, listed: &[NodeId], 
         }
         let since = truth.knew_since(node, call.node, call.sent);
         let (is_right, verb, why) = if is_listed {
-            (inside(node, Certainty::Maybe).touches(since, call.done), "took", "which was not in it")
+            let was_there = inside(node, Certainty::Maybe).touches(since, call.done);
+            (was_there || seemed_there(node, since), "took", "which was not in it")
         } else {
             let was_there = inside(node, Certainty::Surely).covers(since, call.sent.saturating_sub(1));
             let has_left = truth.tree.is_device(node) && truth.placements.of(node).has_moved(call.sent, call.done);

@@ -80,13 +80,19 @@ impl Truth<'_> {
         let units = self.placements.of(device).units.iter();
         let moves = units.flat_map(|&unit| self.chains().transfers(unit));
         let moves = moves.map(|moved| (moved.unit, self.done_for(order, moved, device)));
-        let had_bound = |unit, at| {
-            bound.contains(at) || self.chains().under(unit, self.reach(order), Certainty::Maybe).contains(at)
+        let (reach, chains) = (self.reach(order), self.chains());
+        let unheard = |(unit, saved)| {
+            let is_under = |below, above| chains.under(below, above, Certainty::Maybe).contains(saved);
+            // The part of the moved unit that the command had bound.
+            let part = match is_under(reach, unit) {
+                true => is_under(reach, self.tree.scope(order.issuer)).then_some(reach),
+                false => is_under(unit, reach).then_some(unit),
+            };
+            let part = part.or(bound.contains(saved).then_some(unit))?;
+            Some(self.placements.maybe_in(device, part).within(saved, self.heard_by(device, unit, saved)))
         };
-        let crossed = moves.filter(|&(unit, saved)| order.sent <= saved && saved != NEVER && had_bound(unit, saved));
-        let unheard =
-            |(unit, saved)| self.placements.maybe_in(device, unit).within(saved, self.heard_by(device, unit, saved));
-        crossed.map(unheard).fold(bound.clone(), |all, unheard| all.or(&unheard))
+        let crossed = moves.filter(|&(_, saved)| order.sent <= saved && saved != NEVER);
+        crossed.filter_map(unheard).fold(bound.clone(), |all, unheard| all.or(&unheard))
     }
 
     fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {

@@ -57,7 +57,7 @@ fn give_up_on(roll: &mut RollCall, id: &str, device: &str) {
 }
 
 fn retired_list(history: &mut History) -> &mut Vec<String> {
-    let list = history.0.iter_mut().find_map(|record| match &mut record.entry {
+    let list = history.0.iter_mut().rev().find_map(|record| match &mut record.entry {
         Entry::TreeReturn { outcome: TreeOutcome::Saved { retired }, .. } => Some(retired),
         _ => None,
     });
@@ -373,4 +373,17 @@ fn a_retired_unit_goes_by_its_code_only_where_its_addition_may_have_been_missed(
     };
     assert!(is_excused(s(195)));
     assert!(!is_excused(s(215)));
+}
+
+/// Bug 1746. `MOVER` leaves `d2-s1-c1` at 70 s.
+#[test]
+fn a_retirement_may_take_a_device_with_its_former_crew_only_until_the_post_must_know_that_it_has_left() {
+    let is_wrong = |crew, at| {
+        let changes = vec![(at, moving(crew, "d1-s2")), (at + s(2), TreeChange::Retire { unit: "d1-s2".into() })];
+        let mut history = History::of(Plot { changes, ..Plot::default() });
+        retired_list(&mut history).push(MOVER.into());
+        history.report().promises[&Promise::CountedOnce].examples.iter().any(|it| it.contains("took d2-s1-c1-u2"))
+    };
+    let verdicts = [is_wrong("d2-s1-c1", s(80)), is_wrong("d2-s1-c2", s(80)), is_wrong("d2-s1-c1", s(140))];
+    assert_eq!(verdicts, [false, true, true]);
 }

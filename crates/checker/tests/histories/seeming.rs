@@ -1,6 +1,6 @@
 //! A node may have a device's move without its crew's, or its crew's without the device's. `MOVER` leaves `d2-s1-c1` at 70 s.
 
-use echelon_api::{EntryType, InboxEntry, Reply};
+use echelon_api::{CommandKind, EntryType, InboxEntry, Reply};
 use echelon_checker::Promise::{CountedOnce, Critical, OnceInOrder};
 use echelon_checker::chart::{Addition, TreeChange};
 use echelon_checker::history::Micros;
@@ -88,4 +88,18 @@ fn a_radio_is_owed_its_new_teams_maydays_once_it_has_heard_of_the_move_and_its_o
     listing_none(callers, WITNESS, s(40)).breaks(&[Critical], "hid the mayday");
     listing_none(others, "d2-s2-c2-u1", s(125)).passes();
     listing_none(others, "d2-s2-c2-u1", s(135)).is_late(Critical, "which was due by 130");
+}
+
+/// Bug 1745. `MOVER` joins `d2-s2-c1` at 70 s.
+#[test]
+fn a_newcomer_may_take_the_old_divisions_order_to_its_crew_only_until_that_must_know_of_its_teams_move() {
+    let is_wrong = |moved_at, target| {
+        let mut history = with_move(moved_at, "d2-s2", "d1");
+        let order = InboxEntry { issuer: "d2".into(), kind: CommandKind::Notice, ..entry(EntryType::Applied, "old") };
+        history.issue(s(2), &order, target, 100);
+        history.deliver(MOVER, s(71), order);
+        history.report().promises[&OnceInOrder].examples.iter().any(|it| it.contains("which did not bind it then"))
+    };
+    let verdicts = [is_wrong(s(65), "d2-s2-c1"), is_wrong(s(65), "d2-s2-c2"), is_wrong(s(4), "d2-s2-c1")];
+    assert_eq!(verdicts, [false, true, true]);
 }
