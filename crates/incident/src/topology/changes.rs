@@ -286,7 +286,10 @@ impl Topology {
             Act::Move { .. } if self.is_retired(change.unit) => {
                 !seen_by.get(&change.version()).into_iter().flatten().any(|it| it.units.contains(change.unit.0))
             }
-            Act::Move { parent, .. } => self.parent(change.unit) != Some(*parent) && self.is_placed(*parent),
+            Act::Move { parent, .. } => {
+                self.parent(change.unit) != Some(*parent)
+                    && overlay::is_known(self.changes(), self.deputy_id(), *parent)
+            }
             Act::Address(address) => !self.is_retired(change.unit) && self.address(change.unit) != Some(address),
             Act::Rate { .. } => !self.is_retired(change.unit) && self.given_kbps(change.unit) != change.act.kbps(),
             Act::Replace { .. } => {

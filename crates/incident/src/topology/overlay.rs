@@ -73,7 +73,7 @@ pub(super) fn join(held: &mut Vec<Held>, Held { change, saved_by }: Held) {
 }
 
 /// Whether a unit is a founder, or has been put under one that is known. Added units have the ids past the deputy's.
-fn is_known(held: &[Held], deputy: NodeId, unit: NodeId) -> bool {
+pub(super) fn is_known(held: &[Held], deputy: NodeId, unit: NodeId) -> bool {
     let is_under_known = |it: &Held| it.change.parents().take(1).any(|parent| is_known(held, deputy, parent));
     unit < deputy || held[of_unit(held, unit)].iter().any(is_under_known)
 }

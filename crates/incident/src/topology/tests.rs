@@ -123,3 +123,16 @@ fn at_first_the_rings_are_those_that_the_links_are_laid_by() {
         assert!(tree.spare_neighbours(node).eq(tree.founding.spare_neighbours(node)));
     }
 }
+
+#[test]
+fn a_move_that_overtakes_the_addition_of_a_division_has_not_lost() {
+    let tree = uneven();
+    let (division, with_division) = grown(&tree, NodeId::IC);
+    let (team, with_team) = grown(&with_division, division);
+    for (tier, parent) in [(Tier::Strike, division), (Tier::Crew, team)] {
+        let unit = NodeId(tree.units_of_tier(tree.top(), tier).iter().next().unwrap());
+        let all = moved(&with_team, unit, parent).unwrap();
+        let early = tree.with_changes(all.changes().iter().filter(|it| it.change.unit != division).cloned());
+        assert_eq!((early.parent(unit), early.losers().count()), (tree.parent(unit), 0));
+    }
+}
