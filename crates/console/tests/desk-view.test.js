@@ -201,3 +201,18 @@ test("a device's card opens in view, wherever its row is", async () => {
     await seeInView(page, /Baker/, ".chosen");
   }
 });
+
+test("no button of a device's card or of a mayday is cut off on a narrow phone", async () => {
+  rig.run("mayday", "Hurt", "--node", "Baker");
+  const page = await open("ic", {}, PHONES[0]);
+  await find(page, "Baker");
+  for (const card of [page.locator(".chosen"), page.locator(".maydays")]) {
+    await card.getByRole("button").first().waitFor();
+    const cutOff = await card.evaluate((card) => {
+      const isOver = (/** @type {Element} */ it) =>
+        it.getBoundingClientRect().right > card.getBoundingClientRect().right;
+      return [...card.querySelectorAll("button")].filter(isOver).map((it) => it.textContent);
+    });
+    assert.deepEqual(cutOff, []);
+  }
+});
