@@ -221,3 +221,18 @@ fn a_radio_that_is_shut_out_with_another_is_named_until_it_is_replaced_or_revoke
         assert_eq!((cluster.at("ic").status().doubts, names(&mut cluster, "ic").len()), (Vec::new(), 3));
     }
 }
+
+#[test]
+fn one_of_two_radios_with_one_id_or_name_can_t_mark_the_other_as_off_shift() {
+    let namesakes = [newcomer("Ash", CREW), newcomer("Ash", FAR_CREW)];
+    for (mut cluster, [radio, _]) in [with_one_id(), across_a_lost_disk(Cluster::ready("2x1x1x1", 1), namesakes)] {
+        let (mut radio, order) = (switch_on(&cluster, radio), cluster.at("ic").evacuate("ic"));
+        radio.call(Request::SetDuty(echelon_api::Duty { on: false })).unwrap();
+        radio.call(Request::SetCapabilities([("medic".to_owned(), 1)].into())).unwrap();
+        radio.run_for(&mut cluster, MINUTE);
+        let members = cluster.at("ic").roster("ic").members;
+        assert!(members.iter().any(|member| member.capabilities.contains_key("medic")), "its card has not come");
+        let call = cluster.at("ic").roll_call(&order);
+        assert!(call.pending.contains(&"Ash".to_owned()) && call.off_shift.is_empty(), "{call:?}");
+    }
+}
