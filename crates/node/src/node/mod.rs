@@ -251,6 +251,7 @@ impl Node {
     fn tick(&mut self) {
         self.router().tick();
         self.replicator().review_upstreams();
+        self.replicator().review_outage();
         self.reroute();
         self.framer().summon_silent_units();
         self.saver().tick();

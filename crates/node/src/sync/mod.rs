@@ -32,6 +32,7 @@ mod missing;
 mod move_ages;
 mod old_maydays;
 mod onward;
+mod outages;
 mod outstanding;
 mod own_writes;
 mod parked;

@@ -17,6 +17,8 @@ const BLOCK_BYTES: usize = 120;
 /// Before each event, its length and its place in the block. No event's length needs more than the 12 bits.
 const HEAD_BYTES: usize = 2;
 const RUN_TEXT_BYTES_MAX: usize = 512;
+/// How far behind whole events can be on nets that have room for them.
+const ON_NETS_FOR: Time = 45 * SECOND;
 
 /// A track, and the number of an event divided by `BLOCK_EVENTS`.
 type BlockId = (TrackId, u32);
@@ -42,6 +44,8 @@ pub struct Recent {
     queue: BTreeSet<(Time, BlockId)>,
     bytes: usize,
     bytes_max: usize,
+    /// When the way up last worked before an outage, and until when the events of about that time are kept.
+    outage: Option<(Time, Time)>,
     pub peaks: AllPeaks,
 }
 
@@ -52,7 +56,14 @@ impl Recent {
     pub fn new(tier: Tier) -> Self {
         // More than this would not cross the uplink in `KEPT_FOR`.
         let bytes_max = if tier == Tier::Device { 512 << 10 } else { 1 << 20 };
-        Self { blocks: BTreeMap::new(), queue: BTreeSet::new(), bytes: 0, bytes_max, peaks: AllPeaks::default() }
+        Self {
+            blocks: BTreeMap::new(),
+            queue: BTreeSet::new(),
+            bytes: 0,
+            bytes_max,
+            outage: None,
+            peaks: AllPeaks::default(),
+        }
     }
 
     /// Returns whether it is new here.
@@ -80,7 +91,13 @@ impl Recent {
         true
     }
 
+    /// At each tick while the way up is dead. What was still crossing a net when it died is kept through the outage, however long.
+    pub fn note_outage(&mut self, now: Time, since: Time) {
+        self.outage = Some((self.outage.map_or(since, |(first, _)| first), now + Self::KEPT_FOR));
+    }
+
     pub fn drop_old(&mut self, now: Time) {
+        self.outage.take_if(|&mut (_, until)| until < now);
         while let Some(&(at, id)) = self.queue.first()
             && (now - at > Self::KEPT_FOR || self.bytes > self.bytes_max)
         {
@@ -88,6 +105,10 @@ impl Recent {
             let block = &self.blocks[&id];
             if block.grew_at > at {
                 self.queue.insert((block.grew_at, id));
+            } else if self.bytes <= self.bytes_max
+                && self.outage.is_some_and(|(since, _)| (block.grew_at - since).abs() < ON_NETS_FOR)
+            {
+                self.queue.insert((at + ON_NETS_FOR, id));
             } else {
                 self.bytes -= BLOCK_BYTES + block.bytes.capacity();
                 self.blocks.remove(&id);
