@@ -18,6 +18,14 @@ fn play_with(net: &str, steps: &[&str], options: &Options) -> Report {
     report
 }
 
+#[track_caller]
+fn under_four_seeds(text: &str, holds: impl Fn(&Report) -> bool) {
+    for seed in 1..=4 {
+        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+        assert!(holds(&report), "seed {seed}:\n{report}");
+    }
+}
+
 /// How many devices had the order at once, and how many only when a path came back.
 fn reached(report: &Report) -> (u64, u64) {
     let order = &report.orders["everyone"];
@@ -117,8 +125,47 @@ fn a_full_crew_that_returns_to_thirty_evacuations_has_them_all_in_time() {
             { at_s = 10, every_s = 8, times = 38, do = "command", nodes = "ic" },
         ]
     "#;
-    for seed in 1..=4 {
-        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
-        assert!(report.ok, "seed {seed}:\n{report}");
-    }
+    under_four_seeds(text, |report| report.ok);
+}
+
+#[test]
+fn a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise() {
+    let others: String = (1..=11).map(|device| format!(", 'd1-s1-c1-u{device}'")).collect();
+    let text = format!(
+        r#"
+        shape = "1x1x2x11"
+        duration_s = 200
+        net = {{ tiers = ["crew", "strike"] }}
+        load = {{ moves_per_h = 0, commands_per_min = 10 }}
+        step = [
+            {{ at_s = 30, do = "partition", sides = [["d1-s1-c1"], ["ic"{others}]], for_s = 59 }},
+            {{ at_s = 10, every_s = 30, times = 6, do = "command", nodes = "ic", label = "everyone" }},
+        ]
+        "#
+    );
+    under_four_seeds(&text, |report| report.ok);
+}
+
+#[test]
+fn an_overloaded_net_carries_evacuations_their_receipts_and_single_maydays_first() {
+    let text = r#"
+        shape = "1x1x2x10"
+        duration_s = 200
+        quiet_s = 300
+        net = { tiers = ["crew", "strike"], kbps = 9.6 }
+        load = { moves_per_h = 0 }
+        step = [
+            { at_s = 5, do = "burst", kind = "mayday", nodes = "d1-s1-c1-u1", count = 400, over_s = 0 },
+            { at_s = 5, do = "burst", kind = "injury", nodes = "d1-s1-c1", count = 60, over_s = 150 },
+            { at_s = 5, every_s = 1, times = 150, do = "command", kind = "notice", issuer = "d1-s1", nodes = "d1-s1" },
+            { at_s = 30, every_s = 30, times = 5, do = "command", nodes = "ic", label = "everyone" },
+            { at_s = 25, every_s = 25, times = 6, do = "burst", kind = "mayday", nodes = "d1-s1-c1-u5", label = "call" },
+        ]
+    "#;
+    under_four_seeds(text, |report| {
+        let (order, call) = (&report.orders["everyone"], &report.labelled_critical_ms["call"]);
+        let first = [(&order.applied_ms, 100), (&order.confirmed_ms, 100), (call, 6)];
+        let is_overloaded = report.critical_ms.p50 > Some(60_000.0);
+        is_overloaded && first.iter().all(|&(wait, n)| (wait.n, wait.never) == (n, 0) && wait.max < Some(60_000.0))
+    });
 }

@@ -7,7 +7,7 @@ use echelon_incident::{NetSettings, NodeId, Role};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::caller::REST;
+use self::caller::{HUSHED_FOR, REST};
 use self::station::BLIND_KNOCK_PERIOD;
 use crate::burst::Burst;
 use crate::floor::{Floor, caller_name, skips};
@@ -405,6 +405,10 @@ impl Access {
             if self.roll.present() == 0 {
                 self.burst.cut();
             }
+        }
+        // After an outage, the knocks that it made in vain are no sign of rivals, nor of a head that will not serve it.
+        if self.role == Role::Child && now - self.heard_at > HUSHED_FOR {
+            (self.turn_had_at, self.knocks, self.head_back_at) = (LONG_AGO, 0, now);
         }
         (self.heard_at, self.unheard_turns) = (now, 0);
         if frame.role == Role::Head {

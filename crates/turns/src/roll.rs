@@ -312,12 +312,14 @@ impl Roll {
             };
             // One that may have gone is given less and less.
             let size = match station.misses {
+                // Its wish is too old to go by.
+                0..3 if waited > ROUTINE_MAX && rank > 0 => size.max(timing.size_for(RECEIPT_BYTES, true)),
                 0..3 => size,
                 3..5 => size.min(Size::FRAME),
                 _ => size.min(for_receipts),
             };
-            // One that has lost a turn keeps its place for another try.
-            let since = if station.misses == 1 { station.heard_at } else { station.called_at };
+            // One that has lost a turn keeps its place for a few more tries.
+            let since = if (1..=3).contains(&station.misses) { station.heard_at } else { station.called_at };
             Some((rank, since - if station.need == Need::Urgent { self.routine } else { 0 }, id, size))
         };
         let is_alone = answering > 0 && now - self.roll_call_at < timing.scaled(ROLL_CALL_ALONE_FOR);

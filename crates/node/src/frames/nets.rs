@@ -22,8 +22,6 @@ use crate::peer::{Class, Key, Net, Part, Peer, share_net};
 use crate::sync::FRESH_FOR;
 use crate::wire::Message;
 
-/// A head that is back has the net to itself for this long, and two periods more, to win back the children that hear it.
-const RETURNING_FOR: Time = 8 * SECOND;
 /// How often a head looks for children that have dropped out of its rounds.
 const SEEKING_PERIOD: Time = 2 * SECOND;
 /// A standby spends no more of its turns on a child that has not answered for this long.
@@ -141,14 +139,13 @@ impl Framing<'_> {
 
     /// The standby has the same channel as the head. If the trouble is only that this is crowded, turning to it would double the load.
     fn needs_standby(&self, net: &Net) -> bool {
-        let (tree, head, period) = (&self.incident.tree, net.access.net(), net.access.period());
+        let (tree, head) = (&self.incident.tree, net.access.net());
         let is_only_crowded = net.is_only_crowded_for(self.now, head);
         let root = |id| Some(tree.rank(self.peers.get(&id)?.exchange.as_ref()?.root()?));
         let is_better = |id| self.replica.parent() == Some(id) || root(head).is_some_and(|it| root(id) < Some(it));
         let is_chosen =
             |id| self.peers.get(&id).is_some_and(|peer| peer.is_upstream) && (!is_only_crowded || is_better(id));
-        let is_returning = self.now - net.access.head_back_at() < RETURNING_FOR + 2 * period;
-        !is_returning && (!net.is_served(self.now) || tree.ring_next(head).is_some_and(is_chosen))
+        !net.is_head_returning(self.now) && (!net.is_served(self.now) || tree.ring_next(head).is_some_and(is_chosen))
     }
 
     /// The radio that reaches a neighbour, if any does.

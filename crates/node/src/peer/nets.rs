@@ -14,6 +14,8 @@ use crate::wire::Item;
 /// A child turns to the standby once its head has given it no letter for this long, and four periods more.
 const LOST_AFTER: Time = 8 * SECOND;
 const LOST_IN_CROWD_AFTER: Time = 25 * SECOND;
+/// A head that is back has the net to itself for this long, and two periods more, to win back the children that hear it.
+const RETURNING_FOR: Time = 8 * SECOND;
 /// A station that has missed more turns in a row is kept silent by more than a crowd.
 const MISSES_IN_CROWD_MAX: u8 = 4;
 
@@ -60,6 +62,10 @@ impl Net {
             seeks_at: LONG_AGO,
             stands_in: false,
         }
+    }
+
+    pub fn is_head_returning(&self, now: Time) -> bool {
+        now - self.access.head_back_at() < RETURNING_FOR + 2 * self.access.period()
     }
 
     fn has_busy_head(&self) -> bool {
@@ -132,9 +138,11 @@ impl Nets {
 pub struct OnNet {
     /// The radio that its last frame came on.
     pub heard_on: Option<Role>,
-    /// How many bursts have carried orders since it last had none to send, and the last of those.
+    /// How many bursts have carried orders since it last had none to send, and the last whose roll was called.
     pub order_bursts: u8,
     pub last_order: Option<CommandId>,
+    /// The last evacuation whose roll was called.
+    pub last_evacuation: Option<CommandId>,
     pub letter_at: Time,
     /// When a caller may next tell this station who is present.
     pub presence_at: Time,
@@ -197,9 +205,11 @@ impl OnNet {
             self.cards_at[0] > Some(now - Self::CHANGING_FOR) && self.cards_at[2] > Some(now - 3 * Self::CHANGING_FOR);
     }
 
-    /// Whether this order is worth cutting into a round for.
-    pub fn is_new(&self, order: CommandId) -> bool {
-        self.order_bursts == 0 || (self.order_bursts < Self::NEW_FOR_BURSTS && self.last_order != Some(order))
+    /// Whether this order is worth cutting into a round for. An evacuation is, however long the station has been behind with others.
+    pub fn is_new(&self, order: CommandId, is_evacuation: bool) -> bool {
+        (is_evacuation && self.last_evacuation != Some(order))
+            || self.order_bursts == 0
+            || (self.order_bursts < Self::NEW_FOR_BURSTS && self.last_order != Some(order))
     }
 }
 

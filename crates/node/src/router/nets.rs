@@ -23,6 +23,10 @@ impl Routing<'_> {
         net.is_some_and(|net| net.access.net() == id && net.access.is_head_gone())
     }
 
+    pub(super) fn is_head_returning(&self) -> bool {
+        self.peers.nets.iter().filter_map(|nets| nets.get(Role::Child)).any(|net| net.is_head_returning(self.now))
+    }
+
     pub(super) fn is_only_crowded(&self, id: NodeId) -> bool {
         self.peers.nets.iter().flat_map(|nets| &nets.all).any(|net| net.is_only_crowded_for(self.now, id))
     }

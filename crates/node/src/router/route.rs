@@ -238,7 +238,7 @@ impl Routing<'_> {
                 // A device relays for no one, so a wrong turn costs it little.
                 (true, false) => 0,
             };
-            let wait = match direct.is_some_and(|direct| !direct.is_poor) {
+            let wait = match direct.is_some_and(|direct| !direct.is_poor) || self.is_head_returning() {
                 true => wait.max(DETOUR_BESIDE_PARENT_AFTER.at(period).min(DETOUR_BESIDE_PARENT_MAX)),
                 false => wait,
             };

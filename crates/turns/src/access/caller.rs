@@ -23,7 +23,7 @@ const DOORS_FOR_NEWCOMERS: u8 = 8;
 const HUSHED_AFTER_TURNS: usize = 8;
 const HUSHED_REST_MAX: Time = SECOND;
 /// No one talks for longer. Until then, no station is taken for absent.
-const HUSHED_FOR: Time = 20 * SECOND;
+pub(super) const HUSHED_FOR: Time = 20 * SECOND;
 const CROWDED_AFTER: Time = 8 * SECOND;
 /// A longer debt would keep a caller's orders waiting for many rounds.
 const OWED_MAX: Time = 2 * SECOND;

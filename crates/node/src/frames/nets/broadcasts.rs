@@ -30,7 +30,9 @@ const BULK_CARDS_MIN: usize = 30;
 const KEYS_MAX: usize = 320;
 /// More than most gaps take.
 const GAP_BYTES: usize = 60;
-const MAYDAYS_MAX: usize = 12;
+const MAYDAYS_MAX: usize = 20;
+/// So many that are not of a flood go ahead of routine orders.
+const CALLS_MAX: usize = 3;
 /// No station has a turn during a broadcast, so its payload is about this long at most, among all callers.
 const PAYLOAD_FOR: Time = 1_500 * MILLISECOND;
 /// A longer record goes to each station in pieces, which are acknowledged one by one.
@@ -137,13 +139,11 @@ impl Framing<'_> {
         if all.len() > 1 && fits() { all } else { Vec::new() }
     }
 
-    /// Each outbox makes keys of its maydays one at a time, and in an order of its own.
-    fn align_maydays(&mut self, listeners: &[NodeId]) {
+    /// Each outbox makes keys of its maydays one at a time, and in an order of its own. This gives each at least so many.
+    pub(super) fn align_maydays(&mut self, listeners: &[NodeId], count: usize) {
         for &id in listeners {
             let Some(outbox) = self.peers.exchange_mut(id).map(|with| &mut with.outbox) else { continue };
-            if outbox.waiting(Class::Maydays).next().is_none() {
-                (0..MAYDAYS_MAX).for_each(|_| _ = outbox.next_critical(Class::Maydays));
-            }
+            (outbox.waiting(Class::Maydays).count()..count).for_each(|_| _ = outbox.next_critical(Class::Maydays));
             for mayday in Vec::from_iter(outbox.waiting(Class::Maydays).filter_map(Key::event)) {
                 for &other in listeners {
                     self.peers.exchange_mut(other).into_iter().for_each(|with| with.outbox.call_up(mayday));
@@ -177,7 +177,8 @@ impl Framing<'_> {
         }
         let leads_to_evacuation =
             |key: &Key| matches!(key, Key::Command(id, _) if Some(id) <= evacuations.get(&id.issuer()));
-        all.retain(|(_, key, _)| scope != Scope::Evacuations || leads_to_evacuation(key));
+        let cuts_in = scope == Scope::FreshOrder && sending.net.access.is_crowded();
+        all.retain(|(_, key, _)| !(cuts_in || scope == Scope::Evacuations) || leads_to_evacuation(key));
         all.sort_by_cached_key(|(class, key, audience)| match key {
             Key::Card(_) => (*class, None, Key::Card(NodeId(0)), Reverse(audience.len()), audience.clone()),
             // No issuer's backlog may wait for ever behind a higher one's.
@@ -185,7 +186,8 @@ impl Framing<'_> {
             _ => (*class, None, *key, Reverse(0), Vec::new()),
         });
         let is_call = |key: &Key| matches!(*key, Key::Mayday(id) if !self.replica.maydays.is_in_flood(id, self.now));
-        all.sort_by_cached_key(|(_, key, _)| (!leads_to_evacuation(key), !is_call(key)));
+        let calls = Vec::from_iter(all.iter().map(|&(_, key, _)| key).filter(is_call).take(CALLS_MAX));
+        all.sort_by_cached_key(|(_, key, _)| (!leads_to_evacuation(key), !calls.contains(key)));
         let runs = all.chunk_by(|one, other| (one.0, &one.2) == (other.0, &other.2) && shortens(one.1, other.1));
         runs.map(|run| Run { audience: run[0].2.clone(), keys: run.iter().map(|it| (it.0, it.1)).collect() }).collect()
     }
@@ -193,7 +195,7 @@ impl Framing<'_> {
     /// For a burst that may take more than orders.
     pub(super) fn add_due_broadcast(&mut self, sending: &mut Sending) {
         let listeners = self.listeners(sending);
-        self.align_maydays(&listeners);
+        self.align_maydays(&listeners, MAYDAYS_MAX);
         self.align_summaries(sending);
         let scope = if self.now < sending.net.news_at { Scope::Records } else { Scope::News };
         self.add_broadcast(sending, scope);
@@ -238,9 +240,10 @@ impl Framing<'_> {
     /// They would otherwise go again for each station as its own comparison came to them.
     fn offer_orders(&mut self, id: NodeId, keys: &[(Class, Key)]) -> bool {
         let (replica, now) = (self.replica, self.now);
-        let is_behind = |with: &&mut Exchange| with.resync.is_answering() || with.asked_until > now;
-        let is_attached = self.peers[&id].is_attached();
-        let Some(with) = self.peers.exchange_mut(id).filter(|it| is_attached && is_behind(it)) else { return false };
+        let is_ours = self.peers[&id].is_attached() || replica.parent_of(id) == Some(self.me);
+        let is_new = !self.peers[&id].has_given_all();
+        let is_behind = |with: &&mut Exchange| is_new || with.resync.is_answering() || with.asked_until > now;
+        let Some(with) = self.peers.exchange_mut(id).filter(|it| is_ours && is_behind(it)) else { return false };
         let is_wanted = |&(_, key): &(Class, Key)| {
             matches!(key, Key::Command(id, part @ (Part::Body | Part::Cancel))
                 if replica.commands().get(&id).is_some_and(|entry| with.interest.wants_part(replica, id, entry, part)))
@@ -258,7 +261,8 @@ impl Framing<'_> {
         let room = ((parts as usize / sending.net.access.callers()).max(RECORD_FRAMES_MAX + 2) * part_bytes)
             .min((PARTS_MAX * part_bytes).saturating_sub(overhead));
         // A flood of orders or maydays leaves some for the roster.
-        let kept = if runs.iter().any(|run| run.keys[0].0 >= Class::Roster) { room / 5 } else { 0 };
+        let kept =
+            if runs.iter().any(|run| run.keys[0].0 >= Class::Roster) { (room / 5).max(2 * part_bytes) } else { 0 };
         let (mut bulletin, mut full) = (Bulletin::default(), None);
         for Run { mut audience, mut keys } in runs {
             let (class, first) = keys[0];

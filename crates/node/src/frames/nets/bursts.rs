@@ -50,6 +50,8 @@ impl Framing<'_> {
                 } else {
                     LETTER_FRAMES.div_ceil(sending.net.access.callers()).max(LETTER_FRAMES / 2)
                 });
+                // Or each station would be sent the next of a flood by letter.
+                self.align_maydays(&self.listeners(sending), 1);
                 let peers = sending.peers.clone();
                 while peers.iter().filter(|&&id| self.add_due_letter(sending, id)).count() > 0 {}
             }
@@ -91,14 +93,16 @@ impl Framing<'_> {
         for &id in &sending.peers {
             let is_reserve = self.is_held_in_reserve(sending.net, id);
             let Some(exchange) = self.peers.exchange_mut(id).filter(|_| !is_reserve) else { continue };
-            let Some(order) = exchange.pressing_order(self.replica, self.now) else { continue };
+            let Some((order, is_evacuation)) = exchange.pressing_order(self.replica, self.now) else { continue };
             let is_worth_haste = exchange.is_worth_haste(self.replica, sending.net);
             let on_net = exchange.on_net.get_or_insert_default();
-            if is_worth_haste && on_net.is_new(order) {
+            if is_worth_haste && on_net.is_new(order, is_evacuation) {
+                on_net.last_order = Some(order);
+                on_net.last_evacuation = is_evacuation.then_some(order).or(on_net.last_evacuation);
                 is_fresh = true;
                 sending.net.access.watch(self.now, id, until);
             }
-            (on_net.order_bursts, on_net.last_order) = (on_net.order_bursts.saturating_add(1), Some(order));
+            on_net.order_bursts = on_net.order_bursts.saturating_add(1);
         }
         is_fresh
     }

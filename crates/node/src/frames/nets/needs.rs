@@ -28,16 +28,17 @@ impl Exchange {
         all.intersection(&IdSet::union(of_tops.chain([self.interest.members().clone()])))
     }
 
-    /// The last that has yet to go and that someone is waiting for.
-    pub(super) fn pressing_order(&self, replica: &Replica, now: Time) -> Option<CommandId> {
+    /// The last that has yet to go and that someone is waiting for, or the last such evacuation, with whether it is one.
+    pub(super) fn pressing_order(&self, replica: &Replica, now: Time) -> Option<(CommandId, bool)> {
         let pressing = |key| {
             let Key::Command(id, part @ (Part::Body | Part::Cancel)) = key else { return None };
             let entry = replica.commands().get(&id)?;
             let is_fresh =
                 entry.issued.time() > now - PRESSING_FOR || (part == Part::Cancel && !self.resync.is_answering());
-            (is_fresh && !self.targets_of(replica, entry).is_empty()).then_some(id)
+            (is_fresh && !self.targets_of(replica, entry).is_empty())
+                .then_some((id, part == Part::Body && entry.is_evacuation()))
         };
-        self.outbox.waiting(Class::Orders).filter_map(pressing).last()
+        self.outbox.waiting(Class::Orders).filter_map(pressing).max_by_key(|&(_, is_evacuation)| is_evacuation)
     }
 
     /// Cutting in and calling the roll take several times an order's own air. Only an evacuation is worth that in a backlog, or
@@ -104,7 +105,11 @@ impl Framing<'_> {
         let peer = &self.peers[&id];
         let is_served = net.role == Role::Child && !(net.access.is_lost() || net.access.is_head_silent());
         let is_only_watched = is_served && id != net.access.net() && !(peer.is_upstream || peer.is_attached());
-        (peer.is_spare() || is_only_watched) && !is_called && !(net.role == Role::Child && id == net.access.caller())
+        // A child that still wanted the standby would say so, and be called.
+        let is_with_head = net.role == Role::Standby && id != net.access.net() && !net.stands_in;
+        (peer.is_spare() || is_only_watched || is_with_head)
+            && !is_called
+            && !(net.role == Role::Child && id == net.access.caller())
     }
 
     pub(super) fn need_of_peer(&self, net: &Net, id: NodeId, unacknowledged: bool) -> Need {
@@ -121,13 +126,16 @@ impl Framing<'_> {
         };
         let is_in_hurry = peer.is_upstream || exchange.resync.is_answering() || owes_many_cards(outbox);
         let can_wait = |key: Key| key.is_periodic() || (is_news(key) && !(is_in_hurry && matches!(key, Key::Card(_))));
-        let is_new = |order| exchange.on_net.as_ref().is_none_or(|on_net| on_net.is_new(order));
+        let is_new = |(order, is_evacuation)| exchange.on_net.as_ref().is_none_or(|it| it.is_new(order, is_evacuation));
         if !is_reserve
             && exchange.pressing_order(self.replica, self.now).is_some_and(is_new)
             && exchange.is_worth_haste(self.replica, net)
         {
             Need::Order
-        } else if has(Class::Maydays, &|_| true) || has(Class::Urgent, &|key| !matches!(key, Key::Receipts(..))) {
+        } else if has(Class::Maydays, &|_| true)
+            // On a crowded net, so many would knock with those that no mayday's knock was heard.
+            || (!net.access.is_crowded() && has(Class::Urgent, &|key| !matches!(key, Key::Receipts(..))))
+        {
             Need::Urgent
         } else if Class::ALL.into_iter().any(|class| class < Class::Archive && has(class, &|key| !can_wait(key))) {
             Need::Soon

@@ -93,7 +93,9 @@ impl Framing<'_> {
             .for_each(|class| _ = exchange.outbox.next_waiting(class));
         let Some(outbox) = self.peers[&id].exchange.as_ref().map(|with| &with.outbox) else { return 0 };
         let is_reserve = self.is_held_in_reserve(sending.net, id);
-        let mut bytes = if self.has_fresh(id, Class::Backfill) { sending.net.item_bytes() / 2 } else { 0 };
+        let has_backfill = self.has_fresh(id, Class::Backfill)
+            && !(sending.net.access.is_crowded() && self.need_of_peer(sending.net, id, false) > Need::Spare);
+        let mut bytes = if has_backfill { sending.net.item_bytes() / 2 } else { 0 };
         for class in Class::ALL {
             // A station knocks for what seems to have been lost, too.
             let is_owed = |key: &Key| sending.grant.slot == Slot::Knock || outbox.is_waiting(class, *key);
