@@ -56,8 +56,9 @@ impl Memos {
     }
 
     /// Puts an open one at the end of the log, unless it is in it. Returns its count if so.
+    /// One that is not shown stays out, as a reader's cursor would pass it.
     pub fn log(&mut self, id: MemoId) -> Option<u32> {
-        let filed = self.open.get_mut(&id).filter(|filed| filed.point.count == 0)?;
+        let filed = self.open.get_mut(&id).filter(|filed| filed.is_shown && filed.point.count == 0)?;
         self.end = LogPoint { count: self.end.count.saturating_add(1), chain: fingerprint(&(self.end.chain, id)) };
         filed.point = self.end;
         self.unsaved.insert(self.end.count, id);

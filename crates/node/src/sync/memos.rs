@@ -84,12 +84,25 @@ impl Replicating<'_> {
         );
     }
 
+    /// It depends on where the sender is, which may be learned only later.
+    fn shows(&self, memo: &Memo) -> bool {
+        let (tree, me) = (&self.incident.tree, self.me);
+        self.is_device
+            || [memo.to, self.replica.unit_of(memo.id.from)].iter().any(|&unit| tree.contains(me, unit))
+            || (memo.is_for_devices(tree) && tree.contains(memo.to, me))
+    }
+
+    fn show_memos_of_newcomers(&mut self) {
+        let due = self.replica.memos.open.values().filter(|filed| !filed.is_shown && self.shows(&filed.memo));
+        for id in Vec::from_iter(due.map(|filed| filed.memo.id)) {
+            self.replica.memos.open.entry(id).and_modify(|filed| filed.is_shown = true);
+            self.log_memo(id);
+        }
+    }
+
     /// One that this node has held `earlier` keeps its place in the log.
     fn file(&self, mut memo: Memo, earlier: Option<Filed>) -> Filed {
-        let (tree, me) = (&self.incident.tree, self.me);
-        let is_shown = self.is_device
-            || [memo.to, self.replica.unit_of(memo.id.from)].iter().any(|&unit| tree.contains(me, unit))
-            || (memo.is_for_devices(tree) && tree.contains(memo.to, me));
+        let is_shown = self.shows(&memo);
         let (point, was_shown) = earlier.as_ref().map_or((LogPoint::default(), false), |it| (it.point, it.is_shown));
         memo.received = earlier.map(|it| it.memo.received).unwrap_or_default();
         Filed {
@@ -162,18 +175,19 @@ impl Replicating<'_> {
 
     /// At every tick.
     pub(super) fn review_memos(&mut self) {
+        self.show_memos_of_newcomers();
         if self.now < self.state.memos_review_at {
             return;
         }
         self.state.memos_review_at = self.now + REVIEW_PERIOD;
         for id in Vec::from_iter(self.replica.memos.open.keys().copied()) {
-            let Filed { memo, since, point, .. } = &self.replica.memos.open[&id];
+            let Filed { memo, since, point, is_shown, .. } = &self.replica.memos.open[&id];
             let [is_old, is_overdue] = OPEN_FOR.map(|span| self.now - since >= span);
             let has_reached_all = || {
                 memo.received.contains(memo.to.0) && self.replica.yet_to_receive(memo).is_none_or(|it| it.is_empty())
             };
             // The last start may have stopped between any two of its fsyncs.
-            if point.count == 0 {
+            if *is_shown && point.count == 0 {
                 self.log_memo(id);
             } else if self.is_acting_post() && (is_overdue || (is_old && has_reached_all())) {
                 self.close_memo(id, None);

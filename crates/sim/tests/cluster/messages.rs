@@ -100,6 +100,39 @@ fn an_old_message_stays_in_the_log_and_no_old_disk_opens_it_again() {
     assert_eq!((rest.messages.len(), rest.rewound), (1, true));
 }
 
+/// Bug 1721. The message goes ahead of its sender's card, so the relay takes the sender to be in its first crew.
+#[test]
+fn an_emptied_relay_shows_a_message_that_came_before_it_knew_of_the_sender() {
+    for (seed, relay) in (1..=12).zip(["d2-s1-c1", "d2-s1", "d2"].into_iter().cycle()) {
+        let mut cluster = Cluster::ready("2x1x1x2", seed);
+        cluster.walk(DEVICE, "d2-s1-c1");
+        cluster.call(DEVICE, place("d2-s1-c1")).unwrap();
+        cluster.run_for(MINUTE);
+        cluster.restart(relay, StartDisk::Empty);
+        say(&mut cluster, DEVICE, "ic", "Spot fire");
+        let mut cursor = None;
+        cluster.expect(&format!("a reader on {relay} gets it"), |cluster| {
+            let page = page(cluster, relay, cursor.take());
+            cursor = Some(page.next);
+            !page.messages.is_empty()
+        });
+        cluster.run_for(MINUTE);
+        assert_eq!(texts(&mut cluster, relay), ["Spot fire"]);
+    }
+}
+
+#[test]
+fn so_it_does_if_the_senders_crew_was_added() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::changing("2x1x1x1", false, &[(STRIKE, "1")], seed);
+        crate::units::bring_in(&mut cluster, &["d1-s1-c2", TEAM_MATE]);
+        say(&mut cluster, TEAM_MATE, "d1-s1-c2", "Spot fire");
+        cluster.run_for(MINUTE);
+        cluster.restart("d1", StartDisk::Empty);
+        cluster.expect("the division has it again", |cluster| texts(cluster, "d1") == ["Spot fire"]);
+    }
+}
+
 /// Each message is sent just before some node is cut off, restarts, loses its disk or moves.
 fn survives_faults(mut cluster: Cluster, seed: u64) {
     let (mut rng, names) = (rand_chacha::ChaCha8Rng::seed_from_u64(seed), cluster.names());

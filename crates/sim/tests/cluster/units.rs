@@ -33,7 +33,7 @@ fn alarm(cluster: &mut Cluster, node: &str, code: &str) -> Vec<String> {
 }
 
 /// Adds each node under the one that its name says, and then starts them all.
-fn bring_in(cluster: &mut Cluster, nodes: &[&str]) {
+pub fn bring_in(cluster: &mut Cluster, nodes: &[&str]) {
     let request = |name: &str| match name.rsplit_once('-') {
         Some((crew, last)) if last.starts_with('u') => enrolment(newcomer(name, crew)),
         above => addition(name, above.map_or("ic", |(parent, _)| parent)),
