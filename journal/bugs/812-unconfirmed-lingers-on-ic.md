@@ -1,23 +1,23 @@
-Status: open
+Status: fixed
 
 # 812: `ic` went on calling lower units' orders unconfirmed
 
 ## Found by
-A model testing from outside, on real processes, in one run of random faults. It has not been reproduced.
+A model testing from outside, on real processes, in one run of random faults.
 
 ## How it showed
 `ic` was wiped, restored and started on a read-only disk, and `d1` ran with its disk missing. 95 s after everything had healed, `ic` had the doubt `unconfirmed`
 on five standing orders of `d1` and `d1-s1`. No other unit had it. The orders were listed as standing, so the error is on the safe side.
 
 ## Cause
-This is from reading `sync/hearsay.rs`, and no trace has confirmed it. A unit asks once about a copy that came as hearsay, unless a neighbour waits for the answer.
-It asks afresh only after a comparison with its upstream. But a question about a lower unit's order goes down, and `ic` has no upstream.
-So if the question dies with a restart of the division, or the division lacks the order just then, no one asks again.
+A unit asked once about a copy that came as hearsay, and afresh only after a comparison with its upstream. But a question about a lower unit's order goes down, and `ic` has no upstream.
+So if no one could say just then, or the question died in a relay, `ic` never asked again.
 
-## Best design
-Ask afresh about a side's orders whenever that side has given all that it has, in a new session or after a new comparison. That costs one question for each stream
-in doubt, and nothing where there is no hearsay. A test would give an empty `ic` an order as hearsay from a division that has just restarted, and restart that
-division again before it answers.
+## Fix
+A question that goes down is asked again every 20 s while the doubt lasts. That costs one question for each stream in doubt.
 
-## Why it is open
-There is no test that fails yet, and the change alters what is sent after restarts, so the pinned scenarios must all be run again.
+## What failed
+The first design was to ask whenever a side had given all that it has. It was not built, as an issuer two tiers down can return with no change to `ic`'s own links.
+
+## Test
+`ended_orders::doubts::the_units_above_an_issuer_end_their_doubt_when_it_returns`. Without the fix, `ic` alone kept the doubt, as in the outside run.

@@ -24,6 +24,8 @@ use crate::wire::{Backing, Item, Message, Section, Signed};
 
 /// A question or its answer can die with any relay, so one that an inbox waits for is asked again after this.
 const ASK_AGAIN_AFTER: Timer = Timer::new(2 * SECOND, 2);
+/// Any other is asked again after each comparison with the upstream. None marks a change below, so one that goes down waits this long.
+const ASK_BELOW_AGAIN_AFTER: Timer = Timer::new(20 * SECOND, 8);
 /// A device tells its holder of a copy that it withholds after this long, even if its question has had no answer.
 const WITHHELD_AFTER: Time = 30 * SECOND;
 /// How often a unit looks for copies that no comparison covers. An end that it misses in between is no later than on a bad link.
@@ -203,12 +205,16 @@ impl Replicating<'_> {
         self.ask_about_hearsay();
     }
 
-    /// Once about all that this side needs, and again and again about what is awaited, which goes first.
+    /// Seldom about all that this side needs, and often about what is awaited, which goes first.
     pub(super) fn ask_about_hearsay(&mut self) {
         let (replica, interest) = (&self.replica, &self.route.interest);
         let (mut awaited, mut needed, mut own) = (Numbers::new(), Numbers::new(), Numbers::new());
         for (&id, doubt) in &self.state.hearsay.doubts {
             let is_needed = || replica.commands().get(&id).is_some_and(|entry| interest.wants_body(replica, id, entry));
+            let is_overdue_below = |at| {
+                self.now - at >= ASK_BELOW_AGAIN_AFTER.at(replica.path_period)
+                    && replica.tree().may_command(self.me, id.issuer())
+            };
             let list = match doubt.asked_at {
                 // Its issuer has no better copy, and a unit above may have cancelled it, which the first comparison tells.
                 _ if doubt.is_kept && !self.is_device && replica.tree().may_command(self.me, id.issuer()) => &mut own,
@@ -217,7 +223,7 @@ impl Replicating<'_> {
                 {
                     &mut awaited
                 }
-                None if is_needed() => &mut needed,
+                at if at.is_none_or(is_overdue_below) && is_needed() => &mut needed,
                 _ => continue,
             };
             list.entry(id.stream).or_default().insert(id.number);

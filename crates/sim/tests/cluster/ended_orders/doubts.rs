@@ -142,3 +142,21 @@ fn a_carrier_that_follows_its_mates_is_as_unsure_as_they_are() {
     }
     assert_eq!(cluster.at(DEVICE).status().doubts, []);
 }
+
+/// Bug 812. The first question finds no one who can say.
+#[test]
+fn the_units_above_an_issuer_end_their_doubt_when_it_returns() {
+    let mut cluster = Cluster::ready("1x2x1x1", 1);
+    let id = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.run_for(MINUTE);
+    let emptied = ["ic", "d1", "d1-s2", CREW];
+    emptied.into_iter().chain([STRIKE]).for_each(|unit| cluster.kill(unit));
+    emptied.into_iter().for_each(|unit| cluster.start(unit, StartDisk::Empty));
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(listed(&mut cluster, "ic", &id), Some(with(CommandState::Standing, &["unconfirmed"])));
+    cluster.start(STRIKE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    for unit in ["d1", "ic"] {
+        assert_eq!(listed(&mut cluster, unit, &id), Some(with(CommandState::Standing, &[])), "{unit}");
+    }
+}
