@@ -17,7 +17,7 @@ use super::Routing;
 use super::hosts::Hosts;
 use crate::change::Change;
 use crate::peer::{Cue, Outbox};
-use crate::peer::{DEAD_AFTER, Peer, WATCHED_FOR};
+use crate::peer::{DEAD_AFTER, Peer, WATCHED_FOR, share_net};
 use crate::period::Timer;
 use crate::replica::{Guests, Interest};
 use crate::wire::Advert;
@@ -129,16 +129,22 @@ impl Routing<'_> {
         true
     }
 
-    /// A device looks for another crew before its own gives it up, so that it is never unheard in between. A unit that carries no
-    /// one has no extra patience with a lossy uplink, as it would be taken for dead meanwhile (`recovery/silence.rs`).
+    /// A device looks for another crew before its own gives it up, so that it is never unheard in between. A unit has no extra
+    /// patience with a lossy uplink, as it would be taken for dead meanwhile (`recovery/silence.rs`), and one outage looks like loss.
+    /// Only a relay on a net has, as its standby shares the air that is lacking.
     pub(super) fn is_losing(&self, id: NodeId) -> bool {
         let wait = if self.is_device { LOSING_AFTER } else { DEAD_AFTER };
         let is_in_doubt = |session: &Session<_>| {
             session.unconfirmed_for(self.now) > wait.at(self.peers.get(&id).map(Peer::period).unwrap_or_default())
         };
         let is_relied_on = self.replica.parent() == Some(id) || self.is_strange(id);
-        let carries = || self.peers.values().any(|peer| peer.is_alive && peer.is_attached());
-        is_relied_on && self.endpoint.session(id).is_some_and(is_in_doubt) && !carries() && !self.is_only_crowded(id)
+        let is_relay_on_net = || {
+            share_net(self.incident, self.me, id) && self.peers.values().any(|peer| peer.is_alive && peer.is_attached())
+        };
+        is_relied_on
+            && self.endpoint.session(id).is_some_and(is_in_doubt)
+            && !is_relay_on_net()
+            && !self.is_only_crowded(id)
     }
 
     fn is_poor(&self, id: NodeId) -> bool {

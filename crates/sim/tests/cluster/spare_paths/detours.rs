@@ -207,3 +207,24 @@ fn a_cut_off_crew_hears_of_a_mayday_and_its_clearing_from_the_caller() {
     clear(&mut cluster, "ic", &id);
     cluster.expect("the clearing", |cluster| list(cluster, "d1-s1-c3-u1").total == 0);
 }
+
+/// Bug 1092. The outage looks like heavy loss, for which a link is given five times as long.
+#[test]
+fn a_relay_soon_goes_round_a_parent_that_dies_just_as_its_link_is_back() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("2x1x1x1", seed);
+        cluster.run_for(MINUTE);
+        let ridge = cluster.cut(STRIKE);
+        cluster.run_for(30 * SECOND);
+        cluster.mend(ridge);
+        while !cluster.at(STRIKE).status().links.iter().any(|link| link.peer == "d1" && link.up) {
+            cluster.run_for(SECOND / 50);
+            assert!(cluster.now() < 5 * MINUTE);
+        }
+        cluster.kill("d1");
+        // An order or a mayday that is fresh would take the spare link anyway.
+        cluster.at(DEVICE).emit(fix(39.5));
+        let has_turned = cluster.run_until(30 * SECOND, |cluster| cluster.at("ic").latitude(DEVICE) == Some(39.5));
+        assert!(has_turned, "seed {seed}");
+    }
+}
