@@ -12,16 +12,15 @@ One post moved a crew out of its team, and 18 s later the other moved that team 
 A change that concerns a division is sent there ahead of others. So `d2` had the team's move 26 s before it knew that the crew had left the team and saved that. It named the crew as pending meanwhile, and a roll call drops no name.
 
 ## Fix
-A team's move lists the crews that it takes along. A crew that is in its founding team, by all that a node holds, and that no move of that team lists, had left before. The team's new division does not count it as a target (`crews_not_brought_into`).
-
-A crew that was added to the team, or moved there, may have come after the team's move, so the list proves nothing about it. It is still named, and is then `left` or `maybe_left`.
+A team's move lists the crews that had left it, each with the version of its last move. The team's new division does not count such a crew as a target, unless it holds a later move of that crew (`crews_not_brought_into`).
 
 ## What failed
 Our first fix looked only at crews of which no move had come. The seed still failed. It passed once the fix also covered a crew whose move had come without the word that it was saved.
+Both went by the list of crews that a move takes along. That proves nothing about a crew that was added to the team or moved there, as it may have come afterwards. So such a crew was still named.
 Sending changes in the order in which they were made was weighed, and not built: an order would then wait for other divisions' changes.
 
 ## Cost
-Nothing on the air. A division looks at each of its teams' changes when it lists an order's targets.
+A team's move takes about 7 B more for each crew that has left the team. A division looks at each of its teams' changes when it lists an order's targets.
 
 ## Test
-`units::overtaking::a_crew_that_had_left_a_team_is_in_no_roll_call_of_the_teams_next_division`, which failed without the fix. The seed now keeps every promise.
+`units::overtaking::a_crew_that_had_left_a_team_is_in_no_roll_call_of_the_teams_next_division` and the test after it, each of which failed without its fix. The seed now keeps every promise.

@@ -60,6 +60,8 @@ pub struct Bound {
     pub formers: u32,
     /// For a team, each of its crews with each such division.
     pub crews: Vec<(NodeId, NodeId)>,
+    /// And each crew that had left it, with the version of its last move. A later move may have brought it back.
+    pub left: Vec<(NodeId, Version)>,
 }
 
 /// The share of all digests that one list speaks for. A list that is too long for one change goes in several, in any order.
@@ -130,23 +132,23 @@ layouts! { Signed:
     }
 }
 
-/// The count is never 0, so that says that it is followed by the count and the crews.
+/// The count is never 0, so that says that it is followed by the count and both lists.
 impl Encode<Signed> for Bound {
     fn encode(&self, out: &mut Vec<u8>) {
-        match self.crews.is_empty() {
+        match self.crews.is_empty() && self.left.is_empty() {
             true => Encode::<Signed>::encode(&self.formers, out),
-            false => Encode::<Signed>::encode(&(0u32, self.formers, &self.crews), out),
+            false => Encode::<Signed>::encode(&(0u32, self.formers, &self.crews, &self.left), out),
         }
     }
 }
 
 impl Decode<Signed> for Bound {
     fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
-        let (formers, crews) = match Decode::<Signed>::decode(bytes)? {
+        let (formers, crews, left) = match Decode::<Signed>::decode(bytes)? {
             0 => Decode::<Signed>::decode(bytes)?,
-            formers => (formers, Vec::new()),
+            formers => (formers, Vec::new(), Vec::new()),
         };
-        Ok(Self { formers, crews })
+        Ok(Self { formers, crews, left })
     }
 }
 
@@ -299,6 +301,12 @@ impl TreeChange {
         if let Act::Move { bound, .. } = &self.act { &bound.crews } else { &[] }
     }
 
+    /// Whether it moves a team which that crew had left, by this move of its own or a later one.
+    pub(crate) fn leaves_behind(&self, crew: NodeId, last_move: Option<Version>) -> bool {
+        let Act::Move { bound, .. } = &self.act else { return false };
+        bound.left.iter().any(|&(one, version)| one == crew && last_move <= Some(version))
+    }
+
     pub fn takes_along(&self, crew: NodeId) -> bool {
         self.crews().iter().any(|&(one, _)| one == crew)
     }
@@ -333,10 +341,11 @@ impl TreeChange {
             Act::Add { name, address, .. } => {
                 tree.is_added(self.unit) && name::check(name).is_ok() && address.iter().all(is_address)
             }
-            Act::Move { formers, bound: Bound { formers: bound, crews }, .. } => {
+            Act::Move { formers, bound: Bound { formers: bound, crews, left }, .. } => {
                 let is_a = |tier, unit| tree.is_unit(unit) && tree.tier(unit) == tier;
                 (1..=formers.len()).contains(&(*bound as usize))
                     && (crews.is_empty() || is_a(Tier::Strike, self.unit))
+                    && left.iter().all(|&(crew, _)| is_a(Tier::Crew, crew))
                     && crews.iter().all(|&(crew, division)| is_a(Tier::Crew, crew) && is_a(Tier::Division, division))
             }
             Act::Address(address) => is_address(address),

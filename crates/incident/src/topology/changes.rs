@@ -88,6 +88,7 @@ impl Topology {
         let others = self.also_under(unit).filter(|&other| self.tier(other).below() == Some(self.tier(unit)));
         let mut formers = Vec::from_iter(self.parent(unit).into_iter().chain(others));
         let crews = if self.tier(unit) == Tier::Strike { self.divisions_of_crews_in(unit) } else { Vec::new() };
+        let left = self.crews_gone_from(unit, &crews);
         let (bound, on_ground) = (formers.len() as u32, self.parent_on_ground(unit));
         formers.sort_by_key(|&former| (Some(former) != self.parent(unit), Some(former) == on_ground));
         for former in self.parents_ever(unit) {
@@ -95,7 +96,22 @@ impl Topology {
                 formers.push(former);
             }
         }
-        Act::Move { parent, formers, bound: Bound { formers: bound, crews } }
+        Act::Move { parent, formers, bound: Bound { formers: bound, crews, left } }
+    }
+
+    /// No later move undoes a retirement.
+    fn crews_gone_from(&self, team: NodeId, taken: &[(NodeId, NodeId)]) -> Vec<(NodeId, Version)> {
+        const FOR_GOOD: Version = Version { generation: u32::MAX, tag: [0; 4] };
+        let moves = self.changes().iter().map(|held| &held.change).filter(|it| it.is_move() && !self.is_spent(it));
+        let movers = moves.filter(|change| change.parents().any(|parent| parent == team)).map(|change| change.unit);
+        let is_gone = |&crew: &NodeId| self.is_crew(crew) && taken.iter().all(|&(one, _)| one != crew);
+        let gone = BTreeSet::from_iter(movers.chain(self.children(team)).filter(is_gone));
+        let last = |crew| if self.is_retired(crew) { Some(FOR_GOOD) } else { self.last_move_of(crew) };
+        gone.into_iter().filter_map(|crew| Some((crew, last(crew)?))).collect()
+    }
+
+    fn last_move_of(&self, unit: NodeId) -> Option<Version> {
+        self.changes_of(unit).filter(|change| change.is_move()).map(|change| change.version()).max()
     }
 
     /// Each crew that may believe itself to be in a team, with each division whose evacuations bind it there.
@@ -136,17 +152,12 @@ impl Topology {
         BTreeSet::from_iter(pairs.into_iter().flatten().map(|&(unit, _)| unit)).into_iter().filter(has_moved)
     }
 
-    /// The crews that seem to have come into a division with their founding team, though none of its moves took them along.
-    /// They had left it before, and that move, or word that they have saved it, has yet to come.
+    /// The crews that seem to have come into a division with their team, though its move says that they had left it.
+    /// Their own move, or word that they have saved it, has yet to come.
     pub fn crews_not_brought_into(&self, division: NodeId) -> impl Iterator<Item = NodeId> + '_ {
-        let has_come = move |&team: &NodeId| {
-            self.has_moved(team) && self.founding.has(team) && self.founding.parent(team) != Some(division)
-        };
+        let has_come = move |&team: &NodeId| self.has_moved(team);
         let had_left = move |team, crew| {
-            let is_first_stay = self.founding.has(crew)
-                && self.founding.parent(crew) == Some(team)
-                && self.changes_of(crew).all(|it| it.parents().next() != Some(team) && it.parents().count() <= 2);
-            is_first_stay
+            self.changes_of(team).any(|change| change.leaves_behind(crew, self.last_move_of(crew)))
                 && (self.parent(crew) == Some(team) || !self.contains(division, crew))
                 && !self.changes_of(team).any(|change| change.takes_along(crew))
         };

@@ -167,6 +167,25 @@ fn a_crew_that_had_left_a_team_is_in_no_roll_call_of_the_teams_next_division() {
     assert_eq!(cluster.at("d2").roll_call(&id).applied, 5);
 }
 
+#[test]
+fn nor_is_a_crew_that_had_joined_the_team_and_left_it_again() {
+    let mut cluster = Cluster::changing("2x2x2x1", false, &[], 1);
+    cluster.call("ic", transfer("d1-s2-c1", STRIKE)).unwrap();
+    cluster.run_for(MINUTE);
+    let (id, outage) = (cluster.at("d2").evacuate("d2"), cluster.cut("d2"));
+    cluster.call("ic", transfer("d1-s2-c1", "d1-s2")).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.run_for(SECOND);
+    cluster.mend(outage);
+    for _ in 0..600 {
+        cluster.run_for(SECOND / 10);
+        let roll = cluster.at("d2").roll_call(&id);
+        assert!(![roll.pending, roll.left, roll.maybe_left].concat().contains(&"d1-s2-c1-u1".to_owned()));
+    }
+    assert_eq!(cluster.at("d2").roll_call(&id).applied, 6);
+}
+
 /// Bug 1742.
 #[test]
 fn a_radio_lists_its_maydays_while_its_own_card_is_ahead_of_the_new_crew() {
