@@ -38,8 +38,8 @@ pub struct Forgeries {
     held: BTreeMap<Subject, (Time, Forgery)>,
     /// On a relay that has a rival, since when it has been the one that is served.
     served_since: Option<Time>,
-    /// On a post, the orders and cancellations of a relay that it doubts.
-    withheld: BTreeMap<(CommandId, bool), Entry>,
+    /// On a post, the orders and cancellations of a relay that it doubts, each with when that was last so.
+    withheld: BTreeMap<(CommandId, bool), (Time, Entry)>,
     /// On one of two posts.
     arrivals: Option<Box<posts::Arrivals>>,
 }
@@ -49,8 +49,8 @@ impl Forgeries {
         self.held.values().map(|(_, forgery)| forgery)
     }
 
-    pub fn withholds_from(&self, issuer: NodeId) -> bool {
-        self.withheld.keys().any(|(id, _)| id.issuer() == issuer)
+    pub fn withheld_issuers(&self) -> BTreeSet<NodeId> {
+        self.withheld.keys().map(|(id, _)| id.issuer()).collect()
     }
 
     pub fn of(&self, id: CommandId) -> Option<&Forgery> {
@@ -112,13 +112,14 @@ impl Replicating<'_> {
         self.changes.extend(has_any_ended.then_some(Change::Link));
         self.state.forgeries.held = held;
         self.state.forgeries.served_since = self.review_rivals(self.state.forgeries.served_since);
+        self.release_withheld(None);
         self.watch_other_post();
         self.undo_stolen_clearings();
     }
 
     pub(super) fn note_theft(&mut self, change: &TreeChange) {
         self.follow_warrant(change);
-        self.release_withheld(change);
+        self.release_withheld(change.claimant().map(|_| change.unit));
         if self.replica.tree().was_robbed(change.unit) {
             self.state.has_weighed_thefts = false;
             self.undo_stolen_clearings();

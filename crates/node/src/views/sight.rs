@@ -111,10 +111,8 @@ impl View<'_> {
     pub(super) fn staleness_of_commands(&self, node: NodeId) -> (bool, Vec<String>) {
         let (tree, unit, (mut stale, mut unheard)) =
             (&self.incident.tree, self.replica.unit_of(node), self.staleness(node));
-        for issuer in self.doubted_units().iter().map(NodeId) {
-            if (tree.contains(unit, issuer) || tree.contains(issuer, unit))
-                && self.replicator.forgeries.withholds_from(issuer)
-            {
+        for issuer in self.replicator.forgeries.withheld_issuers() {
+            if tree.contains(unit, issuer) || tree.contains(issuer, unit) {
                 stale = true;
                 unheard.extend(Some(self.name(issuer)).filter(|name| !unheard.contains(name)));
             }
@@ -142,8 +140,12 @@ impl View<'_> {
         .if_any()
     }
 
-    /// A list of commands no longer has the cancellations that were swept unconfirmed. The issuer's own list names every such radio.
     pub(super) fn doubts_of_commands(&self, node: NodeId) -> Vec<Doubt> {
+        self.doubts_of_swept(node).into_iter().chain(self.doubts_of_refused_orders(node)).collect()
+    }
+
+    /// A list of commands no longer has the cancellations that were swept unconfirmed. The issuer's own list names every such radio.
+    fn doubts_of_swept(&self, node: NodeId) -> Vec<Doubt> {
         let is_listed = |radio| node == self.me || self.incident.tree.contains(node, self.replica.crew_of(radio));
         let (counted, mut radios) = (&self.replica.notes.unconfirmed, self.replica.in_arrears());
         counted.keys().for_each(|radio| _ = radios.insert(radio.0));

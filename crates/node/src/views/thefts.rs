@@ -2,6 +2,7 @@
 
 use echelon_api::Doubt;
 use echelon_crdt::{CommandId, Entry};
+use echelon_incident::NodeId;
 
 use super::View;
 use crate::signing::Statement;
@@ -10,6 +11,17 @@ use crate::wire::Forgery;
 impl View<'_> {
     pub(super) fn doubts_of_thefts(&self) -> impl Iterator<Item = Doubt> {
         self.replicator.forgeries.all().filter_map(|forgery| self.doubt_of(forgery))
+    }
+
+    /// The alarms for the orders that a post's list about this node lacks, though others have taken them.
+    pub(super) fn doubts_of_refused_orders(&self, node: NodeId) -> impl Iterator<Item = Doubt> {
+        let (tree, unit) = (&self.incident.tree, self.replica.unit_of(node));
+        let is_lacking = move |forgery: &&Forgery| {
+            let Forgery::Command(id, ..) = forgery else { return false };
+            (tree.contains(unit, id.issuer()) || tree.may_command(id.issuer(), unit))
+                && self.replica.commands().get(id).is_none_or(|entry| entry.body.is_none())
+        };
+        self.replicator.forgeries.all().filter(is_lacking).filter_map(|forgery| self.doubt_of(forgery))
     }
 
     /// On a post, an order's alarm. On a node that took the thief's word before it had the news, a warning.

@@ -73,7 +73,12 @@ impl Feeds {
     fn set_doubts(&self, doubter: Doubter, doubts: &[Doubt]) {
         let mut all = self.doubts.borrow().clone();
         all.retain(|(other, doubt), _| *other != doubter || doubts.contains(doubt));
-        doubts.iter().for_each(|doubt| _ = all.entry((doubter, doubt.clone())).or_insert_with(rand::random));
+        for doubt in doubts {
+            // One that two replies have is told once.
+            let spell =
+                all.iter().find(|((_, other), _)| other == doubt).map_or_else(rand::random, |(_, &spell)| spell);
+            all.insert((doubter, doubt.clone()), spell);
+        }
         publish(&self.doubts, all);
     }
 }

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use echelon_crdt::{CommandId, Entry, SECOND, Time};
-use echelon_incident::TreeChange;
+use echelon_incident::{NodeId, TreeChange};
 
 use super::Replicating;
 use crate::period::Timer;
 use crate::signing::{Statement, is_genuine};
+use crate::wire::{Forgery, Signed};
 
 /// For how long its neighbours must have served a relay, and not its rival.
 const CLAIM_AFTER: Timer = Timer::new(20 * SECOND, 16);
+/// A replacement can overtake its word of a theft by this much.
+const RELEASE_AFTER: Timer = Timer::new(20 * SECOND, 16);
 const WITHHELD_MAX: usize = 1_024;
 
 impl Replicating<'_> {
@@ -41,19 +44,28 @@ impl Replicating<'_> {
         let withheld = &mut self.state.forgeries.withheld;
         // Any more come again in the comparison after the claim.
         if is_by_suspect && withheld.len() < WITHHELD_MAX {
-            withheld.insert(key, entry.clone());
+            withheld.insert(key, (self.now, entry.clone()));
         }
         is_by_suspect
     }
 
-    /// At once, so that no list is whole without them. Only a claim will do, as a replacement can overtake its word of a theft.
-    pub(super) fn release_withheld(&mut self, change: &TreeChange) {
-        let is_settled = |&(id, _): &(CommandId, bool), entry: &mut Entry| {
-            let mut signers = entry.cancel.iter().map(|cancel| cancel.by).chain([id.issuer()]);
-            change.claimant().is_some() && signers.any(|unit| unit == change.unit)
-        };
-        for ((id, _), entry) in Vec::from_iter(self.state.forgeries.withheld.extract_if(.., is_settled)) {
-            if is_genuine(self.incident, id, &entry, self.replica.commands().get(&id)) && !self.withholds(id, &entry) {
+    /// At every tick and change, so that no list is whole without them or their alarms. A claim ends the doubt at once, and so does
+    /// word of a theft. A further replacement does so too, and then no claim will come.
+    pub(super) fn release_withheld(&mut self, claimed: Option<NodeId>) {
+        for (key @ (id, _), (at, entry)) in std::mem::take(&mut self.state.forgeries.withheld) {
+            let signers = || entry.cancel.iter().map(|cancel| cancel.by).chain([id.issuer()]);
+            let has_rival = signers().any(|unit| self.replica.tree().suspects_of(self.me, unit).next().is_some());
+            let is_claimed = signers().any(|unit| Some(unit) == claimed);
+            if has_rival && !is_claimed {
+                self.state.forgeries.withheld.insert(key, (self.now, entry));
+            } else if !is_genuine(&self.replica.incident, id, &entry, self.replica.commands().get(&id)) {
+                let signed = entry.cancel.map(Signed::Cancel).or(entry.body.map(Signed::Body));
+                signed
+                    .into_iter()
+                    .for_each(|it| self.report_forgery(Forgery::Command(id, entry.header.clone(), it), None));
+            } else if !is_claimed && self.now - at < RELEASE_AFTER.at(self.replica.path_period) {
+                self.state.forgeries.withheld.insert(key, (at, entry));
+            } else if !self.withholds(id, &entry) {
                 self.merge_entry(id, &entry, None);
             }
         }

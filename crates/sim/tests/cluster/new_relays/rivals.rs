@@ -116,3 +116,29 @@ fn a_post_s_list_is_stale_until_it_has_the_orders_of_a_relay_that_it_doubted() {
         has_it
     });
 }
+
+/// Bug 1582. No claim ever comes, as the post's second replacement ends the rivalry.
+#[test]
+fn a_post_that_replaces_a_doubted_relay_never_lists_its_orders_away_in_silence() {
+    for is_stolen in [true, false] {
+        let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+        cluster.partition([&["ic"], &["ic2", "d1"]]);
+        let [key, _] = ["ic2", "ic"].map(|post| key_from(&mut cluster, post, new_relay(STRIKE, post == "ic", None)));
+        cluster.start_new(STRIKE, &key);
+        let order = cluster.at(STRIKE).evacuate(STRIKE);
+        cluster.expect_delivery(DEVICE, &order);
+        cluster.run_for(10 * SECOND);
+        cluster.kill(STRIKE);
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        key_from(&mut cluster, "ic", new_relay(STRIKE, is_stolen, None));
+        for second in 0..90 {
+            let list = body_of!(Commands)(cluster.call("ic", Request::Commands(CommandsQuery::default())).unwrap());
+            let has_it = list.commands.iter().any(|command| command.id == order);
+            let doubts_it = list.doubts.iter().any(|it| it.code == "stolen_order" && it.names.contains(&order));
+            assert!(has_it || doubts_it || list.stale, "{is_stolen} at {second} s");
+            assert!(second < 60 || (has_it, doubts_it, list.stale) == (!is_stolen, is_stolen, false), "{list:?}");
+            cluster.run_for(SECOND);
+        }
+    }
+}

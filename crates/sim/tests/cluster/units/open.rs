@@ -15,9 +15,3 @@ fn assert_caught_up(bug: &str, words: &str, text: &str) {
 fn open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute() {
     assert_caught_up("1261", "was still catching up", include_str!("../../../../../journal/bugs/1261-12149.toml"));
 }
-
-#[test]
-#[should_panic(expected = "bug 1582")]
-fn open_a_post_that_replaces_a_relay_twice_unheard_lists_its_rivals_orders() {
-    assert_caught_up("1582", "lacked command", include_str!("../../../../../journal/bugs/1582-1580430.toml"));
-}
