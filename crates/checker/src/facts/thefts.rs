@@ -25,8 +25,10 @@ impl Facts {
             let shown = self.commands.states().filter(|(_, read, _)| read.node == theft.node && is_then(read.sent));
             let known = Vec::from_iter(shown.map(|(id, _, state)| (id, state)));
             let is_known = |id: Option<Id>| known.iter().any(|known| Some(known.0) == id);
+            // A paused post answers late, and the relay that it calls stolen is the one that runs by then.
+            let made_at = if theft.fate == Fate::Saved { theft.done } else { theft.sent };
             let new_relay =
-                self.faults.of(unit).losses.iter().find(|loss| loss.is_new_radio && loss.started >= theft.sent);
+                self.faults.of(unit).losses.iter().find(|loss| loss.is_new_radio && loss.started >= made_at);
             let is_old = |call: &Call| call.node == unit && call.sent <= new_relay.map_or(NEVER, |loss| loss.killed);
             let mut note = |call: &Call| self.tree.before_thefts.extend((!call.is_stolen).then_some((*call, theft)));
             for issue in self.commands.issues.iter_mut().filter(|it| is_old(&it.call) && !is_known(it.value.id)) {
