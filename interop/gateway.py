@@ -68,6 +68,8 @@ class GatewayCase(IncidentTest):
 
     def resume(self, *nodes: str) -> None:
         for node in nodes:
+            # A process that is stopped when the tests' own shell ends is hung up on.
+            self.assertIsNone(self.running[node].poll(), f"{node} was killed during its pause")
             self.running[node].send_signal(signal.SIGCONT)
 
     def back_up(self) -> None:
