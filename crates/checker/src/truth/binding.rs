@@ -79,20 +79,23 @@ impl Truth<'_> {
         let bound = self.maybe_bound(order, device);
         let units = self.placements.of(device).units.iter();
         let moves = units.flat_map(|&unit| self.chains().transfers(unit));
-        let moves = moves.map(|moved| (moved.unit, self.done_for(order, moved, device)));
         let (reach, chains) = (self.reach(order), self.chains());
-        let unheard = |(unit, saved)| {
-            let is_under = |below, above| chains.under(below, above, Certainty::Maybe).contains(saved);
+        let unheard = |moved @ &Transfer { unit, .. }: &Transfer| {
+            let saved = self.done_for(order, moved, device);
+            let is_under = |below, above| chains.under(below, above, Certainty::Maybe).touches(moved.saved, saved);
             // The part of the moved unit that the command had bound.
             let part = match is_under(reach, unit) {
                 true => is_under(reach, self.tree.scope(order.issuer)).then_some(reach),
                 false => is_under(unit, reach).then_some(unit),
             };
             let part = part.or(bound.contains(saved).then_some(unit))?;
-            Some(self.placements.maybe_in(device, part).within(saved, self.heard_by(device, unit, saved)))
+            // An evacuation comes to a team for as long as it binds any of its crews.
+            let is_evacuation = order.issue.command.kind == CommandKind::Evacuate;
+            let has_crossed = order.sent <= saved || (is_evacuation && order.sent <= self.saved_by_all(moved));
+            let there = || self.placements.maybe_in(device, part).within(saved, self.heard_by(device, unit, saved));
+            (has_crossed && saved != NEVER).then(there)
         };
-        let crossed = moves.filter(|&(_, saved)| order.sent <= saved && saved != NEVER);
-        crossed.filter_map(unheard).fold(bound.clone(), |all, unheard| all.or(&unheard))
+        moves.filter_map(unheard).fold(bound.clone(), |all, unheard| all.or(&unheard))
     }
 
     fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {

@@ -95,7 +95,8 @@ pub fn matches(facts: &Facts, write: &Write<Issue>, wording: &Wording) -> bool {
 fn sightings(facts: &Facts) -> Vec<Seen> {
     let mut seen = vec![Seen::default(); facts.commands.names.len()];
     let mut sight = |id: Id, node: NodeId, at: Micros, cancelled: bool, stands_finally: bool| {
-        let (seen, survives) = (&mut seen[id.0 as usize], facts.faults.of(node).keeps(at));
+        let (seen, faults) = (&mut seen[id.0 as usize], facts.faults.of(node));
+        let survives = faults.keeps(at) && faults.lost_unsaved_at(at) == NEVER;
         seen.on_surviving_disk |= survives;
         seen.cancelled_on_surviving_disk |= survives && cancelled;
         seen.standing_at_the_end |= stands_finally;

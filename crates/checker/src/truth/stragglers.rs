@@ -50,7 +50,14 @@ impl Truth<'_> {
         crews.map(lag).min().filter(|_| moved.saved != NEVER).unwrap_or(0).max(moved.unsaved_until)
     }
 
-    /// By when all of those had saved it. That may be [`NEVER`].
+    /// By when its unit and each of its crews had saved a move. That may be [`NEVER`].
+    pub(super) fn saved_by_all(&self, moved: &Transfer) -> Micros {
+        let lags =
+            self.tree.ids(Tier::Crew).filter_map(|crew| self.lags.get(&(moved.unit, moved.call.sent, NodeId(crew))));
+        lags.map(|lag| lag[1]).fold(moved.saved, Micros::max)
+    }
+
+    /// The same for this device's crews.
     pub fn saved_for(&self, moved: &Transfer, device: NodeId) -> Micros {
         let crews = self.placements.of(device).crews_within(moved.call.sent, NEVER);
         let lags = crews.filter_map(|crew| self.lags.get(&(moved.unit, moved.call.sent, crew)));

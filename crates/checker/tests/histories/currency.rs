@@ -1,10 +1,11 @@
 //! A picture is current only with word of the node's neighbours, and with all that they held.
 
 use echelon_api::{
-    ApiError, CommandKind, Doubt, EntryType, ErrorCode, Member, NewCommand, Partial, Placement, Reply, Request,
+    ApiError, CommandKind, Doubt, EntryType, ErrorCode, InboxEntry, Member, NewCommand, Partial, Placement, Reply,
+    Request,
 };
 use echelon_checker::Promise::{CaughtUp, Delivered};
-use echelon_checker::history::{Disk, Micros, Outcome};
+use echelon_checker::history::{Disk, Entry, Micros, Outcome};
 
 use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, entry, s, write};
 use crate::{History, alter};
@@ -279,4 +280,23 @@ fn a_team_whose_only_device_came_unseen_excuses_a_list_that_names_it() {
         alter!(history, "d1", ..CHECK, Commands(list) => list.partial = partial.clone());
         assert_eq!(says(&history, "which d1-s1 at 112.000 s had listed"), is_wrong, "{partial:?}");
     }
+}
+
+/// Bug 1749.
+#[test]
+fn an_order_outlives_its_issuers_disk_only_if_the_node_that_showed_it_had_room() {
+    let is_owed = |has_room_from| {
+        let mut history = History::new();
+        let entry = entry(EntryType::Applied, "lost");
+        let command = history.issue(s(62), &InboxEntry { issuer: "d2".into(), ..entry }, "d2", 3600);
+        history.read_again("ic", s(63), |reply| matches!(reply, Reply::Commands(_)));
+        alter!(history, "ic", s(63)..=s(63), Commands(list) => list.commands = vec![command.clone()]);
+        for (at, full) in [(s(61), true), (has_room_from, false)] {
+            history.note(at, Entry::DiskFull { node: "ic".into(), full });
+        }
+        history.restart("d2", s(64), s(65), Disk::Empty);
+        history.restart("ic", s(75), s(76), Disk::Kept);
+        history.report().promises[&CaughtUp].examples.iter().any(|it| it.contains("lacked command lost"))
+    };
+    assert_eq!([s(66), s(80)].map(is_owed), [true, false]);
 }

@@ -140,15 +140,18 @@ fn a_moved_team_is_pending_on_its_new_chain_once_that_has_heard_of_the_move() {
 
 #[test]
 fn the_old_chain_binds_a_moved_team_no_more_once_it_has_saved_the_move() {
-    let late_order = |at| {
-        let mut history = with_moved_team().with_units("d1-s1-c1", s(201), CHECK, &[]);
+    let late_order = |at, other_crew_saved| {
+        let history = with_moved_team().with_units("d1-s1-c1", s(201), CHECK, &[]);
+        let mut history = history.with_units("d1-s1-c2", other_crew_saved, CHECK, &[]);
         let order = echelon_api::InboxEntry { issuer: "d1".into(), ..entry(EntryType::Applied, "later") };
         history.issue(at, &order, "d1", 5);
         history.deliver(HIDDEN, at + s(1) / 10, order);
         history
     };
-    late_order(s(200) + 300_001).passes();
-    late_order(s(210)).breaks(&[Promise::OnceInOrder], "which did not bind it then");
+    late_order(s(200) + 300_001, s(201)).passes();
+    late_order(s(210), s(201)).breaks(&[Promise::OnceInOrder], "which did not bind it then");
+    // The order comes to the team for its other crew, and the radio may not know that its own has saved the move.
+    late_order(s(210), s(211)).passes();
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! A node may have a device's move without its crew's, or its crew's without the device's. `MOVER` leaves `d2-s1-c1` at 70 s.
 
-use echelon_api::{CommandKind, EntryType, InboxEntry, Reply};
+use echelon_api::{CommandKind, EntryType, InboxEntry, Placement, Reply, Request};
 use echelon_checker::Promise::{CountedOnce, Critical, OnceInOrder};
 use echelon_checker::chart::{Addition, TreeChange};
 use echelon_checker::history::Micros;
 
-use crate::model::{HIDDEN, MOVER, Plot, WITNESS, entry, maydays, s};
+use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, maydays, s, write};
 use crate::reshaping::{moving, with_moved_team};
 use crate::{History, alter};
 
@@ -101,5 +101,35 @@ fn a_newcomer_may_take_the_old_divisions_order_to_its_crew_only_until_that_must_
         history.report().promises[&OnceInOrder].examples.iter().any(|it| it.contains("which did not bind it then"))
     };
     let verdicts = [is_wrong(s(65), "d2-s2-c1"), is_wrong(s(65), "d2-s2-c2"), is_wrong(s(4), "d2-s2-c1")];
+    assert_eq!(verdicts, [false, true, true]);
+}
+
+/// Bug 1745.
+#[test]
+fn a_newcomer_may_take_the_old_divisions_evacuation_until_it_must_know_that_its_crew_has_saved_the_move() {
+    let is_wrong = |target, crew_saved| {
+        let mut history = with_move(s(5), "d2-s2", "d1").with_units("d2-s2-c1", crew_saved, CHECK, &[]);
+        let order = InboxEntry { issuer: "d2".into(), ..entry(EntryType::Applied, "old") };
+        history.issue(s(2), &order, target, 150);
+        history.deliver(MOVER, s(71), order);
+        history.report().promises[&OnceInOrder].examples.iter().any(|it| it.contains("which did not bind it then"))
+    };
+    for target in ["d2-s2", "d2-s2-c1"] {
+        assert_eq!([is_wrong(target, s(40)), is_wrong(target, s(7))], [false, true], "{target}");
+    }
+}
+
+/// Bug 1748.
+#[test]
+fn a_mayday_may_seem_to_leave_with_its_callers_former_crew_only_until_the_callers_move_is_known() {
+    let is_wrong = |crew, at| {
+        let mut history = with_move(s(80), crew, "d1-s2");
+        let placement = Placement { crew: "d2-s2-c1".into() };
+        let outcome = history.write_at(s(70)).1.clone();
+        history.add(write(s(71) + 1, WITNESS, Request::Place(placement), outcome));
+        history.add([maydays(s(35), "d2", &[WITNESS]), maydays(at, "d2", &[""; 0])]);
+        history.report().promises[&Critical].examples.iter().any(|it| it.contains(&format!("{}.000 s hid", at / s(1))))
+    };
+    let verdicts = [is_wrong("d2-s1-c1", s(85)), is_wrong("d2-s1-c2", s(85)), is_wrong("d2-s1-c1", s(140))];
     assert_eq!(verdicts, [false, true, true]);
 }
