@@ -76,3 +76,24 @@ fn a_radio_that_has_gone_home_leaves_memory_and_keeps_its_name_and_events_throug
     assert!(!cluster.at("ic").roster("ic").stale);
     assert_eq!(["ic", "d1"].map(|node| cluster.at(node).counter("held_tracks")), [1, 1]);
 }
+
+#[test]
+#[should_panic(expected = "bug 216")]
+fn open_an_emptied_radio_fetches_no_more_after_many_have_gone_home() {
+    let mut cluster = Cluster::changing("1x2x1x1", false, &[], 1);
+    let [early, late] = [0..1, 1..20].map(|crews| {
+        for crew in crews.map(|number| format!("Crew {number}")) {
+            cluster.call("ic", addition(&crew, "d1-s2")).unwrap();
+            for seat in 0..10 {
+                cluster.call("ic", enrolment(newcomer(&format!("{crew}-{seat}"), &crew))).unwrap();
+            }
+            cluster.call("ic", retirement(&crew, true)).unwrap();
+        }
+        cluster.run_for(2 * HOUR);
+        let [_, before] = cluster.air_bytes(DEVICE);
+        cluster.restart(DEVICE, StartDisk::Empty);
+        assert!(cluster.run_until(10 * MINUTE, |cluster| cluster.at(DEVICE).is_ready()));
+        cluster.air_bytes(DEVICE)[1] - before
+    });
+    assert!(late < 2 * early, "bug 216: {early} bytes, and then {late}");
+}
