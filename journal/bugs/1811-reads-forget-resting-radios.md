@@ -20,7 +20,9 @@ The record finds a name's radios as every other read does. The list of deeds als
 A revocation reads them once, when its last part has come, and checks only those that it does not keep. To read them for each part would be 150,000 rows a part on a season's post.
 
 ## Cost
-The list of deeds checks each enrolment's signature, and late in a season there are five times as many. That was not timed.
+The list of deeds checks each signature, and on day 120 there are 238,000. In one reply that stopped `ic` for over 20 s and took 83 MB more, and the verb gave up. So the list now comes in pages, by ranges of nodes.
+All ages are as of the first page, as the verb compares them. At a load average of over 100 the whole list took 51 s and no more memory, and three orders meanwhile were saved in 0.2 to 1.7 s.
+The revocation itself was not run at that size.
 
 ## Test
 `record::a_name_gives_the_lines_of_its_earlier_radios_after_those_have_left_memory` found one enrolment of two before the fix, and

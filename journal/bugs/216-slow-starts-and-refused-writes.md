@@ -27,7 +27,7 @@ just written, on 32 shared cores:
 | before | 50 s | 51 |
 | after | 32 s | 73 |
 
-A start no longer reads the tracks of old starts. On a whole season that took it [from 61 s to 5.4 s](../day-120.md), where 2 s are asked for. K21 is open.
+A start no longer reads the tracks of old starts. On a whole season that took it [from 61 s to between 2.1 and 3.4 s](../day-120.md) on a busy machine, where 2 s are asked for. K21 is open.
 
 For K10, a write is refused only if the commit that wipes it out has been synced. Otherwise the answer is the new error `outcome_unknown`, which the clients treat like a lost reply.
 That holds too for a file system that finds only at a sync that it is full. It replaces an expected failure which wanted the write gone, as no program can make a disk forget what it has written while every sync fails.
@@ -44,7 +44,7 @@ A large store runs for a while before its check has ended. Rows that are read me
 `a_large_store_takes_commits_while_it_is_checked_and_its_damage_is_still_found` in `crates/store/tests/damage.rs`, and `crates/store/tests/refused_write.rs`. `hostile_disk::a_start_reads_no_more_rows_after_many_starts_of_a_device` and `season::attic` cover the tracks. Expected to fail:
 `open_a_sector_that_never_reads_again_keeps_no_mayday_waiting` in `crates/cli/tests/failing_disks.rs`, and
 `hostile_disk::open_a_start_reads_no_more_rows_after_many_units_have_come_and_gone`. That one counts rows and not seconds: a start still reads all that was ever added and retired.
-A new radio's slow joining has no test.
+`season::attic::open_an_emptied_radio_fetches_no_more_after_many_have_gone_home` counts 2,528 bytes after 10 radios have gone, and 31,605 after 200.
 
 ## A lead
 The first form of the test in `season::attic` required that no comparison repairs anything once old records have been put away. It saw three repairs, which were not traced, and no test requires that now.
