@@ -92,4 +92,4 @@ The run with NAT showed nothing else. Nor did scripted runs on links of a blacko
 
 Twelve runs on a development build of `6a48c910` had 544 faults and changes. Again no saved order or critical event was lost, and no order was applied twice or falsely confirmed.
 All six runs on nets missed the 60 s. The false receipt of a message and the stranded single resource came again.
-Two finds on links were new. An emptied team never showed a message that its device sent 2 s after that restart ([1721](bugs/1721-emptied-relay-hides-a-message.md)), and an emptied `ic` had roll calls that were still `partial` after 61 quiet seconds.
+Two finds on links were new. An emptied team never showed a message that its device sent 2 s after that restart ([1721](bugs/1721-emptied-relay-hides-a-message.md)), and an emptied `ic` had roll calls that were still `partial` after 61 quiet seconds ([1722](bugs/1722-emptied-ic-stays-partial.md)).

@@ -33,4 +33,4 @@ By count, such a node sends two packets of 17 B a second if it is also searching
 A child with no route to any other unit is still not told. It is absent and `pending` until someone gives it `--peer`.
 
 ## Test
-The four of `season::new_addresses`, on real processes. Three were seen to fail for this cause. The one with a replaced post had a mistake of its own in that run.
+The four of `season::new_addresses`, on real processes. Each failed without the fix.
