@@ -4,14 +4,41 @@ use echelon_scenario::{Promise, Scenario};
 use echelon_sim::{Options, run};
 
 #[track_caller]
-fn assert_caught_up(bug: &str, words: &str, text: &str) {
+fn assert_kept(bug: &str, promise: Promise, words: &str, text: &str) {
     let report = run(&text.parse::<Scenario>().unwrap(), &Options::default()).unwrap();
-    let missed = report.promises[&Promise::CaughtUp].examples.iter().find(|example| example.contains(words));
+    let missed = report.promises[&promise].examples.iter().find(|example| example.contains(words));
     assert_eq!(missed, None, "bug {bug}");
 }
 
 #[test]
 #[should_panic(expected = "bug 1261")]
 fn open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute() {
-    assert_caught_up("1261", "was still catching up", include_str!("../../../../../journal/bugs/1261-12149.toml"));
+    assert_kept(
+        "1261",
+        Promise::CaughtUp,
+        "was still catching up",
+        include_str!("../../../../../journal/bugs/1261-12149.toml"),
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 1583")]
+fn open_the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name() {
+    assert_kept(
+        "1583",
+        Promise::CountedOnce,
+        "twice in one reply",
+        include_str!("../../../../../journal/bugs/1583-1582256.toml"),
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 1583")]
+fn open_the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone() {
+    assert_kept(
+        "1583",
+        Promise::Converged,
+        "where the truth is no",
+        include_str!("../../../../../journal/bugs/1583-1742682.toml"),
+    );
 }
