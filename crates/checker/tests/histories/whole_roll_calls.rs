@@ -171,6 +171,8 @@ fn a_node_keeps_a_doubt_to_itself_only_after_a_restart_or_a_move_close_to_the_is
         (75, None, false),
         (69, Some(("ic", 240)), true),
         (95, Some(("ic", 2)), true),
+        (95, Some(("ic", 72)), true),
+        (95, Some(("ic", 93)), false),
         (95, Some((MOVER, 240)), true),
     ];
     for (issued, restart, is_wrong) in cases {

@@ -98,7 +98,8 @@ impl Replay<'_> {
         let is_blurred = left.saturating_add(AGE_ERROR_MAX) >= order.sent
             || (placement.has_shifted(left + 1, NEVER)
                 && placement.units.iter().chain([&device]).any(|&node| has_started(node, left)));
-        let lacks_times = |node| is_blurred || has_started(node, order.sent);
+        // After a start, all that it knows of the move is that it came before that.
+        let lacks_times = |node| is_blurred || has_started(node, order.sent.saturating_sub(AGE_ERROR_MAX));
         let node =
             self.last.map(|roll| roll.read.node).filter(|&node| node == order.issuer || truth.tree.is_post(node));
         self.is_in(RollList::Maybe, device) && !self.was_target(device) && node.is_some_and(lacks_times)
