@@ -86,6 +86,20 @@ fn time_get(node: &Running, path: &str, times: usize, rest: Duration) -> Result<
     })
 }
 
+/// Unlike a wait, this says little of how busy the machine is.
+fn print_cpu_of_nearest(ic: &Running, devices: u64) -> Result<()> {
+    for (capability, limit) in [("", 10), ("&capability=medic", 10), ("&capability=medic", 1_000)] {
+        let path = format!("/v1/nearest?lat=39.5&lon=-120.5&limit={limit}{capability}");
+        let found = ic.json(&path)?["devices"].as_array().map(|list| list.len() as u64);
+        ensure!(found == Some(devices.min(limit)), "{path} found {found:?} devices");
+        let before = ic.cpu_time()?;
+        let waits = time_get(ic, &path, READS, Duration::ZERO)?;
+        let each = ic.cpu_time()?.saturating_sub(before) / READS as u32;
+        println!("{path} takes {waits}, and {each:.1?} of ic's CPU");
+    }
+    Ok(())
+}
+
 fn time_verb(binary: &Path, dir: &Path, verb: &str) -> Result<String> {
     time(READS, || {
         let began = Instant::now();
@@ -152,7 +166,8 @@ fn main() -> Result<()> {
     let chain = start_chain(&args.binary, &dir)?;
     let (ic, device) = (&chain[0], &chain[4]);
     println!("{devices} devices; median / longest, in ms; ic's peak memory at the start is {}\n", ic.peak_memory()?);
-    println!("| read | HTTP | verb | verb with --json | order meanwhile | status meanwhile |");
+    print_cpu_of_nearest(ic, devices)?;
+    println!("\n| read | HTTP | verb | verb with --json | order meanwhile | status meanwhile |");
     println!("| --- | ---: | ---: | ---: | ---: | ---: |");
     println!("| none | | | | {} |", time_delays(ic, device)?);
     for Read { name, path, verb, count } in reads(&issue(ic, "ic")?) {

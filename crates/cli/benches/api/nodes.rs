@@ -74,6 +74,15 @@ impl Running {
         Ok(serde_json::from_slice(&request.send(body.to_string())?.body_mut().read_to_vec()?)?)
     }
 
+    /// Of all its present threads.
+    pub fn cpu_time(&self) -> Result<Duration> {
+        let of_thread = |thread: std::io::Result<std::fs::DirEntry>| {
+            let stat = std::fs::read_to_string(thread?.path().join("schedstat"))?;
+            Ok(Duration::from_nanos(stat.split(' ').next().unwrap_or_default().parse()?))
+        };
+        std::fs::read_dir(format!("/proc/{}/task", self.process.id()))?.map(of_thread).sum()
+    }
+
     pub fn peak_memory(&self) -> Result<String> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
         Ok(status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim().to_owned())
