@@ -71,7 +71,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Rosters and clients
 
-- [Off shift, which is not built](off-shift.md)
+- [Off shift](off-shift.md)
 - [Rosters and real names](roster.md)
 - [Enrolment and revocation](enrolment.md)
 - [The console](console.md)

@@ -38,7 +38,13 @@ One simulated division, `1x40x5x10`, with every device reporting. Figures are p9
 | an area with 30% | 574 | 2,134 | 669 | 1,149 |
 | a list of 30 crews | 579 | 1,095 | 704 | 1,097 |
 
-An area's edge cuts through crews, so its receipts never join into long runs, and a frame held only 40 runs. `DenseReceipts` takes about a byte for each. No such order has been timed among 40,000 devices.
+An area's edge cuts through crews, so its receipts never join into long runs, and a frame held only 40 runs. `DenseReceipts` takes about a byte for each.
+
+Among 40,000 devices (`scenarios/area.toml`, seed 41001, one run) every promise held, and **the target was missed**. The p99s were 444 and 1,217 for everyone, 581 and 1,397 for 2%, and 557 and 1,252 for 30%.
+The target allows an area 110 ms more than 400 and 900. It cost 113 to 137 ms more to apply, and 35 to 180 more to confirm. So most of the miss is the plain order's own.
+
+`nearest` at that size takes 12.5 ms of CPU, and 22.5 with a capability that everyone has, against a target of 20. The machine's load was about 100, which inflates CPU time too. The difference is the lookup of each
+device's capabilities. Testing the distance first would skip nearly all of those, and has not been tried, as speed work waits for the open wrong answers. The console's frame rate was not measured with an area drawn.
 
 ## What a radio does without a fix
 The rule binds any device with no fix from the last minute, and a start has none. So every restart would have evacuated its holder, however far away. One that had said `outside` now waits 10 s. The first version failed its own test, as that

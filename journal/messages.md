@@ -32,5 +32,5 @@ A subscription was weighed. It saves a byte for each answer, and needs state and
 
 Watching nine crew-mates all the time took a device's link from 227 B/s to 305 with a question every 5 s, and to 277 with one every 8 s.
 
-## Off shift is not built
-[Its two drafts](off-shift.md) are in the history.
+## Off shift
+It was [finished later](off-shift.md).
