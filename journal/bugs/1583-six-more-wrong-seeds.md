@@ -1,24 +1,49 @@
-Status: open
+Status: partly fixed
 
-# 1583: Six more seeds that the checker calls wrong
+# 1583: Seeds that the checker calls wrong
 
 ## Found by
-The default swarm. Of the 3,000 seeds from 1580001, at `2b59eb23`, 5 were wrong and 26 late. One is [1582](1582-post-lacks-a-rival-relays-order.md). The last two here are from the next run.
+The default swarm. Nine seeds were wrong among the 6,000 from 1580001, beside [1582](1582-post-lacks-a-rival-relays-order.md). All nine fell the same way at `9f440dfe`. These runs followed:
 
-## How it showed
+| build | first seed | seeds | wrong | late |
+| --- | ---: | ---: | ---: | ---: |
+| `9f440dfe` | 1740001 | 5,000 | 9 | 32 |
+| a draft of the fixes for 1740 to 1747, without 1743 | 1745001 | 3,000 | 7 | 23 |
 
-| seed | what happened | likely cause |
+## Fixed
+
+| seeds | at fault | bug |
 | --- | --- | --- |
-| 1580237 | A radio gave the doubt `maybe_unseen` with no restart | The node, as in [945](945-needless-doubt-of-an-early-leaver.md) |
-| 1582239 | A device's stale list lacked a team-mate's mayday for 0.2 s, while it had yet to learn the name of an added crew | The node, as in [1221](1221-mayday-hidden-by-an-unknown-crew.md) |
-| 1582256 | A roll call had one name twice, after `ic` lost its disk between two replacements of that radio | The checker. The history has the doubt `one_name_two_radios` |
-| 1580364, 1583865 | A radio joined a crew within about 3 s of its team's saving a move, and took the old division's notice to that crew | The checker. `may_take` does not allow for a target below the moved unit |
-| 1583403 | An emptied team listed a mayday that a thief and then `ic` had cleared, 3 s after its start | Not traced |
+| 1584898, 1585430, 1742919 | the node | [1740](1740-undated-readings-not-sent-again.md) |
+| 1580237 | the node | [1741](1741-units-keep-a-loose-date.md) |
+| 1582239 | the node | [1742](1742-radio-in-an-unknown-crew-hides-maydays.md) |
+| 1585323 | the node | [1743](1743-false-alarm-of-a-lost-move.md) |
+| 1743144 | the node | [1747](1747-order-and-retirement-in-one-batch.md) |
+| 1583403 | the checker | [1744](1744-checker-and-a-refilled-theft.md) |
+| 1580364, 1583865, 1742604, 1742766, 1743546, 1746840, 1747539 | the checker | [1745](1745-checker-and-a-newcomer-to-a-moved-team.md) |
+| 1741782 | the checker | [1746](1746-checker-and-a-retired-former-crew.md) |
+| 1747458 | the checker | [1748](1748-checker-and-a-callers-former-crew.md) |
+| 1747955 | the checker | [1749](1749-checker-and-an-order-on-a-full-disk.md) |
+| 1746785 | the checker | [1750](1750-checker-and-a-start-just-before-an-order.md) |
 
-The next run of 3,000 had three more, which are not traced. In 1584898 and 1585430 telemetry was never shown whole, and 1585323 had an alarm with no cause.
+We put 1742604, 1742766, 1743546 and 1742919 there by their symptoms, and because they pass with the fixes. We did not trace them one by one.
 
-## Fix
-None.
+## Still open
+
+| seeds | what happened | cause |
+| --- | --- | --- |
+| [1582256](1583-1582256.toml), 1742394 | Rosters and roll calls had one name twice, after `ic` lost its disk between two replacements of that radio | The checker, which has one radio for each name. The manual says that both enrolments stand, with the doubt `one_name_two_radios` |
+| [1742682](1583-1742682.toml) | Nodes listed a team that had gone home | The checker. `ic` retired it while cut off, and lost its disk after the team was switched off. The checker takes whatever is switched off for retired |
+| 1744184, 1747035, 1748538 | A radio gave the doubt `maybe_unseen` with no restart | Not traced. The first two are on links of 9.6 kbps, where a closer date may take over the 5 s that a radio waits. In the last two, its crew had started under 2 s before the order |
+| 1744184 | A roll call named a radio that was no target, on an overloaded link | Not traced. It looks like [1580](1580-roll-call-names-an-unheard-leaver.md) |
+| 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
+
+For two radios with one name, we weighed three ways, and built none.
+
+- The scenario could skip the second replacement. That only hides the case.
+- The checker could model the second radio throughout. That touches rosters, roll calls, totals, digests and delivery.
+- The scenario could replace the name again once `ic` shows the doubt, as the manual tells a person to. The checks at the end then stay as they are, and the checker need only allow a second row in a reply that has the doubt. This seems the best.
 
 ## Test
-None, as each rests on one draw. `echelon sim --swarm-scenario SEED` prints them.
+`open_the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name` and `open_the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone`, in `units::open`.
+The others have none, as each rests on one draw. `echelon sim --swarm-scenario SEED` prints them.
