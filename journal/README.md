@@ -114,6 +114,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Timers on a net](net-timers.md)
 - [The swarm on nets, and the limit on a round](net-swarm.md)
 - [Where a net's air goes](net-air.md)
+- [Why a busy net did not recover](net-overload.md)
 
 ## The test bench
 

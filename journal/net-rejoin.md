@@ -18,7 +18,7 @@ On six teams with the same steps, I listed the slow confirmations by order and c
 | A lost report of presence waits 18 s for the next. | A device showed a live crew-mate as absent. | It goes again at once. |
 | A station sends empty turns, probably as its acknowledgment has outgrown them. | It was sent 40 kB of the same cards at the start. | It asks for a longer turn. |
 
-**The release does not have these mends.** With them, `devices_of_four_crews_on_one_slow_channel_show_as_present` fails. That test has little slack, but the failure was not traced.
+With them, `devices_of_four_crews_on_one_slow_channel_show_as_present` failed, so they were withdrawn for a time. [The cause was older](net-overload.md#the-test-on-a-shared-channel), and they are back.
 
 ## Figures
 

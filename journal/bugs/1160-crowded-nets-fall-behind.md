@@ -21,7 +21,9 @@ The net is offered more than it carries. A mover needs a knock, a handshake and 
 The issuer then lists it where it was last heard, as it would a device that is cut off. Nothing in the reply says that the move may be unknown.
 
 ## Fix
-None yet. `init` refuses a net whose round is over 5 s.
+Evacuations, their receipts and single maydays [now go first](../net-overload.md#what-goes-first). The rest still falls behind. So does a crew of 22 with 60 orders a minute after its head returns,
+and on two of eight seeds of that a roll call named a leaver. `init` refuses a net whose round is over 5 s.
 
 ## Test
 `open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`, which plays a flood of 130 maydays at 9.6 kbps, and then crews of 30. The roll call that names a leaver has no test of its own.
+`nets::an_overloaded_net_carries_evacuations_their_receipts_and_single_maydays_first` holds the part that is mended.

@@ -17,7 +17,8 @@ That failed on all of eight seeds: `1x1x2x11`, with 20 orders a minute from each
 The second was not traced. In the third, the crew had sessions with the two, but not yet their cards.
 
 ## Fix
-None yet. [The journal](../net-rejoin.md#what-failed) has what was tried.
+The two callers are mended, as [the journal](../net-overload.md) tells. The scenario above, which leaves 22 devices on one net with 60 orders a minute, still breaks promises on all eight seeds,
+with about a tenth of the violations. That is overload, and belongs to [bug 1160](1160-crowded-nets-fall-behind.md).
 
 ## Test
-None.
+For the first, `nets::a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise`. It has 30 orders a minute, and no reassignment.
