@@ -96,6 +96,7 @@ LIES: list[tuple[str, str, Lie]] = [
     ("a message's receipt settles", "messages", each("messages", received=False)),
     ("a node catches up", "status", put(state="catching_up")),
     ("a node reaches command", "status", each("posts", in_reach=False)),
+    ("a device's own move holds", "status", put(parent="ic")),
     ("a device moves only when told", "status", put(parent="ic")),
     ("the tree is what the posts asked for", "units", lambda reply: reply["units"].pop()),
     ("rates are what the posts asked for", "units", each("units", kbps=9)),
@@ -167,6 +168,17 @@ class FieldJudge(unittest.TestCase):
             if "position" in (call.body or {}):
                 call.body["position"]["lon"] = EAST
         self.assert_wrong("an area spares those well outside", record)
+
+    def test_an_order_is_applied_after_its_expiry(self) -> None:
+        calls = [
+            replace(c, body=c.body | {"expires_s": 1}) if c.body and c.path == "/v1/commands" else c
+            for c in RECORD.calls
+        ]
+        self.assert_wrong("not applied after expiry", replace(RECORD, calls=calls))
+
+    def test_a_sound_disk_refuses_a_write(self) -> None:
+        calls = [replace(c, status=507) if c.path == "/v1/capabilities" else c for c in RECORD.calls]
+        self.assert_wrong("a disk with room takes a write", replace(RECORD, calls=calls))
 
     def test_a_dead_device_is_present(self) -> None:
         faults = [*RECORD.faults, Fault("kill", DEVICES[:1], 1, 1000)]
