@@ -119,6 +119,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 ## The test bench
 
 - [The outside check of the release](outside-check-release.md)
+- [The field check](outside-check-field.md)
 - [Finding a test that failed once](slow-disk-tests.md)
 - [What the code assumes of other programs](outside-assumptions.md)
 - [What a swarm seed costs](cheaper-seeds.md)

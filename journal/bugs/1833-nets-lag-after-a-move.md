@@ -1,0 +1,27 @@
+Status: open
+
+# 1833: Nets take minutes to settle after the tree changes
+
+## Found by
+The [field check](../outside-check-field.md), on real processes, with crews of about four.
+
+## How it shows
+In every run of the plan `nets-tree`, something had not settled after two quiet minutes.
+
+| build | seed | what was left |
+| --- | --- | --- |
+| `9f440dfe` | 1 | A crew had moved into a team, whose roll call was still `behind` another of its crews after 122 s |
+| before `be9dd4bc` | 4 | An added crew and its two devices were still `catching_up` after 134 s |
+| `e1b25fcf` | 1 | A crew had moved to another division. After 127 s its replaced radio was still `catching_up`, and its devices lacked their new team's messages |
+| `f7256277` | 2 | A crew came back on an empty disk 7 s before its team was moved, and was still `catching_up` after 128 s |
+
+Orders and maydays missed their 60 s in each of these runs. The plan `nets`, in which only devices move, was late in three of four runs, but every node was ready at the end.
+
+## Cause
+Not traced. The same changes settle in time on private links. It may be one with [1160](1160-crowded-nets-fall-behind.md) and [1550](1550-nets-that-do-not-recover.md).
+
+## Fix
+None yet.
+
+## Test
+`python3 -m audit.field --binary target/release/echelon --seed 2 --plans nets-tree` fails. CI has none.
