@@ -4,6 +4,7 @@
 //! have meant them before the theft. They stay with those who took them, who offer them in each comparison. The first unit to refuse
 //! one passes it to the posts, where it is an alarm until a post has cancelled that order. No disk keeps it, as it keeps coming.
 
+mod evidence;
 mod posts;
 mod rivals;
 
@@ -14,17 +15,15 @@ use echelon_incident::{NodeId, TreeChange};
 
 use super::Replicating;
 use crate::change::Change;
-use crate::peer::{Class, Cue, Outbox, Source};
+use crate::peer::{Cue, Source};
 use crate::replica::{Call, is_mayday};
 use crate::signing::is_cancelled_by_thief;
-use crate::wire::{Forgery, Message};
+use crate::wire::Forgery;
 
 /// An alarm outlasts the longest wait between two comparisons.
 const SHOWN_FOR: Time = 900 * SECOND;
-/// The most that a post keeps. Each that is settled makes room for another.
+/// The most that a node keeps. Each that is settled makes room for another.
 const HELD_MAX: usize = 64;
-/// The most that wait on a link.
-const QUEUED_MAX: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
@@ -36,6 +35,8 @@ enum Subject {
 pub struct Forgeries {
     /// On a post, each with when it last came.
     held: BTreeMap<Subject, (Time, Forgery)>,
+    /// What is passed on, the latest last.
+    evidence: Vec<evidence::Evidence>,
     /// On a relay that has a rival, since when it has been the one that is served.
     served_since: Option<Time>,
     /// On a post, the orders and cancellations of a relay that it doubts, each with when that was last so.
@@ -68,15 +69,8 @@ impl Replicating<'_> {
         if self.is_settled(subject) || forgery.thief(&self.replica.incident).is_none() {
             return;
         }
+        self.keep_evidence(&forgery, source);
         let tree = &self.incident.tree;
-        let ways = self
-            .peers
-            .iter()
-            .filter(|&(&id, peer)| Some(id) != source && (peer.is_upstream || peer.carries(tree.deputy_id())));
-        for way in Vec::from_iter(ways.map(|(&id, _)| id)) {
-            let has_room = |outbox: &Outbox| outbox.count_messages(|it| matches!(it, Message::Forgery(_))) < QUEUED_MAX;
-            self.peers.post(self.now, way, Class::Roster, Message::Forgery(forgery.clone().into()), has_room);
-        }
         let held = &mut self.state.forgeries.held;
         if tree.is_post(self.me) && (held.len() < HELD_MAX || held.contains_key(&subject)) {
             held.insert(subject, (self.now, forgery));
@@ -113,6 +107,7 @@ impl Replicating<'_> {
         self.state.forgeries.held = held;
         self.state.forgeries.served_since = self.review_rivals(self.state.forgeries.served_since);
         self.release_withheld(None);
+        self.pass_on_evidence();
         self.watch_other_post();
         self.undo_stolen_clearings();
     }
