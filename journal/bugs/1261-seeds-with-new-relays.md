@@ -12,7 +12,8 @@ One draw also had a radio take a thief's notice. It had held that since before t
 Another draw, of `a9604f8f`, has `ic` name a device in a crew's roll call though the checker holds that `ic` should have heard of its leaving. That does not recur on `2b59eb23`, and [1580](1580-roll-call-names-an-unheard-leaver.md) has its like.
 
 ## Cause
-Probably overload, but what fills the links was not traced. On `bc7168ee`:
+One cause was [1792](1792-forgeries-fill-an-uplink.md). With that mended, seed 12149 has settled by the check, though it still breaks `caught_up` before that. Seeds 1 to 3 have not.
+In seed 1 the new relay spent 44 s on a detour, and then 80 s on a new comparison with its parent. Receipts, cards and orders were most of the items on that link. Before the mend, on `bc7168ee`:
 
 | variant | result |
 | --- | --- |
@@ -22,13 +23,13 @@ Probably overload, but what fills the links was not traced. On `bc7168ee`:
 | with no steps | every promise held |
 
 ## Fix
-None yet.
+None yet for the rest.
 
 ## What failed
-Nothing was tried.
+Nothing else was tried.
 
 ## Cost
-None, as nothing has changed.
+None.
 
 ## Test
-`units::open::open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute` plays [1261-12149.toml](1261-12149.toml). It rests on one draw.
+`units::open::open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute` plays [1261-12149.toml](1261-12149.toml). It tries four seeds.
