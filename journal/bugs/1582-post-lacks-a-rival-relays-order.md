@@ -3,7 +3,7 @@ Status: fixed
 # 1582: A post's list of orders passes for whole without a replaced relay's order
 
 ## Found by
-Swarm seed [1580430](1582-1580430.toml), at `2b59eb23`.
+Swarm seed [1580430](../../scenarios/once-failed/1580430.toml), at `2b59eb23`.
 
 ## How it showed
 `ic` replaced a crew's relay while the deputy was paused, and the new relay gave an evacuation. The deputy resumed, and replaced that relay twice, as stolen.
