@@ -83,10 +83,8 @@ impl Key {
             Self::Message(_) => &Class::ALL,
             Self::Command(..) => &[Class::Orders, Class::Roster, Class::Archive, Class::Backfill],
             Self::Gap(_) => &[Class::Orders, Class::Roster],
-            Self::Receipts(..) => &[Class::Urgent, Class::Roster, Class::Archive],
-            Self::Amendment(_) | Self::Answer(..) | Self::Card(_) | Self::Clearing(_) => {
-                &[Class::Urgent, Class::Roster]
-            }
+            Self::Receipts(..) | Self::Answer(..) => &[Class::Urgent, Class::Roster, Class::Archive],
+            Self::Amendment(_) | Self::Card(_) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             Self::TreeChange(_) | Self::TreeSaved(_) => &[Class::Roster, Class::Repair],
             Self::Memo(_) => &[Class::Urgent, Class::Roster, Class::Repair],

@@ -60,6 +60,7 @@ fn event_key(class: Class, id: EventId) -> Key {
 
 impl Outbox {
     pub fn mark(&mut self, class: Class, key: Key) {
+        debug_assert!(key.classes().contains(&class), "{key:?} would never leave {class:?}");
         self.counts[class as usize] += u32::from(self.keys.insert((class, key), None).is_none());
     }
 

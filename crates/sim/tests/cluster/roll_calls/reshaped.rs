@@ -1,5 +1,6 @@
 //! No change to the tree leaves a roll call partial for good.
 
+use echelon_api::Answer;
 use echelon_sim::{Cluster, SECOND};
 
 use crate::support::*;
@@ -14,7 +15,7 @@ fn move_unit(cluster: &mut Cluster, unit: &str, parent: &str) {
 fn expect_whole(cluster: &mut Cluster, nodes: &[&str], id: &str) {
     for node in nodes {
         let is_whole = cluster.run_until(MINUTE, |cluster| cluster.at(node).roll_call(id).partial.is_none());
-        assert!(is_whole, "bug 1701, on {node}: {:?}", cluster.at(node).roll_call(id));
+        assert!(is_whole, "on {node}: {:?}", cluster.at(node).roll_call(id));
     }
 }
 
@@ -70,4 +71,22 @@ fn a_target_that_has_gone_home_is_not_out_of_reach() {
         cluster.run_for(2 * MINUTE);
         expect_whole(&mut cluster, &["ic", "d1"], &id);
     }
+}
+
+/// The restart makes the old division offer `ic` the answers of those who have left it.
+#[test]
+fn a_division_does_not_call_the_roll_calls_of_a_team_that_has_come_back_late() {
+    let mut cluster = Cluster::changing("2x2x1x1", false, &[], 1);
+    let id = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.expect_delivery(DEVICE, &id);
+    for reply in [Answer::Accepted, Answer::Unable, Answer::Accepted] {
+        cluster.call(DEVICE, answer(&id, reply)).unwrap();
+    }
+    cluster.run_for(10 * SECOND);
+    let backup = cluster.snapshot("d1");
+    move_unit(&mut cluster, STRIKE, "d2");
+    cluster.restart("d1", backup);
+    cluster.run_for(20 * SECOND);
+    move_unit(&mut cluster, STRIKE, "d1");
+    expect_whole(&mut cluster, &["ic"], &id);
 }
