@@ -139,6 +139,13 @@ impl Replica {
         self.receipts.get(&id).is_some_and(|receipts| receipts.has(rung, device))
     }
 
+    /// Whether a device owes its receipt for a cancellation that is held here.
+    pub fn is_to_confirm_end(&self, id: CommandId, device: NodeId) -> bool {
+        !self.has_receipt(id, Receipts::ENDED, device)
+            && (self.binds(id, &self.commands[&id], device)
+                || self.receipts.get(&id).is_some_and(|all| all.concerns(&IdSet::of(device.0))))
+    }
+
     /// Those of which it holds a command or a gap.
     pub fn streams_of(&self, issuer: NodeId) -> BTreeSet<StreamId> {
         let held = self.commands.range(CommandId::all_of(issuer)).map(|(id, _)| id.stream);

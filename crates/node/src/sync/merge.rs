@@ -269,29 +269,6 @@ impl Replicating<'_> {
             for device in new.iter().map(NodeId).filter(is_owed).collect::<Vec<_>>() {
                 self.send_after(device, id, Part::Cancel);
             }
-            if Receipts::LISTS.contains(&rung) {
-                self.send_words_to_newcomers(id, &new);
-            }
         }
-    }
-
-    /// A device that joined the target after the cancellation has had that without the order's words. If it is listed all the
-    /// same, the issuer waits for a confirmation that may need them, and a comparison brings them last of all.
-    fn send_words_to_newcomers(&mut self, id: CommandId, listed: &IdSet) {
-        let Some(cancelled_at) = self.replica.cancelled_at(id) else { return };
-        self.each_onward(None, |replica, peer, way, exchange| {
-            let has_answered = |rung| replica.has_receipt(id, rung, peer);
-            let goes = way == Way::Down
-                && listed.contains(peer.0)
-                && replica.travelled().contains(peer.0)
-                && replica.last_move(peer).by > cancelled_at
-                && replica.plainly_binds(id, &replica.commands()[&id], peer)
-                && ![Receipts::APPLIED, Receipts::ENDED].into_iter().any(has_answered)
-                && exchange.interest.wants_ended_body(replica, id);
-            if goes {
-                exchange.queue_command_in(Class::Roster, id, Part::Body);
-            }
-            goes
-        });
     }
 }

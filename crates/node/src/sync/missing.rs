@@ -1,10 +1,13 @@
 //! A command waits for its issuer's earlier ones for as long as they can be fetched. The device asks for them, and the
 //! question travels towards the issuer until a node has them, or has no one left to ask.
 
+mod words;
+
 use std::collections::BTreeMap;
 
 use echelon_crdt::{IdSet, Join, Numbers, SECOND, StreamId, Time};
 use echelon_incident::NodeId;
+pub use words::WordsAsked;
 
 use super::Replicating;
 use super::Replicator;

@@ -256,6 +256,7 @@ impl Replicating<'_> {
             Message::Standing { stream, numbers, backing } => {
                 self.receive_standing(origin.peer, stream, &numbers, backing)
             }
+            Message::AskWords(id) => self.tell_words(id, origin.peer),
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),

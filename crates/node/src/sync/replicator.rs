@@ -18,7 +18,7 @@ use super::floods::Floods;
 use super::hearsay::Hearsay;
 use super::listed::PossibleTargets;
 use super::maydays::MaydayWatch;
-use super::missing::Missing;
+use super::missing::{Missing, WordsAsked};
 use super::outstanding::Outstanding;
 use super::parked::Parked;
 use super::reopening::RecentCommands;
@@ -44,6 +44,7 @@ pub struct Replicator {
     pub(super) recent_commands: RecentCommands,
     pub(super) unfounded: UnfoundedReceipts,
     pub(super) missing: Missing,
+    pub(super) words_asked: WordsAsked,
     pub(super) arrival: Option<Arrival>,
     pub(super) hearsay: Hearsay,
     pub(super) outstanding: Outstanding,
@@ -82,6 +83,7 @@ impl Replicator {
             recent_commands: RecentCommands::default(),
             unfounded: UnfoundedReceipts::recount(replica),
             missing: Missing::default(),
+            words_asked: Default::default(),
             arrival: None,
             forgeries: Default::default(),
             has_weighed_thefts: false,
@@ -173,6 +175,7 @@ impl Replicating<'_> {
         self.state.listed_clearings = None;
         self.expire_commands();
         self.ask_for_awaited();
+        self.ask_for_words();
         self.review_hearsay();
         self.review_dates();
         if self.progress.ready {

@@ -238,6 +238,8 @@ pub enum Message {
     IsSaved(NodeId, u32),
     Saved(NodeId, u32),
     Forgery(Box<super::Forgery>),
+    /// Asks for the body of a cancelled command.
+    AskWords(CommandId),
 }
 
 /// Who says that a command stands.

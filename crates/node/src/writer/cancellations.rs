@@ -4,7 +4,7 @@
 //! have seen that order, and an inbox that lacks it proves nothing: any start may be from an old disk, or follow one that could
 //! save nothing. Only a cancellation of an order that is proved to be younger than this start is confirmed unseen.
 
-use echelon_crdt::{Action, CommandId, IdSet, Receipts};
+use echelon_crdt::{Action, CommandId, Receipts};
 
 use super::{Draft, Drafting};
 use crate::disk::{Effect, InboxLine, LineKind};
@@ -15,9 +15,7 @@ impl Drafting<'_> {
         // A neighbour may know that an earlier start has shown the cancellation, and that this device was elsewhere.
         for id in replica.cancelled().filter(|&id| self.own.has_compared || self.own.inbox.has(id)) {
             let entry = &replica.commands()[&id];
-            let is_to_confirm = !replica.has_receipt(id, Receipts::ENDED, self.me)
-                && (replica.binds(id, entry, self.me)
-                    || replica.receipts.get(&id).is_some_and(|all| all.concerns(&IdSet::of(self.me.0))));
+            let is_to_confirm = replica.is_to_confirm_end(id, self.me);
             // Its holder is told by the cancellation of the twin that was shown, which the issuer gives as well.
             let twin =
                 self.own.shown_twin(replica, id).filter(|_| self.own.unshown.contains(&id) || !self.own.inbox.has(id));
