@@ -1,6 +1,8 @@
 //! A crew can hear a radio well before it has that radio's card.
 
-use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND};
+use echelon_radio::LinkOverride;
+use echelon_scenario::Scenario;
+use echelon_sim::{Cluster, MILLISECOND, Micros, Options, SECOND, run};
 
 use crate::support::*;
 
@@ -60,5 +62,50 @@ fn a_radio_that_passes_a_crew_and_is_gone_leaves_no_roll_call_partial() {
         hear_without_a_card(&mut cluster);
         let id = cluster.at("ic").evacuate(CREW);
         cluster.expect("it is whole", |cluster| cluster.at("ic").roll_call(&id).partial.is_none());
+    }
+}
+
+/// A whole crew walks behind a ridge. On its return, one report can say that all are present, and their cards take many frames.
+#[test]
+fn a_roll_call_doubts_each_radio_that_had_long_left_until_its_card_has_come() {
+    for (issuer, slow) in [("ic", "d1"), ("d1-s2", "d1-s2"), ("d1", CREW)] {
+        let mut cluster = Cluster::ready("1x2x1x40", 1);
+        cluster.cut(CREW);
+        for device in (1..=40).map(|n| format!("d1-s2-c1-u{n}")) {
+            cluster.walk(&device, CREW);
+            cluster.at(&device).call(place(CREW)).unwrap();
+        }
+        cluster.run_for(80 * SECOND);
+        let id = cluster.at(issuer).evacuate("d1-s2");
+        cluster.heal();
+        cluster.change_uplink(slow, LinkOverride { kbps: Some(4.8), ..LinkOverride::default() });
+        cluster.expect("all have left", |cluster| {
+            let roll = cluster.at(issuer).roll_call(&id);
+            let doubts = roll.command.doubts.into_iter().filter(|doubt| doubt.code == "maybe_moved");
+            assert_eq!(Vec::from_iter(doubts.flat_map(|doubt| doubt.names)), roll.pending, "bug 1580, on {issuer}");
+            roll.pending.is_empty()
+        });
+    }
+}
+
+/// Each has started since the order, so it must show the cancellation, with the order's words, before it confirms it.
+#[test]
+fn radios_that_join_the_target_of_a_cancelled_order_on_a_net_confirm_that_in_a_minute() {
+    let radios = "nodes = ['d2-s1-c1-u1', 'd2-s1-c2-u1', 'd2-s1-c3-u1']";
+    for seed in 1..=6 {
+        let text = format!(
+            "shape = '2x1x3x5'
+            duration_s = 130
+            seed = {seed}
+            load = {{ commands_per_min = 10, cancel_share = 0, moves_per_h = 0 }}
+            net = {{ tiers = ['crew', 'strike'] }}
+            step = [
+                {{ at_s = 1, do = 'command', kind = 'notice', nodes = 'd1-s1', cancel_after_s = 5 }},
+                {{ at_s = 8, do = 'kill', {radios}, for_s = 1 }},
+                {{ at_s = 128, do = 'move', {radios}, to = 'd1-s1-c1' }},
+            ]"
+        );
+        let report = run(&text.parse::<Scenario>().unwrap(), &Options::default()).unwrap();
+        assert!(report.ok, "bug 820, seed {seed}: {report}");
     }
 }
