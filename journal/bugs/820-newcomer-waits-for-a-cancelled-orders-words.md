@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 820: A radio that joins a crew waits for the words of a cancelled order
 
@@ -13,17 +13,21 @@ The radio had started since the issue, so it had to show the cancellation before
 This one had come after the end. It got the words at 250 s, from the comparison of ended bodies. Our first guess, that the radio had left the target, was wrong.
 
 ## Fix
-When a unit learns that a radio on one of its own links is listed for a cancelled order, it sends the words, if that radio moved after the cancellation, is in the target, and has neither applied the order nor confirmed its end
-(`send_words_to_newcomers` in `sync/merge.rs`). They go in the roster's class, behind orders, maydays and urgent receipts. The radio now shows the cancellation at 212 s.
+A radio that owes its receipt for a cancellation, and has lacked the words for 4 s or three rounds of its net, asks for them (`sync/missing/words.rs`). A unit that lacks them too passes the question towards the issuer.
+They come in the roster's class, behind orders, maydays and urgent receipts. A node asks for eight orders at a time.
 
-Two cases still wait for the comparison, by reading: a list that reaches the crew before the radio does, and an order to a team or a higher unit, whose list a crew is not sent for radios that are in the target.
+A radio still confirms nothing until it has compared its commands, so on a net that is too slow for that it stays `pending`, and truly so.
 
 ## What failed
 - In the class of the ancestors' copies, the words came at 249 s, and the scenario was still late.
-- Sending the words with every cancellation to a newcomer would cover both other cases. It was not tried, as it puts bytes ahead of the orders that stand for the new crew.
+- The first fix had a unit push the words when it learned that a newcomer was listed. That missed a list that came before the radio, and every order to a team or a higher unit.
+  The outside check then saw a newcomer wait 146 s on a net, where a busy link puts off its routine comparison for five minutes. The question replaced that push.
+- Sending the words with every cancellation to a newcomer was not tried, as it puts bytes ahead of the orders that stand for the new crew.
 
 ## Cost
-By count, one body with its cancellation, about 200 B, on the radio's own link for each such order. Of 246 pinned scenarios that were run with and without the fix, 223 gave the same report, and the other 23 keep every promise.
+By count, a question of about 12 B and one body with its cancellation, for each such order and radio.
+On private links of 2.4 and 4.8 kbps it made little difference: in 24 runs the receipt took up to 46 s without it, and 39 s with it.
 
 ## Test
-`scenarios/once-failed/7604.toml` broke `converged` without the fix, and holds with it. There is no test of its own.
+`roll_calls::newcomers::radios_that_join_the_target_of_a_cancelled_order_on_a_net_confirm_that_in_a_minute`. Without the question, its scenario failed on one seed of eight, and with it on none.
+In a busier one (`2x2x3x5`, four movers), a mover was pending some cancellation at the check on four seeds of four without it, and on two with it. On all eight runs some mover was still catching up.
