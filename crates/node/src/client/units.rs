@@ -71,12 +71,34 @@ impl Lookup<'_> {
 
     pub fn units(&self) -> Units {
         let tree = &self.incident.tree;
-        let all = IdSet::union([tree.units_in(tree.top()), tree.posts()]).minus(tree.retired());
+        let placed = IdSet::union([tree.units_in(tree.top()), tree.posts()]);
+        let named = IdSet::union([
+            (0..tree.first_units()).into(),
+            tree.added_names().map(|(unit, _)| unit.0).collect::<IdSet>(),
+        ]);
+        // A move can overtake the addition of its new parent. Until that comes, the unit is shown where it was.
+        let mut adrift = Vec::from_iter(named.minus(&placed).minus(tree.retired()).iter().map(NodeId));
+        adrift.sort_by_key(|&unit| tree.tier(unit));
+        let mut last_parents = BTreeMap::new();
+        for unit in adrift {
+            let last =
+                tree.parents_ever(unit).find(|parent| placed.contains(parent.0) || last_parents.contains_key(parent));
+            last_parents.extend(last.map(|parent| (unit, parent)));
+        }
+        let all = IdSet::union([placed.minus(tree.retired()), last_parents.keys().map(|unit| unit.0).collect()]);
+        let row = |unit| match last_parents.get(&unit) {
+            Some(&parent) => {
+                Unit { parent: Some(self.name(parent)), also_under: Vec::new(), ..self.unit_row(tree, unit) }
+            }
+            None => self.unit_row(tree, unit),
+        };
         let mut units = Vec::from_iter(all.iter().map(NodeId).filter(|&unit| !tree.is_hosted(unit)));
         units.sort_by_key(|&unit| tree.rank(unit));
         Units {
-            units: units.into_iter().map(|unit| self.unit_row(tree, unit)).collect(),
-            stale: self.staleness(self.me).0 || !(self.progress.has_whole_tree || tree.is_post(self.me)),
+            units: units.into_iter().map(row).collect(),
+            stale: !last_parents.is_empty()
+                || self.staleness(self.me).0
+                || !(self.progress.has_whole_tree || tree.is_post(self.me)),
             doubts: self.doubts_of_tree(),
         }
     }
