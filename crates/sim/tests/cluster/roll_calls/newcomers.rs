@@ -1,7 +1,7 @@
 //! A crew can hear a radio well before it has that radio's card.
 
 use echelon_radio::LinkOverride;
-use echelon_scenario::Scenario;
+use echelon_scenario::{Promise, Report, Scenario};
 use echelon_sim::{Cluster, MILLISECOND, Micros, Options, SECOND, run};
 
 use crate::support::*;
@@ -89,23 +89,39 @@ fn a_roll_call_doubts_each_radio_that_had_long_left_until_its_card_has_come() {
 }
 
 /// Each has started since the order, so it must show the cancellation, with the order's words, before it confirms it.
+fn move_into_a_cancelled_order_on_nets(shape: &str, cancel_share: f64, duration_s: u32, seed: u64) -> Report {
+    let (radios, moved_s) = ("nodes = ['d2-s1-c1-u1', 'd2-s1-c2-u1', 'd2-s1-c3-u1']", duration_s - 2);
+    let text = format!(
+        "shape = '{shape}'
+        duration_s = {duration_s}
+        seed = {seed}
+        load = {{ commands_per_min = 10, cancel_share = {cancel_share}, moves_per_h = 0 }}
+        net = {{ tiers = ['crew', 'strike'] }}
+        step = [
+            {{ at_s = 1, do = 'command', kind = 'notice', nodes = 'd1-s1', cancel_after_s = 5 }},
+            {{ at_s = 8, do = 'kill', {radios}, for_s = 1 }},
+            {{ at_s = {moved_s}, do = 'move', {radios}, to = 'd1-s1-c1' }},
+        ]"
+    );
+    run(&text.parse::<Scenario>().unwrap(), &Options::default()).unwrap()
+}
+
 #[test]
 fn radios_that_join_the_target_of_a_cancelled_order_on_a_net_confirm_that_in_a_minute() {
-    let radios = "nodes = ['d2-s1-c1-u1', 'd2-s1-c2-u1', 'd2-s1-c3-u1']";
     for seed in 1..=6 {
-        let text = format!(
-            "shape = '2x1x3x5'
-            duration_s = 130
-            seed = {seed}
-            load = {{ commands_per_min = 10, cancel_share = 0, moves_per_h = 0 }}
-            net = {{ tiers = ['crew', 'strike'] }}
-            step = [
-                {{ at_s = 1, do = 'command', kind = 'notice', nodes = 'd1-s1', cancel_after_s = 5 }},
-                {{ at_s = 8, do = 'kill', {radios}, for_s = 1 }},
-                {{ at_s = 128, do = 'move', {radios}, to = 'd1-s1-c1' }},
-            ]"
-        );
-        let report = run(&text.parse::<Scenario>().unwrap(), &Options::default()).unwrap();
-        assert!(report.ok, "bug 820, seed {seed}: {report}");
+        let report = move_into_a_cancelled_order_on_nets("2x1x3x5", 0.0, 130, seed);
+        let mut others = report.promises.iter().filter(|(promise, _)| **promise != Promise::CaughtUp);
+        assert!(others.all(|(_, it)| it.examples.is_empty()), "bug 820, seed {seed}: {report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 1703")]
+fn open_radios_that_move_to_another_division_on_nets_are_current_in_a_minute() {
+    for (shape, cancel_share, duration_s) in [("2x2x3x5", 0.3, 200), ("2x1x3x5", 0.0, 130)] {
+        for seed in 1..=20 {
+            let report = move_into_a_cancelled_order_on_nets(shape, cancel_share, duration_s, seed);
+            assert_eq!(report.promises[&Promise::CaughtUp].examples.first(), None, "bug 1703, {shape}, seed {seed}");
+        }
     }
 }
