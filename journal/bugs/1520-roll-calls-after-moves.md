@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 1520: Four wrong answers after moves and replacements
 
@@ -12,10 +12,11 @@ Status: open
 - On nets, a single resource never linked again after its division's relay was replaced at a new address. It lacked three standing orders.
 
 ## Cause
-None has been traced.
+In that order, they are [1702](1702-late-copies-for-good.md), [820](820-newcomer-waits-for-a-cancelled-orders-words.md), [1700](1700-whole-before-a-newcomers-card.md) and [1720](1720-child-stranded-by-a-new-address.md).
+The devices that had been reassigned out of a division were not reproduced apart. We take them for 820 too, or for [1703](1703-movers-on-nets-are-slow-to-be-current.md), which is open.
 
 ## Fix
-None.
+See each of those. The search also found [1701](1701-partial-after-the-target-has-gone.md).
 
 ## Test
-None. `b69c6d1d` has unfinished tests, and the scenario of swarm seed 1580430.
+Each has its own.

@@ -14,7 +14,7 @@ The outside check of the release, on real processes.
 In the first, the standby goes on calling beside the head. In `sim`, both then send the backlog of orders, and leave the stations about a quarter of the air.
 That failed on all of eight seeds: `1x1x2x11`, with 20 orders a minute from each unit, a head cut off for 59 s, and one crew reassigned to the other.
 
-The second was not traced. In the third, the crew had sessions with the two, but not yet their cards.
+The second was not traced. The third is fixed, as [1700](1700-whole-before-a-newcomers-card.md).
 
 ## Fix
 The two callers are mended, as [the journal](../net-overload.md) tells. The scenario above, which leaves 22 devices on one net with 60 orders a minute, still breaks promises on all eight seeds,
