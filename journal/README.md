@@ -106,6 +106,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 ## Shared channels
 
 - [A crew that returns to its net](net-rejoin.md)
+- [Why a division on nets was slow to start](net-start.md)
 - [The shared medium, and judging runs on it](medium.md)
 - [Taking turns on a shared net](nets.md)
 - [KISS modems](kiss.md)

@@ -14,11 +14,18 @@ The outside check of the release, on real processes.
 In the first, the standby goes on calling beside the head. In `sim`, both then send the backlog of orders, and leave the stations about a quarter of the air.
 That failed on all of eight seeds: `1x1x2x11`, with 20 orders a minute from each unit, a head cut off for 59 s, and one crew reassigned to the other.
 
-The second was not traced. The third is fixed, as [1700](1700-whole-before-a-newcomers-card.md).
+The third is fixed, as [1700](1700-whole-before-a-newcomers-card.md).
 
 ## Fix
 The two callers are mended, as [the journal](../net-overload.md) tells. The scenario above, which leaves 22 devices on one net with 60 orders a minute, still breaks promises on all eight seeds,
 with about a tenth of the violations. That is overload, and belongs to [bug 1160](1160-crowded-nets-fall-behind.md).
+
+For the second, two causes are mended: [1790](1790-two-relays-under-one-name-on-a-net.md) and [1791](1791-summons-fill-a-net.md). Of 80 small simulations with moves, new relays and emptied teams, one was then late, and none was wrong.
+**The field check's plan `nets-tree` still fails,** on seeds 1 and 4 of `f7256277`, in a development build with every letter logged. One device was still stale at the end, and another was still pending on cancelled orders. Those two were not traced.
+
+An added crew there was still catching up after 100 s, and was never stuck. Its team's net gave it a turn about every 3 s, and its comparison took some ten round trips in a row.
+Its first verdicts waited 30 s behind changes to the tree. It then pushed changes of its own, and so compared again from the top, with one level of ranges for each round trip.
+Several of its turns held one short letter beside what was probably a hello to the standby. Next, try putting that hello behind the comparison, and splitting at once when a small section is compared again.
 
 ## Test
 For the first, `nets::a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise`. It has 30 orders a minute, and no reassignment.
