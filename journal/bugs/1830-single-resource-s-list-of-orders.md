@@ -15,4 +15,4 @@ The list is that of its hosted crew, which goes by the division's name. The list
 Both lists have `whole_on`, by one function.
 
 ## Test
-The field check no longer finds it.
+The first test in `crates/cli/tests/season.rs` reads the list on a dozer. It was not run without the fix. The field check no longer finds it.
