@@ -43,8 +43,10 @@ The one failure at 30 a minute is one notice that was 0.4 s late. So the test of
 | the first targets | | 1,500 | 5,000 | 6,000 |
 | `9f440dfe` | four broken, by 17 late results | 3,417 | 10,002 | 9,159 |
 | the third row above, which is `e1b25fcf` less two small changes | all held | 3,003 | 36,003 | 10,916 |
+| `c3fc01b0`, which also has the mends for a slow start | all held | 2,602 | 7,305 | 8,928 |
 
-**No target is met, and the tail of confirmations is worse.** The medians are 581, 3,017 and 2,976. On four teams the tail is crews that have just returned, where an evacuation waits behind 20 earlier ones.
+**No target is met.** The last run's medians are 582, 3,035 and 2,761. Of the swarm's first 40 seeds on nets, 5 were wrong and 12 late at `9f440dfe`, and 1 is wrong and 11 late at `c3fc01b0`.
+Seeds 2, 14 and 28 are newly late, and were not traced. In one run of four teams that I traced, the tail was crews that have just returned, where an evacuation waits behind 20 earlier ones.
 
 ## The test on a shared channel
 
