@@ -9,6 +9,11 @@ The default swarm. Nine seeds were wrong among the 6,000 from 1580001, beside [1
 | --- | ---: | ---: | ---: | ---: |
 | `9f440dfe` | 1740001 | 5,000 | 9 | 32 |
 | a draft of the fixes for 1740 to 1747, without 1743 | 1745001 | 3,000 | 7 | 23 |
+| `1b4cb4d1` | 1748001 | 1,000 | 1 | 3 |
+| `23072b60` | 1749201 | 1,200 | 2 | 5 |
+
+The 200 seeds from 1749001 gave no count. One of them, not yet found, ended the swarm with an overflow in the simulator's meter of air bytes (`crates/sim/src/play.rs`), in a build with overflow checks.
+Our guess is that a node's total falls when one of its links is taken away.
 
 ## Fixed
 
@@ -37,6 +42,8 @@ We put 1742604, 1742766, 1743546 and 1742919 there by their symptoms, and becaus
 | 1744184, 1747035, 1748538 | A radio gave the doubt `maybe_unseen` with no restart | Not traced. The first two are on links of 9.6 kbps, where a closer date may take over the 5 s that a radio waits. In the last two, its crew had started under 2 s before the order |
 | 1744184 | A roll call named a radio that was no target, on an overloaded link | Not traced. It looks like [1580](1580-roll-call-names-an-unheard-leaver.md) |
 | 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
+| 1750227 | The deputy's roll call of its evacuation dropped a name that it had shown | Not traced |
+| 1750347 | At the check, a division had a radio in doubt for its notice, and `ic` did not name it | Not traced |
 
 For two radios with one name, we weighed three ways, and built none.
 
