@@ -14,8 +14,9 @@ In every run of the plan `nets-tree`, something had not settled after two quiet 
 | before `be9dd4bc` | 4 | An added crew and its two devices were still `catching_up` after 134 s |
 | `e1b25fcf` | 1 | A crew had moved to another division. After 127 s its replaced radio was still `catching_up`, and its devices lacked their new team's messages |
 | `f7256277` | 2 | A crew came back on an empty disk 7 s before its team was moved, and was still `catching_up` after 128 s |
+| `0e7f8641` | 1 | The same as on `e1b25fcf`, and that radio lacked two of its new team's maydays |
 
-Orders and maydays missed their 60 s in each of these runs. The plan `nets`, in which only devices move, was late in three of four runs, but every node was ready at the end.
+Orders and maydays missed their 60 s in each of these runs. The plan `nets`, in which only devices move, was late in four of five runs, but every node was ready at the end.
 
 ## Cause
 Not traced. The same changes settle in time on private links. It may be one with [1160](1160-crowded-nets-fall-behind.md) and [1550](1550-nets-that-do-not-recover.md).
