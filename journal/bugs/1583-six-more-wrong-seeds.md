@@ -24,6 +24,7 @@ Our guess is that a node's total falls when one of its links is taken away.
 | 1582239 | the node | [1742](1742-radio-in-an-unknown-crew-hides-maydays.md) |
 | 1585323 | the node | [1743](1743-false-alarm-of-a-lost-move.md) |
 | 1743144 | the node | [1747](1747-order-and-retirement-in-one-batch.md) |
+| 1750227 | the node | [1760](1760-revocation-overtakes-an-enrolment.md) |
 | 1583403 | the checker | [1744](1744-checker-and-a-refilled-theft.md) |
 | 1580364, 1583865, 1742604, 1742766, 1743546, 1746840, 1747539 | the checker | [1745](1745-checker-and-a-newcomer-to-a-moved-team.md) |
 | 1741782 | the checker | [1746](1746-checker-and-a-retired-former-crew.md) |
@@ -42,7 +43,6 @@ We put 1742604, 1742766, 1743546 and 1742919 there by their symptoms, and becaus
 | 1744184, 1747035, 1748538 | A radio gave the doubt `maybe_unseen` with no restart | Not traced. The first two are on links of 9.6 kbps, where a closer date may take over the 5 s that a radio waits. In the last two, its crew had started under 2 s before the order |
 | 1744184 | A roll call named a radio that was no target, on an overloaded link | Not traced. It looks like [1580](1580-roll-call-names-an-unheard-leaver.md) |
 | 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
-| 1750227 | The deputy's roll call of its evacuation dropped a name that it had shown | Not traced |
 | 1750347 | At the check, a division had a radio in doubt for its notice, and `ic` did not name it | Not traced |
 
 For two radios with one name, we weighed three ways, and built none.

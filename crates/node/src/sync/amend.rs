@@ -68,17 +68,18 @@ impl Replicating<'_> {
         let class =
             if self.replica.amendments.awaited.contains_key(&id.device) { Class::Urgent } else { Class::Roster };
         if let Edit::Revoke(radio) | Edit::RevokeName(radio, _) = amendment.change {
-            let tree = &self.incident.tree;
-            let is_others = tree.other_post(self.me).is_some_and(|post| amendment.is_by(self.incident, post));
-            self.list_released(&IdSet::of(radio.0), tree.is_post(self.me) && !is_others, source);
+            self.list_released(&IdSet::of(radio.0), self.is_own_revocation(amendment), source);
         }
         // The new radio may be in another crew than the last.
         for &radio in amendment.newcomer().into_iter().flat_map(|newcomer| &newcomer.replaces) {
             self.list_leaver(radio, self.now);
         }
-        // A new radio's retirement can overtake its enrolment.
-        if let Some(by) = self.incident.tree.retirements_of(id.device).map(|change| change.by).next() {
-            self.list_released(&amendment.retires().iter().map(|radio| radio.0).collect(), by == self.me, source);
+        // A new radio's retirement or revocation can overtake its enrolment.
+        let retired = self.incident.tree.retirements_of(id.device).map(|change| change.by == self.me).next();
+        let revocation = self.replica.amendments.of(id.device).find(|held| held.newcomer().is_none());
+        let revoked = amendment.newcomer().and(revocation).map(|held| self.is_own_revocation(held));
+        for is_own in retired.into_iter().chain(revoked) {
+            self.list_released(&amendment.retires().iter().map(|radio| radio.0).collect(), is_own, source);
         }
         self.note_retirements(amendment.retires());
         if !self.replica.join_amendment(amendment) {
@@ -108,6 +109,11 @@ impl Replicating<'_> {
             // It becomes a member of its units, and its predecessors' commands follow it there.
             self.changes.push_back(Change::Placed(id.device));
         }
+    }
+
+    fn is_own_revocation(&self, revocation: &Amendment) -> bool {
+        let tree = &self.incident.tree;
+        tree.is_post(self.me) && !tree.other_post(self.me).is_some_and(|post| revocation.is_by(self.incident, post))
     }
 
     /// Towards a division that needs a retired radio's card only for its replacement.

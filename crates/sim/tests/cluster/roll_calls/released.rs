@@ -105,3 +105,28 @@ fn a_radio_that_ic_revokes_before_it_has_a_lost_order_back_is_named() {
     cluster.run_for(2 * MINUTE);
     assert_eq!(cluster.at("ic").roll_call(&id).released, [released(MATE, false, None)]);
 }
+
+/// The deputy gets each new radio's enrolment and revocation together, in either order.
+#[test]
+fn a_name_stays_if_its_new_radios_revocation_overtakes_the_enrolment() {
+    for seed in 1..=4 {
+        let mut cluster = Cluster::changing("1x1x1x3", true, &[], seed);
+        cluster.run_for(15 * SECOND);
+        cluster.partition([&["ic2"], &["ic", "d1"]]);
+        for device in [DEVICE, MATE] {
+            cluster.kill(device);
+            enrol(&mut cluster, replacement(device));
+            revoke(&mut cluster, device);
+        }
+        cluster.run_for(2 * MINUTE);
+        let id = cluster.at("ic2").evacuate("ic");
+        assert_eq!(cluster.at("ic2").roll_call(&id).pending.len(), 3);
+        cluster.heal();
+        cluster.run_for(2 * MINUTE);
+        for post in ["ic2", "ic"] {
+            let roll = cluster.at(post).roll_call(&id);
+            assert_eq!(roll.released, [DEVICE, MATE].map(|device| released(device, false, None)), "{seed}: {post}");
+            assert_eq!((roll.targets, roll.applied), (3, 1));
+        }
+    }
+}
