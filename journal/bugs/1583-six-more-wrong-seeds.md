@@ -13,7 +13,7 @@ The default swarm. Nine seeds were wrong among the 6,000 from 1580001, beside [1
 | `23072b60` | 1749201 | 1,200 | 2 | 5 |
 
 The 200 seeds from 1749001 gave no count. One of them, not yet found, ended the swarm with an overflow in the simulator's meter of air bytes (`crates/sim/src/play.rs`), in a build with overflow checks.
-Our guess is that a node's total falls when one of its links is taken away.
+See [1761](1761-air-bytes-change-hands.md).
 
 ## Fixed
 
