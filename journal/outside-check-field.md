@@ -39,7 +39,7 @@ Rates and second addresses are in the runs from `be9dd4bc` on, and changes of sh
 | D | A single resource's list of orders lacked those inside its division, and was not `partial`. This was new | fixed by `e1b25fcf` |
 | E | A roll call was `out_of_reach` for good once its target had moved away from the issuer, or was retired as gone. This was new | fixed in `15fe0716` |
 | F | An emptied division never listed a message that its own record had | fixed: [1721](bugs/1721-emptied-relay-hides-a-message.md) |
-| G | A team gave an order, moved, gained two crews and moved back. On `ic` alone, that roll call was `behind` for good. It came in two of three scripted runs, and again on `0e7f8641`. It was not seen in the four plans | see [1520](bugs/1520-roll-calls-after-moves.md) |
+| G | A team gave an order, moved, gained two crews and moved back. On `ic` alone, that roll call was `behind` for good. It came in two of three scripted runs, and again on `0e7f8641`, which is older than the fix. It was not seen in the four plans | fixed: [1702](bugs/1702-late-copies-for-good.md). The fix's author repeated the runs: [1705](bugs/1705-repeat-on-a-build-before-the-fix.md) |
 | H | Nets had not settled two quiet minutes after changes to the tree | open: [1833](bugs/1833-nets-lag-after-a-move.md) |
 | I | A message's receipt lacked two newcomers, and was not stale. This was new | open: [1834](bugs/1834-receipt-lacks-a-newcomer.md) |
 | J | A crew with a sound link was called out of reach. This was new | open: [1835](bugs/1835-crew-briefly-out-of-reach.md) |
