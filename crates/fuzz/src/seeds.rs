@@ -51,8 +51,8 @@ fn tree_changes() -> Vec<Vec<u8>> {
     let [device, unit, by] = [0, 1, 2].map(|choice| PAST.choose(choice).0);
     let key = PAST.credentials[unit.0 as usize].signing_key().verifying_key().to_bytes();
     let (parent, devices) = (NodeId(1), IdSet::of(device.0));
-    let bound =
-        serde_json::from_value(serde_json::json!({"formers": 1, "crews": [(unit, parent)]})).expect("it is one");
+    let bound = serde_json::from_value(serde_json::json!({"formers": 1, "crews": [(unit, parent)], "left": []}))
+        .expect("it is one");
     let acts = [
         Act::Add { parent, name: "new".into(), key, address: Some("a.example:1".into()) },
         Act::Move { parent, formers: vec![NodeId(2)], bound },
