@@ -28,6 +28,7 @@ Each run has about 95,000 calls and 0.6 to 1.1 million checks. Four at once took
 | `e1b25fcf` | 1 | passed | F | passed | H |
 | `f7256277` | 2 | passed | passed | late | H, I |
 | `0e7f8641` | 1 | passed | passed | late | H |
+| `d1b75ae5` | 3 | passed | passed | late | late |
 
 Rates and second addresses are in the runs from `be9dd4bc` on, and changes of shift from `f7256277`. No find was traced to them.
 
