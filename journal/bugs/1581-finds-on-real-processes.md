@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # 1581: A stranded single resource, and roll calls that stay partial
 
