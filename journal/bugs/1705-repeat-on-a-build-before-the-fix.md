@@ -23,6 +23,6 @@ After 15 s it gave another, and gained a new crew and a moved one. After 20 s mo
 | runs | failed without the fix | failed with it |
 | --- | --- | --- |
 | Seed 1 once and seed 2 three times, one build after the other | 1 of 4 | 0 of 4 |
-| Seed 2, both builds at once | 5 of 5 | 0 of 5 |
+| Seed 2, both builds at once | 9 of 10 | 0 of 10 |
 
 Every failure was this one. A seed does not fix the timing of real processes, so one passing run proves little.
