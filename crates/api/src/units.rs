@@ -21,7 +21,7 @@ pub struct NewUnit {
     /// The unit exists, and is to have a new relay in place of its present one. It takes no parent.
     #[serde(default)]
     pub replace: bool,
-    /// With `replace`: of what the old relay has signed, only what this post knows of is to count.
+    /// With `replace`: of what its earlier relays have signed, only what this post knows of is to count. The unit may then be retired.
     #[serde(default)]
     pub stolen: bool,
 }

@@ -244,7 +244,7 @@ impl PublicKeys {
     }
 
     /// Every key that checks a unit's signatures. The first is its present relay's.
-    fn all_of<'a>(&'a self, tree: &'a Topology, unit: NodeId) -> impl Iterator<Item = VerifyingKey> + 'a {
+    pub fn all_of<'a>(&'a self, tree: &'a Topology, unit: NodeId) -> impl Iterator<Item = VerifyingKey> + 'a {
         let first = if tree.is_deputy(unit) { tree.deputy_key() } else { self.units.get(unit.0 as usize) };
         tree.keys_given(unit).chain(first).filter_map(|key| VerifyingKey::from_bytes(key).ok())
     }

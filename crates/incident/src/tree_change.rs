@@ -3,6 +3,8 @@
 //! An addition and a retirement stand for good. A unit's parent, address and rate are *registers*: a change to one names the
 //! changes that its post had seen, and takes their place. So only the present is kept, and two that are both left are in conflict.
 
+use std::collections::BTreeSet;
+
 use ed25519_dalek::{Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
@@ -166,7 +168,20 @@ impl<F> Decode<F> for TreeChange {
     }
 }
 
+/// About how many signatures one part of a list keeps. Its text then fits a request to the API.
+const KEPT_IN_A_PART: usize = 400;
+
 impl Act {
+    /// The acts that void all that this key has signed, but for the signatures with these digests.
+    pub fn distrust(key: [u8; 32], valid: &BTreeSet<[u8; 12]>) -> impl Iterator<Item = Self> {
+        let count = (valid.len() / KEPT_IN_A_PART + 1) as u32;
+        (0..count).map(move |index| Self::distrust_in(Part { index, count }, key, valid))
+    }
+
+    pub(crate) fn distrust_in(part: Part, key: [u8; 32], valid: &BTreeSet<[u8; 12]>) -> Self {
+        Self::Distrust { key, kept: valid.iter().copied().filter(|digest| part.covers(digest)).collect(), part }
+    }
+
     /// Whether both write the same register of a unit.
     pub fn rivals(&self, other: &Self) -> bool {
         matches!(self, Self::Move { .. } | Self::Address(_) | Self::Rate { .. } | Self::Replace { .. })

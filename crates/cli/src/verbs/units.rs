@@ -64,7 +64,7 @@ pub enum UnitVerb {
     },
     /// Give a unit a new relay, make its folder, and shut the old one out
     Replace {
-        /// Of what the old relay has signed, let only what this post knows of count
+        /// Of what its earlier relays have signed, let only what this post knows of count. The unit may be a retired one
         #[arg(long)]
         stolen: bool,
         #[command(flatten)]
@@ -169,7 +169,8 @@ pub(super) fn add_with_folder(
             "{unit:?} was {done} by this request, but this node is catching up, and can't tell yet whether it has been retired \
              since; nothing was changed. Try again shortly"
         );
-        let is_live = namesakes.iter().any(|unit| unit.code.is_none() || unit.code == spare.code(&added.key));
+        let is_live =
+            new.stolen || namesakes.iter().any(|unit| unit.code.is_none() || unit.code == spare.code(&added.key));
         ensure!(is_live, "{unit:?} was {done} by this request, but is no longer in the tree; nothing was changed");
         added
     } else {

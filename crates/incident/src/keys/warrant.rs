@@ -11,8 +11,6 @@ use super::{Authority, Credentials, EnrolledKey, PublicKeys};
 use crate::layout::{self, layouts};
 use crate::{Act, Amendment, DEPUTY_NAME, NodeId, Part, Topology, TreeChange, Version, signature_digest};
 
-/// About how many signatures one part of a revocation keeps. Its text then fits a request to the API.
-const KEPT_IN_A_PART: usize = 400;
 /// Any part shuts the relay out. This one speaks for next to no signatures, and so fits one packet.
 const SLIVER: Part = Part { index: 0, count: u32::MAX };
 
@@ -84,13 +82,8 @@ impl Authority {
         let old = self.post_credentials(post, serial);
         let all =
             BTreeSet::from_iter(valid.iter().flat_map(|deed| deed.signatures(&old)).map(|it| signature_digest(&it)));
-        let count = (all.len() / KEPT_IN_A_PART + 1) as u32;
-        let act = |part: Part| {
-            let kept = all.iter().copied().filter(|digest| part.covers(digest)).collect();
-            Act::Distrust { key: old.public_key(), kept, part }
-        };
-        let parts = (0..count).map(|index| Part { index, count }).chain([SLIVER]);
-        parts.map(|part| self.warrant(post, act(part), 0)).collect()
+        let acts = Act::distrust(old.public_key(), &all).chain([Act::distrust_in(SLIVER, old.public_key(), &all)]);
+        acts.map(|act| self.warrant(post, act, 0)).collect()
     }
 
     fn post_credentials(&self, post: NodeId, serial: u32) -> Credentials {

@@ -50,10 +50,13 @@ impl Topology {
     }
 
     /// Whether it is history: a node that has never heard of its units has the present tree without it.
+    /// A theft is never history, as such a node would let the thief in.
     pub fn is_spent(&self, change: &TreeChange) -> bool {
         match change.retirees() {
-            Some(retirees) => retirees.units.is_within(self.added_unit_ids()),
-            None => self.is_added(change.unit) && self.is_retired(change.unit),
+            Some(retirees) => {
+                retirees.units.is_within(self.added_unit_ids()) && !retirees.units.meets(&self.overlay.robbed)
+            }
+            None => self.is_added(change.unit) && self.is_retired(change.unit) && !self.was_robbed(change.unit),
         }
     }
 

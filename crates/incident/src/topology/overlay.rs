@@ -47,6 +47,8 @@ pub(super) struct Overlay {
     pub retired: IdSet,
     /// Those of them that may not know it yet.
     pub leaving: IdSet,
+    /// The units that have had a relay stolen.
+    pub robbed: IdSet,
     pub adds_deputy: bool,
 }
 
@@ -92,6 +94,7 @@ impl Overlay {
             overlay.retired.insert_all(&taken);
         }
         overlay.leaving = overlay.retired.minus(&told);
+        overlay.robbed = held.iter().filter(|it| it.change.tells_of_theft()).map(|it| it.change.unit.0).collect();
         let retired = overlay.retired.clone();
         // The deputy is no one's child.
         overlay.adds_deputy = held[of_unit(&held, deputy)].iter().any(|it| it.change.name().is_some());

@@ -41,7 +41,7 @@ impl Topology {
     fn may_serve(&self, relay: &TreeChange) -> bool {
         // The authority numbers a post's relays, so there the last is the only one.
         !self.is_post(relay.unit)
-            && relay.key().is_some_and(|key| self.kept_of(relay.unit, key).next().is_none())
+            && relay.key().is_some_and(|key| !self.is_distrusted(relay.unit, key))
             && self.replacements(relay.unit).all(|other| other.is_blind_to(relay) && !self.has_ousted(other, relay))
     }
 
@@ -78,6 +78,11 @@ impl Topology {
         })
     }
 
+    /// Whether a post has named this key as stolen.
+    pub fn is_distrusted(&self, unit: NodeId, key: &Key) -> bool {
+        self.kept_of(unit, key).next().is_some()
+    }
+
     fn is_kept(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
         let mut lists =
             self.kept_of(unit, key).filter(|(part, _)| part.covers(&signature_digest(signature))).peekable();
@@ -86,17 +91,14 @@ impl Topology {
 
     /// Whether a signature counts that this key of the unit has made.
     pub fn trusts(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
-        match self.kept_of(unit, key).next() {
-            Some(_) => self.is_kept(unit, key, signature),
-            None => !self.is_stolen(unit, key),
-        }
+        if self.is_distrusted(unit, key) { self.is_kept(unit, key, signature) } else { !self.is_stolen(unit, key) }
     }
 
     /// A post can't name a key that it has not seen. So when the relay that it made after a theft shuts out a rival, that rival
     /// counts as stolen too.
     pub fn is_stolen(&self, unit: NodeId, key: &Key) -> bool {
         let mut after_thefts = self.replacements(unit).filter(|change| change.tells_of_theft());
-        self.kept_of(unit, key).next().is_some()
+        self.is_distrusted(unit, key)
             || self.replacement_with(unit, key).is_some_and(|own| after_thefts.any(|it| self.has_ousted(it, own)))
     }
 
@@ -108,7 +110,7 @@ impl Topology {
     }
 
     pub fn is_revoked_post(&self, unit: NodeId, key: &Key) -> bool {
-        self.is_post(unit) && self.kept_of(unit, key).next().is_some()
+        self.is_post(unit) && self.is_distrusted(unit, key)
     }
 
     /// Whether every part has come of a list of so many parts.
@@ -117,7 +119,7 @@ impl Topology {
     }
 
     pub fn was_robbed(&self, unit: NodeId) -> bool {
-        self.changes_of(unit).any(|change| change.tells_of_theft())
+        self.overlay.robbed.contains(unit.0)
     }
 }
 

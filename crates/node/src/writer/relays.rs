@@ -5,16 +5,12 @@ use std::sync::Arc;
 
 use echelon_api::{ApiError, Doubt, ErrorCode, NewUnit, UnitAdded};
 use echelon_crdt::{CommandId, Entry, fingerprint};
-use echelon_incident::{Act, NodeId, Part, Topology, TreeChange, signature_digest};
+use echelon_incident::{Act, NodeId, Topology, TreeChange, signature_digest};
 
 use super::enrol::conflict;
 use super::units::read_address;
 use super::{Draft, Drafting};
 use crate::client::{Outcome, bad_request};
-use crate::wire::Item;
-
-/// The most signatures that one change can keep.
-const KEPT_MAX: usize = (Item::BYTES_MAX - 256) / 12;
 
 /// What a disk keeps of a reply in place of its key.
 pub(super) fn stand_in(change: &TreeChange) -> String {
@@ -27,7 +23,9 @@ impl Drafting<'_> {
         if !new.replace || new.parent.is_some() {
             return Err(bad_request("a new relay needs `replace`, and takes no `parent`"));
         }
-        let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
+        // A retired unit's key still opens links, and still counts for those who were under it.
+        let unit = if new.stolen { self.find_unit(name)? } else { self.find_serving_unit(name)? };
+        let tree = &self.incident.tree;
         if tree.is_post(unit) {
             let message = format!(
                 "{} is a command post, and only the holder of authority.key can replace one; use `echelon post replace`",
@@ -37,13 +35,7 @@ impl Drafting<'_> {
         }
         let address = new.address.as_deref().map(read_address).transpose()?.map(Act::Address);
         let rate = self.read_rate(new.kbps, name, tree.tier(unit), tree.named_parent(unit))?;
-        let kept = new.stolen.then(|| self.signed_by(unit)).transpose()?;
-        let present = self.incident.keys.unit(tree, unit).expect("a serving unit has a key").to_bytes();
-        let stolen = tree.rivals_of(unit, &present).filter_map(|rival| rival.key()).chain([&present]);
-        // What this post took from a thief before the news must not become valid by a second theft.
-        let is_doubted = |key: &_| tree.is_stolen(unit, key) || tree.suspects_of(self.me, unit).any(|it| it == key);
-        let kept_of = |key| kept.clone().map(|kept| if is_doubted(&key) { Vec::new() } else { kept });
-        let distrust = stolen.filter_map(|&key| Some(Act::Distrust { key, kept: kept_of(key)?, part: Part::WHOLE }));
+        let distrust = if new.stolen { self.distrust_relays_of(unit)? } else { Vec::new() };
         // A post that has lost its disk must not give out the stolen key again.
         let first = fingerprint(&(self.incarnation, self.now, tree.changes_of(unit).count()));
         // A reset names its sender by the first byte of its key. If a thief's were the same, its resets would end every session.
@@ -62,8 +54,18 @@ impl Drafting<'_> {
         self.replaced_by(&tree.with_changes(changes.clone()), changes.last().expect("the new key comes last"))
     }
 
+    /// Any relay that the unit has had may be the stolen one, such as one that was thought to be burnt.
+    fn distrust_relays_of(&self, unit: NodeId) -> Outcome<Vec<Act>> {
+        let (tree, known, none) = (&self.incident.tree, self.signed_by(unit)?, BTreeSet::new());
+        // What this post took from a thief before the news must not become valid by a second theft.
+        let is_doubted = |key: &_| tree.is_stolen(unit, key) || tree.suspects_of(self.me, unit).any(|it| it == key);
+        let keys = self.incident.keys.all_of(tree, unit).map(|key| key.to_bytes());
+        let unnamed = keys.filter(|key| !tree.is_distrusted(unit, key));
+        Ok(unnamed.flat_map(|key| Act::distrust(key, if is_doubted(&key) { &none } else { &known })).collect())
+    }
+
     /// The digests of all the unit's signatures that this post holds.
-    fn signed_by(&self, unit: NodeId) -> Outcome<Vec<[u8; 12]>> {
+    fn signed_by(&self, unit: NodeId) -> Outcome<BTreeSet<[u8; 12]>> {
         let claims = self.incident.tree.changes_of(unit).filter(|change| change.claimant().is_some());
         let mut all = BTreeSet::from_iter(claims.map(|claim| signature_digest(&claim.signature)));
         for (id, entry) in self.replica.commands() {
@@ -76,15 +78,7 @@ impl Drafting<'_> {
         all.extend(held.chain(self.saver.sweeps_by(unit)?).map(|sweep| signature_digest(&sweep.signature)));
         let clearings = self.saver.clearings_by(&self.replica.maydays, unit)?;
         all.extend(clearings.values().filter_map(|clearing| clearing.unit_signature()).map(signature_digest));
-        if all.len() > KEPT_MAX {
-            let message = format!(
-                "{} has signed {} things that still count, and the most is {KEPT_MAX}; leave out `stolen`, which still shuts the relay out",
-                self.name(unit),
-                all.len()
-            );
-            return Err(ApiError::new(ErrorCode::TooLarge, message));
-        }
-        Ok(all.into_iter().collect())
+        Ok(all)
     }
 
     /// No record says when a relay was stolen, so what the post knew of may be the thief's too.
