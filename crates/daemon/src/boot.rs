@@ -142,7 +142,14 @@ impl Boot {
             let lost = if salvage.is_whole() { "nothing" } else { "any row that the damage has touched" };
             (salvage, lost)
         });
-        let lesser = [(Keep::Vital, "telemetry"), (Keep::LastResort, "all but critical events and clearings")];
+        let lesser = [
+            (Keep::AllButTelemetry, "telemetry, and any row that the damage has touched"),
+            (
+                Keep::Vital,
+                "telemetry, any row that the damage has touched, and the record, which only the damaged store has",
+            ),
+            (Keep::LastResort, "all but critical events and clearings; only the damaged store has the record"),
+        ];
         for (keep, lost) in lesser {
             if let Err(error @ (BootError::Store(StoreError::Full) | BootError::Node(StartError::Damaged(_)))) = &copied
             {

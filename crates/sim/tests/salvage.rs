@@ -732,3 +732,51 @@ fn a_guess_with_every_event_beats_one_with_a_gap() {
     joined.join(&guess(Guess::OF_ORDER));
     assert_eq!(joined, guess(Guess::OF_ORDER));
 }
+
+fn messages_after(node: &mut impl Client, after: Option<String>) -> echelon_api::Messages {
+    let request = Request::Messages(echelon_api::CursorQuery { after, wait: None });
+    echelon_api::body_of!(Messages)(node.call(request).unwrap())
+}
+
+#[test]
+fn each_message_is_listed_once_and_a_reader_misses_none_and_is_told_of_repeats() {
+    for (seed, name) in (1..=9).zip([CREW, "ic", MATE].into_iter().cycle()) {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        let sent = Vec::from_iter((10..30).map(|number| number.to_string()));
+        for text in &sent {
+            let message = echelon_api::NewMessage { to: CREW.into(), text: text.clone() };
+            cluster.call(DEVICE, Request::Say { message, key: None }).unwrap();
+        }
+        cluster.run_for(MINUTE);
+        let cursor = messages_after(&mut cluster.at(name), None).next;
+        let image = salvaged(&mut cluster, name, seed);
+        let mut node = Guest::start(&cluster, name, cluster.id(name), image, 0).unwrap();
+        node.run_for(&mut cluster, MINUTE);
+
+        let mut listed = Vec::from_iter(messages_after(&mut node, None).messages.into_iter().map(|it| it.text));
+        listed.sort();
+        assert_eq!(listed, sent, "{name}, seed {seed}");
+        let resumed = messages_after(&mut node, Some(cursor));
+        assert_eq!(resumed.messages.len(), if resumed.rewound { sent.len() } else { 0 }, "{name}, seed {seed}");
+    }
+}
+
+#[test]
+fn a_mayday_that_is_retried_is_listed_once_though_the_row_of_its_token_was_lost() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let call = || Request::Emit { event: NewEvent::mayday("trapped".to_owned(), None), key: Some("once".to_owned()) };
+    cluster.call(DEVICE, call()).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.call(DEVICE, call()).unwrap();
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").criticals().len(), 1);
+    cluster.kill("ic");
+    let mut image = cluster.disk("ic");
+    image.retain(|key, _| key[0] != b'j');
+    let mut post = Guest::start(&cluster, "ic", cluster.id("ic"), mended(&cluster, "ic", image), 0).unwrap();
+    post.run_for(&mut cluster, MINUTE);
+    assert_eq!(post.criticals().len(), 1);
+}

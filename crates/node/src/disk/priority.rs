@@ -57,6 +57,11 @@ impl Write {
                 .is_some_and(|reply| matches!(reply, Reply::Emitted(_) | Reply::Cleared(_)) && !is_of_telemetry(&reply))
     }
 
+    /// Whether it is a row of the record, of which no other node has a copy.
+    pub fn is_of_record(&self) -> bool {
+        self.puts_in([Table::Record, Table::RecordIndex]) == Some(true)
+    }
+
     /// Whether it is the tally of one start of a device.
     pub fn is_track(&self) -> bool {
         self.puts_in([Table::Tracks]) == Some(true)

@@ -3,7 +3,10 @@
 //! A node allows for a disk that is old, but trusts its numbered tables to have no gaps, and its tracks to list just the
 //! critical events that it holds. All else that is missing comes back from its neighbours, as after any start.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod memos;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry::Vacant;
 use std::sync::Arc;
 
 use echelon_crdt::{
@@ -22,6 +25,7 @@ use super::schema::{
     CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, critical_key, decode, get, put,
 };
 use super::sound;
+use super::tokens::put_token;
 use crate::replica::is_sound_clearing;
 use crate::telemetry::badness;
 use crate::{Disk, DiskError, StartError, Write};
@@ -77,9 +81,7 @@ pub fn mend_salvaged(
     mending.keep(Table::Summaries, |_, (unit, _): (NodeId, Totals)| tree.is_unit(unit))?;
     mending.keep(Table::Maydays, |_, row| is_sound_mayday(incident, &row))?;
     mending.keep(Table::Clearings, |_, (id, clearing)| is_sound_clearing(incident, id, &clearing))?;
-    mending.keep(Table::Memos, |_, filed| super::memos::is_sound(tree, &filed))?;
-    mending.keep(Table::OpenMemos, |_, _: echelon_crdt::MemoId| true)?;
-    mending.keep(Table::MemoLog, |_, _: (crate::replica::LogPoint, echelon_crdt::MemoId)| true)?;
+    mending.number_memos()?;
     // A mayday whose own row is lost is found again among the critical events.
     mending.keep(Table::MaydaysAdopted, |_, (): ()| false)?;
     mending.writes.extend(mark_plain_events(disk, format)?);
@@ -138,9 +140,10 @@ impl Mending<'_> {
 
     /// Keeps the order of arrival where that is known. Returns the numbers that are held of each track.
     fn number_criticals(&mut self, me: NodeId) -> Result<BTreeMap<TrackId, IdSet>, DiskError> {
-        let (tree, mut unplaced, mut order) = (self.tree, BTreeSet::new(), Vec::new());
-        self.keep(Table::Criticals, |key, _: (Incarnation, Sample)| {
-            parse_critical_key(key).is_some_and(|id| tree.is_device(id.0.device) && unplaced.insert(id))
+        let (tree, mut unplaced, mut order) = (self.tree, BTreeMap::new(), Vec::new());
+        self.keep(Table::Criticals, |key, (_, event): (Incarnation, Sample)| {
+            parse_critical_key(key)
+                .is_some_and(|id| tree.is_device(id.0.device) && unplaced.insert(id, event.stamp().token).is_none())
         })?;
         // An open mayday's row has its event too. That of a caller elsewhere in the strike team is not this node's to hold.
         let (incident, mut restored, mut crews) = (self.incident, Vec::new(), BTreeMap::new());
@@ -153,20 +156,26 @@ impl Mending<'_> {
         let is_ours = |device| device == me || crew_of(device).is_some_and(|crew| tree.contains(me, crew));
         self.keep(Table::Maydays, |_, row: OpenRow| {
             let (id, _, call, _) = &row;
-            if is_sound_mayday(incident, &row) && is_ours(id.device()) && unplaced.insert((id.track, id.number)) {
+            if is_sound_mayday(incident, &row)
+                && is_ours(id.device())
+                && let Vacant(missing) = unplaced.entry((id.track, id.number))
+            {
+                missing.insert(call.event.stamp().token);
                 restored.push(put(critical_key(*id), &(Incarnation::default(), &call.event)));
             }
             true
         })?;
         self.writes.append(&mut restored);
         self.keep(Table::CriticalOrder, |_, id: (TrackId, u32)| {
-            order.extend(unplaced.take(&id));
+            order.extend(unplaced.remove_entry(&id));
             false
         })?;
+        self.keep(Table::Tokens, |_, (): ()| false)?;
         let mut held = BTreeMap::<TrackId, IdSet>::new();
-        for (track, number) in order.into_iter().chain(unplaced) {
+        for ((track, number), token) in order.into_iter().chain(unplaced) {
             held.entry(track).or_default().insert(number);
             self.writes.push(put(Table::CriticalOrder.nth(self.ledger.counts.criticals), &(track, number)));
+            self.writes.extend(put_token(track.event(number), token, self.ledger.counts.criticals));
             self.ledger.counts.criticals += 1;
         }
         Ok(held)

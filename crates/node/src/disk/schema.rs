@@ -283,7 +283,7 @@ impl Ledger {
         let place = self.counts.criticals;
         self.counts.criticals += 1;
         let rows = [put(critical_key(id), &(by, sample)), put(Table::CriticalOrder.nth(place), &id)];
-        rows.into_iter().chain(put_token(id, sample, place))
+        rows.into_iter().chain(put_token(id, sample.stamp().token, place))
     }
 }
 

@@ -14,13 +14,13 @@ fn prefix(device: NodeId, token: EventToken) -> Vec<u8> {
 }
 
 /// For an event that has this place in the order of arrival.
-pub(super) fn put_token(id: EventId, event: &Sample, place: u64) -> Option<Write> {
-    let key = [prefix(id.device(), event.stamp().token?), place.to_be_bytes().into()].concat();
+pub(super) fn put_token(id: EventId, token: Option<EventToken>, place: u64) -> Option<Write> {
+    let key = [prefix(id.device(), token?), place.to_be_bytes().into()].concat();
     Some(put(key, &id))
 }
 
 impl Saver {
-    /// In order of arrival. A salvage may have lost any of them, or the row that names it.
+    /// In order of arrival. A salvage may have lost any of them.
     pub fn tries(&self, device: NodeId, token: EventToken) -> Result<Vec<EventId>, DiskError> {
         let (first, mut named) = (prefix(device, token), Vec::new());
         self.disk.scan(&first, &[&first[..], &[u8::MAX]].concat(), &mut |_, bytes| {

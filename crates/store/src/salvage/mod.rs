@@ -21,7 +21,9 @@ const BATCH_ROWS: usize = 1_024;
 pub enum Keep {
     /// Only if that leaves half of the reserve.
     Everything,
-    /// All but telemetry, and the other rows that are not [`Write::is_vital`]. A device keeps its starts too.
+    /// The vital rows, and the record.
+    AllButTelemetry,
+    /// The rows that are [`Write::is_vital`]. A device keeps its starts too.
     Vital,
     /// Only the rows that are [`Write::is_last_resort`], and the order of a device's starts.
     LastResort,
@@ -54,8 +56,13 @@ impl Salvage {
             // A device's starts are few, and no one else may have the order of the last.
             let is_device = matches!(load, Load::Device);
             let is_vital = || row.is_vital() || (is_device && row.is_track());
-            let is_wanted =
-                keep == Keep::Everything || (keep == Keep::Vital && is_vital()) || (is_device && row.is_own_start());
+            let is_wanted = (is_device && row.is_own_start())
+                || match keep {
+                    Keep::Everything => true,
+                    Keep::AllButTelemetry => is_vital() || row.is_of_record(),
+                    Keep::Vital => is_vital(),
+                    Keep::LastResort => false,
+                };
             if row.is_last_resort() || (is_current && is_wanted) {
                 batch.push(row);
             }
