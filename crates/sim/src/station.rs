@@ -1,5 +1,7 @@
 //! One node with all that its machine gives it: a process that can be killed or paused, a socket, a disk and a clock.
 
+mod hosting;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -7,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use echelon_api::Request;
-use echelon_incident::{Authority, Credentials, Incident, NodeId, Role, Tier};
+use echelon_incident::{Authority, Credentials, Incident, NodeId, Role, Tier, Topology};
 use echelon_node::{Address, DiskError, Node, Output, RadioId, Write};
 use echelon_scenario::{CallId, Chart, Generator, Ids, Micros, Outcome, SECOND, SnapshotId, StartDisk, generator};
 use rand::Rng;
@@ -68,6 +70,8 @@ pub(crate) enum Event {
     /// As a kill, but the process lives on in a thief's hands.
     Steal,
     ForThief(Box<Event>),
+    /// For one node of its process: a hosted unit, or with `None` the host.
+    Within(Option<NodeId>, Box<Event>),
 }
 
 /// What a station's events give rise to.
@@ -98,6 +102,8 @@ struct Process {
     batch: Option<Vec<Write>>,
     /// While it is paused, what waits for it.
     backlog: Option<Backlog>,
+    /// The tree as it was when it was last searched for hosted units.
+    searched: Option<Topology>,
 }
 
 #[derive(Default)]
@@ -123,6 +129,10 @@ pub(crate) struct Station {
     rng: Generator,
     /// The relay that was last stolen from it, which has its address and its links.
     thief: Option<Box<Station>>,
+    /// The added units that run in its process. Each has its slot, and a store of its own.
+    hosted: BTreeMap<NodeId, Station>,
+    /// On one of those, which it is.
+    hosted_unit: Option<NodeId>,
 }
 
 /// What every station of a world is set up from.
@@ -159,6 +169,8 @@ impl Station {
             snapshots: BTreeMap::new(),
             batches: 0,
             thief: None,
+            hosted: BTreeMap::new(),
+            hosted_unit: None,
             rng: generator(seed, "station", slot.0.into()),
         }
     }
@@ -175,7 +187,9 @@ impl Station {
         if let (Event::Frame(role, bytes), Some(_)) = (&event, &self.thief) {
             self.pass_to_thief(now, Event::Frame(*role, bytes.clone()), provision, effects);
         }
+        let Some(event) = self.share_with_hosted(now, event, provision, effects) else { return };
         match (event, &mut self.process) {
+            (Event::Within(_, event), _) => self.handle(now, *event, provision, effects),
             (Event::Steal, _) => self.steal(now, provision, effects),
             (Event::ForThief(event), _) => self.pass_to_thief(now, *event, provision, effects),
             (Event::Start(disk), None) => self.start(now, disk, provision, effects),
@@ -246,6 +260,10 @@ impl Station {
         }
     }
 
+    fn credentials(&self, provision: &Provision) -> Credentials {
+        self.credentials.as_deref().cloned().unwrap_or_else(|| provision.first_credentials(self.slot))
+    }
+
     fn start(&mut self, now: Micros, disk: StartDisk, provision: &Provision, effects: &mut Effects) {
         match disk {
             StartDisk::Kept => {}
@@ -257,8 +275,7 @@ impl Station {
         let clock_at_start = self.rng.random_range(0..1 << bits);
         let is_upper = provision.chart.tier(self.slot) <= Tier::Division;
         let incident = if is_upper { &provision.upper_incident } else { &provision.incident };
-        let credentials = self.credentials.as_deref().cloned();
-        let credentials = credentials.unwrap_or_else(|| provision.first_credentials(self.slot));
+        let credentials = self.credentials(provision);
         let seed = self.rng.random();
         let open = || {
             let (incident, credentials) = (incident.clone(), credentials.clone());
@@ -280,6 +297,7 @@ impl Station {
             calls: BTreeSet::new(),
             batch: None,
             backlog: None,
+            searched: None,
         });
         self.drain(now, provision, effects);
     }
@@ -299,9 +317,11 @@ impl Station {
             effects.outcomes.push((now, id, Outcome::Unknown));
         }
         // The timer and the fsync that are on their way will come to this station.
-        (process.backlog, process.timer) = (None, now);
+        (process.backlog, process.timer, process.searched) = (None, now, None);
+        self.hosted.values_mut().for_each(|unit| unit.kill(now, effects));
         let (mut thief, copy) = (Self::new(self.slot, self.rng.random()), SharedDisk::new(self.disk.copy()));
         (thief.process, thief.disk) = (Some(process), std::mem::replace(&mut self.disk, copy));
+        thief.credentials = self.credentials.clone();
         self.thief = Some(Box::new(thief));
         for event in [Event::Timer, Event::Synced(0)] {
             self.pass_to_thief(now, event, provision, effects);
@@ -327,8 +347,10 @@ impl Station {
             assert!(outputs < OUTPUTS_MAX, "poll_output never ends; the last was {output:?}");
             match output {
                 Output::Send { peer, heard_at, bytes } => {
-                    let to = heard_at.map(node_at).or_else(|| provision.ids.slot(peer)).unwrap_or(peer);
-                    effects.sent.push(Packet { at: now, from: self.slot, to, dialled: heard_at.is_none(), bytes });
+                    let tree = process.node.tree();
+                    let to = heard_at.map(node_at).or_else(|| provision.ids.slot(tree.host_of(peer))).unwrap_or(peer);
+                    let packet = Packet { at: now, from: self.slot, to, dialled: heard_at.is_none(), bytes };
+                    effects.switch(tree, self.hosted_unit, peer, packet);
                 }
                 Output::Frame { role, bytes } => {
                     effects.frames.push(NetFrame { at: now, node: self.slot, role, bytes })
@@ -349,6 +371,7 @@ impl Station {
             process.check_at = now + CHECK_PERIOD;
             self.read_errors.suspend(|| process.node.check()).unwrap_or_else(|breach| panic!("{breach}"));
         }
+        self.start_hosted(now, provision, effects);
     }
 }
 
