@@ -77,7 +77,7 @@ impl Ruling {
         ensure!(!void.iter().any(|it| keep.contains(it)), "--keep and --void name the same deed; nothing was changed");
         let fate = |(place, deed): (usize, &Deed)| match last.map(|last| &deeds[last]) {
             _ if void.contains(&place) => Some(Fate::Void),
-            _ if keep.contains(&place) || last == Some(place) => Some(Fate::Keep),
+            _ if deed.harmless || keep.contains(&place) || last == Some(place) => Some(Fate::Keep),
             Some(last) if deed.is_surely_before(last) => Some(Fate::Keep),
             Some(last) if !last.is_surely_before(deed) => self.unsure,
             _ => Some(Fate::Void),

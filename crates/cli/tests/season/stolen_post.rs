@@ -85,3 +85,20 @@ fn the_authority_shuts_a_stolen_post_out_and_all_that_it_retired_or_revoked_come
     ground.assert_evacuates("T1", "a1 a2 a3");
     ground.until("status thief", |status| status["links"].as_array().unwrap().iter().all(|link| link["up"] == false));
 }
+
+/// Bug 2054.
+#[test]
+fn an_honest_dozer_stays_in_its_division_though_the_thief_put_the_first_radio_there() {
+    let mut ground = Ground::new(21_860);
+    ground.ok(&format!("unit add ic2 --deputy --address {}:21870", host()));
+    ground.start("ic2");
+    steal_ic(&mut ground);
+    ground.until("enrol spy --crew Alpha --node thief", |_| true);
+    ground.until("post deeds ic --back 0 --node ic2", |list| list["deeds"][2].is_object() && list["stale"] != true);
+    ground.ok("enrol dozer --crew Alpha --node ic2");
+    ground.start("dozer");
+    let void = ground.json("post revoke ic --back 0 --after none --node ic2");
+    assert_eq!(names(&void["deeds"], "what"), "enrolled spy");
+    let roll = ground.json("order evacuate Alpha Leave --node ic2");
+    ground.until(&format!("orders {} --node ic2", roll["id"].as_str().unwrap()), |roll| roll["applied"] == 4);
+}

@@ -41,6 +41,11 @@ impl Topology {
         self.parent(node).map(|parent| self.host_of(parent))
     }
 
+    /// Whether both run in one process, on one disk. Neither is then a second copy or a witness for the other.
+    pub fn share_a_machine(&self, one: NodeId, other: NodeId) -> bool {
+        self.host_of(one) == self.host_of(other)
+    }
+
     /// The node itself, and each unit above it as far as its host.
     pub fn up_to_host(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         std::iter::successors(Some(node), |&node| self.is_hosted(node).then(|| self.parent(node))?)

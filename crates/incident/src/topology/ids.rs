@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | as `init` numbers them | the founding units, their devices, and their crews' spare ids |
 //! | one | the deputy |
-//! | [`IDS_PER_TIER`] each | added divisions, strike teams and crews. Each post gives out its own half |
+//! | [`IDS_PER_TIER`] each | added divisions, strike teams and crews. Each post gives out its own half, but for hosted units |
 //! | 256 for each of those crews | its devices |
 //!
 //! So an id gives its node's tier and code, and a device's home crew. A record can be checked and passed on before the news
@@ -66,7 +66,19 @@ impl Topology {
         let half = IDS_PER_TIER / 2;
         let first = self.added_ids_of(tier).start + if self.is_top(post) { 0 } else { half };
         let mut ids = (0..half).map(|step| NodeId(first + (start as u32 % half + step) % half));
-        ids.find(|&id| self.changes_of(id).next().is_none() && !self.is_retired(id))
+        ids.find(|&id| self.is_unused(id))
+    }
+
+    /// The same for a hosted unit. It follows from the parent alone, so two posts that each add one add the same unit.
+    pub fn free_hosted_id(&self, parent: NodeId, tier: Tier) -> Option<NodeId> {
+        /// Odd, so that parents of one tier count from different places.
+        const SPREAD: u32 = 0x9e37_79b9;
+        let (first, start) = (self.added_ids_of(tier).start, (parent.0 + 1).wrapping_mul(SPREAD) % IDS_PER_TIER);
+        (0..IDS_PER_TIER).map(|step| NodeId(first + (start + step) % IDS_PER_TIER)).find(|&id| self.is_unused(id))
+    }
+
+    fn is_unused(&self, unit: NodeId) -> bool {
+        self.changes_of(unit).next().is_none() && !self.is_retired(unit)
     }
 
     /// How many units it began with. Their ids are those below this.

@@ -4,6 +4,7 @@ mod behind_cards;
 mod compose;
 mod deadlines;
 mod fill;
+mod introductions;
 mod nets;
 mod receive;
 mod records;

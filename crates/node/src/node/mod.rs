@@ -254,6 +254,7 @@ impl Node {
         self.replicator().review_outage();
         self.reroute();
         self.framer().summon_silent_units();
+        self.framer().introduce_silent_parent();
         self.saver().tick();
         self.writer().tick();
         self.presence().tick();

@@ -106,10 +106,13 @@ impl Interest {
         self.places().any(|place| tree.contains(unit, place)) || self.has_over(tree, unit)
     }
 
-    /// A roster is held throughout its division, and through one that it has left until that move is saved.
+    /// A roster is held throughout its division, and through one that it has left until that move is saved. That of
+    /// the wards is held by their witnesses too.
     pub fn wants_roster_of(&self, tree: &Topology, node: NodeId) -> bool {
         let is_ours = |node| tree.ancestor(node, Tier::Division).is_some_and(|division| self.touches(tree, division));
-        is_ours(node) || tree.unsaved_moves().any(|(moved, parent)| tree.contains(moved, node) && is_ours(parent))
+        is_ours(node)
+            || tree.ancestor(node, Tier::Crew).is_some_and(|crew| self.is_witness_for(tree, crew))
+            || tree.unsaved_moves().any(|(moved, parent)| tree.contains(moved, node) && is_ours(parent))
     }
 
     /// A card also goes to the device's home division, where its absence would mean "at home".

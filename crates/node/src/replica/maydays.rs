@@ -296,9 +296,9 @@ impl Replica {
 }
 
 impl Interest {
-    /// A device's maydays are held above it, throughout its strike team, and on the way to a radio that replaces it.
+    /// A device's maydays are held with its events, throughout its strike team, and on the way to a radio that replaces it.
     pub fn wants_maydays_of(&self, replica: &Replica, device: NodeId) -> bool {
-        self.serves(device)
+        self.keeps_events_of(replica, device)
             || self.holds_commands_of(replica.tree(), replica.crew_of(device))
             || self.serves(replica.amendments.current_radio(device))
     }

@@ -77,7 +77,9 @@ impl Interest {
     pub fn wants_memo(&self, replica: &Replica, memo: &Memo) -> bool {
         let tree = replica.tree();
         let reach = if self.is_device() { memo.to } else { tree.team_of(memo.to) };
-        self.holds_receipts_of(replica, memo) || (memo.is_for_devices(tree) && self.touches(tree, reach))
+        self.holds_receipts_of(replica, memo)
+            || self.is_witness_for(tree, replica.unit_of(memo.id.from))
+            || (memo.is_for_devices(tree) && self.touches(tree, reach))
     }
 
     /// Any other side keeps only its own devices' receipts.

@@ -21,6 +21,7 @@ mod start_order;
 mod summary;
 mod targets;
 mod tree;
+mod wards;
 mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};

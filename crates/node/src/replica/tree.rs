@@ -36,11 +36,13 @@ impl Interest {
         let own: IdSet = self.places().map(|place| tree.division_of(place).0).collect();
         let held = || own.iter().map(NodeId).flat_map(|division| tree.moving_out_of(division).chain([division]));
         let at_home = held().flat_map(|unit| [tree.listed_in(unit), tree.spares_in(unit)]);
+        let of_wards = if self.is_witness(tree) { tree.hosted_by(tree.top()) } else { Vec::new() };
+        let beside = [tree.child_set(tree.top()), of_wards.iter().map(|unit| unit.0).collect()];
         Surroundings {
             tree,
             side: self,
             chain: tree.with_all_ever_above(self.issuers(tree).iter().map(NodeId)),
-            divisions: IdSet::union(held().map(|unit| tree.units_in(unit)).chain([tree.child_set(tree.top())])),
+            divisions: IdSet::union(held().map(|unit| tree.units_in(unit)).chain(beside)),
             devices: IdSet::union(at_home.chain(self.served().cloned())),
             named: IdSet::default(),
         }

@@ -27,8 +27,7 @@ impl Interest {
     pub fn is_witness_of(&self, replica: &Replica, amendment: &Amendment) -> bool {
         let tree = replica.tree();
         let home = amendment.newcomer().and_then(|newcomer| tree.ancestor(newcomer.device, Tier::Division));
-        home.is_some_and(|division| tree.is_hosted(division))
-            && self.tops().iter().any(|&top| tree.tier(top) <= Tier::Division)
+        home.is_some_and(|division| tree.is_hosted(division)) && self.is_witness(tree)
     }
 
     /// The section in which that side compares an amendment, if it needs it. Other divisions' revocations change no

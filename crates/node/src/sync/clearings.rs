@@ -247,8 +247,8 @@ impl Replicating<'_> {
         self.saver.mark(self.now, Row::Mayday(id));
         self.release_mayday(id, Key::Clearing(id));
         // The ancestors that it has yet to reach still need the event.
-        self.each_onward(None, |_, _, way, exchange| {
-            let needs_event = way == Way::Up || exchange.interest.serves(id.device());
+        self.each_onward(None, |replica, _, way, exchange| {
+            let needs_event = way == Way::Up || exchange.interest.keeps_events_of(replica, id.device());
             let goes = exchange.outbox.withdraw_mayday(id) && needs_event;
             if goes {
                 exchange.outbox.owe_events(Class::Urgent, id.track, &IdSet::of(id.number));

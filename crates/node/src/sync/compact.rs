@@ -54,7 +54,7 @@ impl Replicating<'_> {
         let devices: BTreeSet<NodeId> = self.replica.tracks().keys().map(|id| id.device).collect();
         for device in devices {
             let mut tracks: Vec<TrackId> = self.replica.tracks_in_order(device).into_iter().map(|(id, _)| id).collect();
-            let is_foreign = may_drop && !self.route.interest.serves(device);
+            let is_foreign = may_drop && !self.route.interest.keeps_events_of(self.replica, device);
             let is_ours =
                 tracks.pop_if(|_| !is_foreign).is_none_or(|latest| device != self.me || latest == self.own_track);
             if is_ours && tracks.iter().all(|&id| self.is_at_rest(Row::Track(id), Key::Track(id))) {

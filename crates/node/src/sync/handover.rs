@@ -1,4 +1,4 @@
-//! Presses a revocation on every neighbour until one has saved it, for a client that waits to hear so.
+//! Presses a revocation on every neighbour until one on another machine has saved it, for a client that waits to hear so.
 //!
 //! A link acknowledges a record before any disk has it, so a neighbour that has acknowledged is then asked.
 
@@ -40,7 +40,8 @@ impl Replicating<'_> {
 
     /// Once it is worth waiting no longer, returns whether any neighbour has saved them.
     pub fn press(&mut self, Handover { records, until, ask_at, queued_after }: &mut Handover) -> Option<bool> {
-        let linked = self.peers.iter().filter(|(_, peer)| peer.exchange.is_some());
+        let is_elsewhere = |id| !self.incident.tree.share_a_machine(id, self.me);
+        let linked = self.peers.iter().filter(|&(&id, peer)| peer.exchange.is_some() && is_elsewhere(id));
         let linked: Vec<NodeId> = linked.map(|(&id, _)| id).collect();
         if queued_after.replace(self.counters.sessions_opened) != Some(self.counters.sessions_opened) {
             for &id in &linked {
@@ -73,7 +74,11 @@ impl Replicating<'_> {
     }
 
     pub(super) fn receive_saved(&mut self, id: AmendmentId, peer: NodeId) {
-        if self.incident.tree.is_unit(peer) && self.replica.amendments.records().contains_key(&id) {
+        let tree = &self.incident.tree;
+        if tree.is_unit(peer)
+            && !tree.share_a_machine(peer, self.me)
+            && self.replica.amendments.records().contains_key(&id)
+        {
             self.replica.amendments.saved_elsewhere.insert(id);
         }
     }

@@ -134,7 +134,7 @@ impl Replicating<'_> {
             .chain(location)
             .for_each(|seen| _ = self.replica.maydays.locate(self.now, id.device(), seen));
         background.maybe_cleared_by.into_iter().for_each(|issuer| self.note_old_notice(id, issuer));
-        if !self.is_from_above(Some(from)) || self.route.interest.serves(id.device()) {
+        if !self.is_from_above(Some(from)) || self.route.interest.keeps_events_of(self.replica, id.device()) {
             if has_spread {
                 self.keep_critical(id, event, Some(from));
             } else {

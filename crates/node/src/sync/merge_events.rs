@@ -205,7 +205,7 @@ impl Replicating<'_> {
         }
         self.spread(
             source,
-            |_, side| side.serves(id.device()),
+            |replica, side| side.keeps_events_of(replica, id.device()),
             |outbox| outbox.owe_events(class, id.track, &IdSet::of(id.number)),
         );
     }

@@ -143,7 +143,7 @@ impl Replicating<'_> {
         };
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let Some(exchange) = &mut peer.exchange else { return };
-        if peer.is_upstream || exchange.interest.serves(track.device) {
+        if peer.is_upstream || exchange.interest.keeps_events_of(self.replica, track.device) {
             // The rest are compared once the first gaps have closed.
             let told = theirs.runs().nth(Item::RUNS_MAX - 1).map_or(u32::MAX, |last| last.end);
             exchange.outbox.owe_history(track, &ours.intersection(&(0..told).into()).minus(theirs));

@@ -396,11 +396,13 @@ impl Listing<'_> {
         }
     }
 
-    /// For each device served, its latest track and the digest of its earlier ones; or with `is_holdings`, their critical events.
+    /// For each device served, its latest track and the digest of its earlier ones; or with `is_holdings`, their critical events,
+    /// and those of its wards.
     /// A new start moves the one into the other, maybe in the middle of a round, so they share a place and are never split.
     fn tracks(&mut self, is_holdings: bool) {
         let Self { replica, interest, .. } = *self;
-        for device in IdSet::union(interest.served()).iter().map(NodeId) {
+        let wards = is_holdings.then(|| interest.wards(replica));
+        for device in IdSet::union(interest.served().chain(&wards)).iter().map(NodeId) {
             let place = OWN_RECORDS + 1 + u64::from(device.0);
             if self.places.contains(&place) && replica.is_full_of_records(device) {
                 self.add(place, Key::Past(device, is_holdings), || Some(FULL));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use echelon_api::{Bans, Doubt};
+use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
 
 use super::View;
@@ -18,8 +19,11 @@ impl View<'_> {
         let bans = amendments.with_predecessors(self.me).flat_map(|node| amendments.bans_by(node));
         let certificates: BTreeSet<_> = bans.map(|(_, ban)| hex::encode(ban.fingerprint)).collect();
         let tree = &self.incident.tree;
-        let is_heard = |unit: NodeId| unit != self.me && self.progress.heard.has(unit);
-        let has_heard_any = tree.units_in(tree.top()).iter().map(NodeId).any(is_heard);
+        let units = IdSet::union([tree.units_in(tree.top()), tree.posts()]);
+        let elsewhere = || units.iter().map(NodeId).filter(|&unit| !tree.share_a_machine(unit, self.me));
+        // A post that serves every radio itself has no one to hear.
+        let has_heard_any =
+            elsewhere().any(|unit| self.progress.heard.has(unit)) || elsewhere().all(|unit| tree.is_retired(unit));
         let doubt = match self.unheard(self.me) {
             _ if !has_heard_any => Some(Doubt::new("bans_unchecked", UNCHECKED)),
             unheard if unheard.is_empty() => None,

@@ -90,7 +90,7 @@ impl View<'_> {
     fn deed(&self, signature: &Signature, what: String, made: Made, record: Deed) -> Row {
         let id = hex::encode(&signature_digest(signature)[..6]);
         let min_age_ms = self.age_ms(made.latest.map(|at| at.min(self.now))).unwrap_or(0);
-        Row { id, what, age_ms: self.age_ms(made.earliest), min_age_ms, moved: None, record: record.to_text() }
+        Row { id, what, age_ms: self.age_ms(made.earliest), min_age_ms, record: record.to_text(), ..Row::default() }
     }
 
     fn changes_under(&self, post: NodeId, key: &Key, nodes: &Range<u32>) -> impl Iterator<Item = Row> {
@@ -99,7 +99,13 @@ impl View<'_> {
         changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
             let at = Made::by_age(self.replica.tree_changed_at.get(&change.id()).copied());
             let moved = change.parents().nth(1).map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
-            Row { moved, ..self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone())) }
+            let filler = change.parents().next().map(Act::add_hosted);
+            let harmless = self.incident.tree.changes_of(change.unit).all(|each| Some(&each.act) == filler.as_ref());
+            Row {
+                moved,
+                harmless,
+                ..self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone()))
+            }
         })
     }
 

@@ -1,5 +1,6 @@
 //! A post adds the hosted units that a device or a unit needs, to work directly for a higher unit.
 
+use echelon_api::ApiError;
 use echelon_crdt::fingerprint;
 use echelon_incident::{Act, NodeId, Tier, Topology};
 
@@ -27,11 +28,14 @@ impl Drafting<'_> {
     ) -> Outcome<Berth> {
         let (tree, named) = (&self.incident.tree, self.incident.tree.place(named));
         let is_of_use = |&unit: &NodeId| tree.tier(unit) < tier || (tree.tier(unit) == tier && has_room(unit));
-        let nearest = tree.hosted_by(named).into_iter().filter(is_of_use).max_by_key(|&unit| tree.tier(unit));
-        let mut berth = Berth { unit: nearest.unwrap_or(named), named, missing: Vec::new() };
+        let lowest_in = |above| {
+            tree.hosted_by(above).into_iter().filter(is_of_use).max_by_key(|&unit| tree.tier(unit)).unwrap_or(above)
+        };
+        let mut berth = Berth { unit: lowest_in(named), named, missing: Vec::new() };
         while let Some(below) = tree.tier(berth.unit).below().filter(|&below| below <= tier) {
-            let unit = self.free_unit_id(below)?;
-            berth.missing.push((unit, std::mem::replace(&mut berth.unit, unit)));
+            let unit = tree.free_hosted_id(berth.unit, below).ok_or_else(|| out_of_ids(below))?;
+            // The other post's addition of a lower one may have overtaken that of this one.
+            berth.missing.push((unit, std::mem::replace(&mut berth.unit, lowest_in(unit))));
         }
         Ok(berth)
     }
@@ -57,6 +61,10 @@ impl Drafting<'_> {
     /// Each start counts from a place of its own, so an id that only others know to be taken is unlikely to be given again.
     pub(in crate::writer) fn free_unit_id(&self, tier: Tier) -> Outcome<NodeId> {
         let unit = self.incident.tree.free_unit_id(self.me, tier, fingerprint(&self.incarnation));
-        unit.ok_or_else(|| conflict(format!("this post has given out all its ids for a new {}", noun(tier))))
+        unit.ok_or_else(|| out_of_ids(tier))
     }
+}
+
+fn out_of_ids(tier: Tier) -> ApiError {
+    conflict(format!("this post has given out all its ids for a new {}", noun(tier)))
 }

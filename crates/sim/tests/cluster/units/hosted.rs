@@ -1,0 +1,108 @@
+//! A hosted unit is not a machine: it is no second disk and no witness, and its devices belong to its host.
+
+use echelon_api::*;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::maydays::{clear, critical, expect_open};
+use crate::support::*;
+
+/// Gives a device a new radio, which works directly for a unit and has a link to that unit's relay alone.
+fn employ(cluster: &mut Cluster, post: &str, device: &str, unit: &str) {
+    let key = key_from(cluster, post, enrolment(NewDevice { replace: true, ..newcomer(device, unit) }));
+    cluster.sever(|lower, upper| lower == device && upper != unit);
+    cluster.bring_in_range(device, unit);
+    cluster.start_new(device, &key);
+}
+
+fn with_a_dozer(shape: &str, unit: &str) -> Cluster {
+    let mut cluster = Cluster::ready(shape, 1);
+    employ(&mut cluster, "ic", DEVICE, unit);
+    cluster.expect_service(DEVICE);
+    cluster
+}
+
+/// Bug 2050.
+fn assert_outlasts_its_radio_and_the_disk_of_ic(cluster: &mut Cluster) {
+    let [open, over] = ["Rolled over", "Lost"].map(|text| cluster.at(DEVICE).emit(critical("mayday", text)));
+    let injury = cluster.at(DEVICE).emit_critical("Broken arm");
+    cluster.run_for(10 * SECOND);
+    clear(cluster, DEVICE, &over);
+    // Each node drops what it need not keep.
+    cluster.run_for(25 * MINUTE);
+    cluster.kill(DEVICE);
+    for node in [CREW, "d1", "d2", "ic"] {
+        cluster.restart(node, StartDisk::Empty);
+        cluster.run_for(MINUTE);
+    }
+    expect_open(cluster, &["ic"], &[&open]);
+    assert_eq!([open, over, injury].map(|id| cluster.at("ic").has_critical(&id)), [true; 3]);
+}
+
+#[test]
+fn the_events_of_a_radio_that_works_for_ic_have_a_second_disk() {
+    assert_outlasts_its_radio_and_the_disk_of_ic(&mut with_a_dozer("2x1x1x2", "ic"));
+}
+
+#[test]
+fn so_have_those_of_a_radio_that_was_reassigned_to_ic() {
+    let mut cluster = Cluster::ready("2x1x1x2", 1);
+    let order = cluster.at("ic").issue(reassignment(DEVICE, "ic"));
+    cluster.expect_delivery(DEVICE, &order);
+    cluster.sever(|lower, _| lower == DEVICE);
+    cluster.bring_in_range(DEVICE, "ic");
+    cluster.run_for(MINUTE);
+    assert_outlasts_its_radio_and_the_disk_of_ic(&mut cluster);
+}
+
+/// Bug 2051.
+#[test]
+fn a_revocation_that_only_the_posts_hosted_units_have_is_only_here() {
+    let mut cluster = with_a_dozer("1x1x1x3", "ic");
+    let is_only_here =
+        |cluster: &mut Cluster, radio| cluster.call("ic", revocation(radio)).map(body_of!(Revoked)).unwrap().only_here;
+    assert!(!is_only_here(&mut cluster, MATE));
+    cluster.cut("d1");
+    assert!(is_only_here(&mut cluster, "d1-s1-c1-u3"));
+}
+
+#[test]
+fn a_host_does_not_check_its_bans_against_its_own_disk() {
+    let mut cluster = with_a_dozer("1x1x1x2", "d1");
+    cluster.partition([&["d1"], &["ic", STRIKE]]);
+    cluster.restart("d1", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    let doubts = |cluster: &mut Cluster| cluster.call("d1", Request::Bans).map(body_of!(Bans)).unwrap().doubts;
+    assert_eq!(doubts(&mut cluster)[0].code, "bans_unchecked");
+    cluster.heal();
+    cluster.expect("it has checked them", |cluster| doubts(cluster).is_empty());
+}
+
+/// Bug 2023.
+#[test]
+fn a_division_that_is_cut_off_serves_its_first_single_resource_and_does_so_again_on_an_empty_disk() {
+    let mut cluster = Cluster::ready("2x1x1x2", 1);
+    cluster.cut("d1");
+    employ(&mut cluster, "ic", DEVICE, "d1");
+    let mayday = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+    for _ in 0..2 {
+        let order = cluster.at("d1").evacuate("d1");
+        cluster.expect_delivery(DEVICE, &order);
+        cluster.expect("d1 has the mayday", |cluster| cluster.at("d1").has_critical(&mayday));
+        cluster.restart("d1", StartDisk::Empty);
+    }
+}
+
+/// Bug 2030.
+#[test]
+fn single_resources_that_two_posts_enrol_while_apart_see_each_others_maydays() {
+    let mut cluster = Cluster::changing("1x1x1x3", true, &[], 1);
+    cluster.kill("d1");
+    cluster.partition([&["ic2"], &["ic"]]);
+    employ(&mut cluster, "ic", DEVICE, "d1");
+    employ(&mut cluster, "ic2", MATE, "d1");
+    cluster.heal();
+    cluster.start("d1", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    let mayday = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+    expect_open(&mut cluster, &["d1", MATE], &[&mayday]);
+}
