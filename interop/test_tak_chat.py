@@ -57,3 +57,14 @@ class ChatTest(GatewayCase):
         handset.expect("a-f-G-U-C")
         self.run_verb("duty", "off", "--node", MATE)
         eventually(lambda: "Off shift" in handset.expect("a-f-G-U-C").findtext("detail/remarks", ""))
+
+    def test_chat_waits_for_a_node_that_the_gateway_has_yet_to_hear(self) -> None:
+        self.start_all()
+        self.stop(DEVICE)
+        self.gateway()
+        lookout = self.handset()
+        detail = f'<__chat id="All Chat Rooms"/><link uid="{lookout.uid}"/><remarks>Spot fire</remarks>'
+        lookout.send(lookout.event("b-t-f", f"GeoChat.{lookout.uid}.All Chat Rooms.1", detail))
+        lookout.expect_chat("NOT SENT YET")
+        self.start(DEVICE)
+        lookout.expect_chat(f'DELIVERED to {CREW}: "Spot fire"')

@@ -14,7 +14,7 @@ class DeputyTest(IncidentTest):
         handset.send(handset.position(at=(0, 0)))
         return handset
 
-    def test_the_deputys_gateway_shows_a_mayday_and_its_end_while_ic_is_dead(self) -> None:
+    def test_the_deputys_gateway_shows_maydays_orders_and_messages_while_ic_is_dead(self) -> None:
         self.start_all()
         self.stop("ic")
         firefighter, commander = self.handset(DEVICE, 8087), self.handset("ic2", 8088)
@@ -23,5 +23,8 @@ class DeputyTest(IncidentTest):
         self.assertIn("Peña <7>", remarks(alert))
         self.run_verb("order", "evacuate", "ic", "North road", "--node", "ic2")
         firefighter.expect_chat("North road")
+        commander.expect_chat("North road")
+        self.run_verb("say", "ic", "Road is cut", "--node", DEVICE)
+        commander.expect_chat("Road is cut")
         self.run_verb("clear", self.read("maydays", "--node", "ic2")["maydays"][0]["id"], "--node", "ic2")
         commander.expect("b-a-o-can", lambda event: event.get("uid") == alert.get("uid"))

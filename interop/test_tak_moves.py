@@ -21,3 +21,24 @@ class MoveTest(GatewayCase):
         newcomer.send(newcomer.position())
         newcomer.expect_chat("DO NOT MOVE")
         self.assertNotIn("Join them", str(newcomer.chats()))
+
+
+class MovedUnitTest(GatewayCase):
+    shape = "2x1x1x1"
+
+    def test_a_unit_s_handsets_get_the_orders_of_the_chain_that_it_has_now(self) -> None:
+        self.start_all()
+        self.gateway("d1-s1")
+        leader = self.handset()
+        self.order("notice", "d1", "Hold the line", "--node", "d1")
+        leader.expect_chat("Hold the line")
+        self.run_verb("unit", "move", "d1-s1", "--under", "d2")
+        self.assertIn("not been cancelled", remarks(leader.expect_chat("NO LONGER FOR THIS UNIT")))
+        self.order("evacuate", "d2", "South road", "--node", "d2")
+        leader.expect_chat("South road")
+        newcomer = self.nameless("NEWCOMER")
+        newcomer.send(newcomer.position())
+        newcomer.expect_chat("South road")
+        self.assertNotIn("Hold the line", str(newcomer.chats()))
+        self.run_verb("unit", "move", "d1-s1", "--under", "d1")
+        leader.expect_chat("Hold the line")

@@ -42,10 +42,12 @@ class ServerTest(GatewayCase):
             marker = user.expect("a-f-G-U-C", lambda event: event.get("uid") == f"echelon-{DEVICE}")
             self.assertEqual(float(attributes(marker, "point")["lat"]), 39.5)
             user.expect("b-a-o-tbl")
+            self.run_verb("say", "ic", "The casualty is the sawyer", "--node", DEVICE, "--wait")
             order = self.order("evacuate", CREW, text)
             user.expect_chat(f"EVACUATE: {text}")
             self.run_verb("cancel", order)
             user.expect_chat("CANCELLED")
+            self.assertNotIn("casualty", str(user.chats()))
             self.stop("taky")
 
     def test_it_proves_itself_with_the_servers_own_package_and_checks_the_server(self) -> None:

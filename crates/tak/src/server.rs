@@ -51,6 +51,16 @@ pub struct Options {
 pub(crate) struct Role {
     pub name: String,
     pub is_device: bool,
+    /// The name by which orders and messages are addressed to it.
+    pub addressed_as: String,
+}
+
+impl From<&Status> for Role {
+    fn from(status: &Status) -> Self {
+        // Either post stands for the whole incident, which has the name of their tier.
+        let addressed_as = if status.tier == "ic" { &status.tier } else { &status.node }.clone();
+        Self { name: status.node.clone(), is_device: status.tier == "device", addressed_as }
+    }
 }
 
 pub(crate) struct Gateway {
@@ -200,7 +210,7 @@ impl Gateway {
     /// Who chats come from.
     pub fn contact(&self) -> Contact {
         let name = self.node_name();
-        Contact { uid: format!("Echelon-{}", fingerprint(&name)), callsign: format!("Echelon {name}") }
+        Contact { uid: format!("{}{}", handset::UID_PREFIX, fingerprint(&name)), callsign: format!("Echelon {name}") }
     }
 
     async fn follow_nodes(&self, mut attempt: Result<Status, CallError>, unit: Option<String>) -> Result<()> {
@@ -228,13 +238,14 @@ impl Gateway {
             attempt = first_status(&self.node, unit).await?;
         };
         handover::adopt(self);
-        publish(&self.role, Some(Role { name: status.node.clone(), is_device: status.tier == "device" }));
+        self.feeds.set_chain(&status);
+        publish(&self.role, Some(Role::from(&status)));
         let exchange = async {
             if let Some(certificates) = &self.certificates {
                 self.revocations.follow(&self.node, certificates).await;
             }
         };
-        tokio::join!(self.feeds.follow(self, &status, unit.clone()), exchange, self.uplink.accepted.follow(self));
+        tokio::join!(self.feeds.follow(self, unit.clone()), exchange, self.uplink.accepted.follow(self));
         Ok(())
     }
 

@@ -45,7 +45,7 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         ),
     ];
     let doubts: String = doubts.into_iter().flatten().flat_map(|doubt| ["\n", doubt]).collect();
-    let (is_missing, order) = (order.is_missing, &order.command);
+    let (is_missing, is_left, order) = (order.is_missing, order.is_left, &order.command);
     let Command { issuer, target, text, .. } = order;
     let number = number(order);
     let target = match order.area {
@@ -64,6 +64,12 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
             ended("CANCELLED") + " This moves no one back."
         }
         CommandState::Cancelled => ended("CANCELLED"),
+        CommandState::Expired if is_left => {
+            ended("NO LONGER FOR THIS UNIT")
+                + &format!(
+                    " The unit has been moved. That order has not been cancelled, so ask {issuer} if you are still on its ground."
+                )
+        }
         CommandState::Expired if is_missing => {
             ended("ENDED") + " The radio no longer holds it, and did not see how it ended."
         }

@@ -23,6 +23,9 @@ pub struct Order {
     pub arrived_in: Option<String>,
     /// Whether it counts as ended only because a node that would hold it lacks it.
     pub is_missing: bool,
+    /// Whether it is missing because the unit has been moved from under it.
+    #[serde(default)]
+    pub is_left: bool,
     /// Whether the node lacks it, and can't tell whether it has ended or was lost with a disk.
     #[serde(skip)]
     pub is_unheld: bool,
@@ -37,6 +40,7 @@ impl From<Command> for Order {
             overtaken_by: None,
             arrived_in: None,
             is_missing: false,
+            is_left: false,
             is_unheld: false,
         }
     }
@@ -49,6 +53,10 @@ impl Order {
 
     pub fn missing(command: Command) -> Self {
         Self { is_missing: true, ..Command { state: CommandState::Expired, ..command }.into() }
+    }
+
+    pub fn left(command: Command) -> Self {
+        Self { is_left: true, ..Self::missing(command) }
     }
 }
 

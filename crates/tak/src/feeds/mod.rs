@@ -59,15 +59,19 @@ pub struct Feeds {
 
 impl Feeds {
     /// `unit` narrows the markers.
-    pub async fn follow(&self, gateway: &Gateway, status: &Status, unit: Option<String>) {
+    pub async fn follow(&self, gateway: &Gateway, unit: Option<String>) {
         let node = &gateway.node;
         tokio::join!(
             follow_reach(gateway),
-            orders::follow(gateway, status),
+            orders::follow(gateway),
             maydays::follow(gateway),
             messages::follow(gateway),
             markers::follow(node, unit, &self.markers),
         );
+    }
+
+    pub fn set_chain(&self, status: &Status) {
+        publish(&self.chain, status.chain.iter().map(|above| above.unit.clone()).collect());
     }
 
     fn set_doubts(&self, doubter: Doubter, doubts: &[Doubt]) {
@@ -99,7 +103,7 @@ async fn follow_reach(gateway: &Gateway) {
         }
         if let Ok(status) = &status {
             gateway.feeds.set_doubts(Doubter::Status, &status.doubts);
-            publish(&gateway.feeds.chain, status.chain.iter().map(|above| above.unit.clone()).collect());
+            gateway.feeds.set_chain(status);
         }
         let was_lost = *out.borrow() == Some(Reach::NoNode);
         match status {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Book, Doubter, Order, or_pause, publish};
 use crate::node::{HOLD_S, Node, ask, code};
-use crate::server::Gateway;
+use crate::server::{Gateway, Role};
 use crate::sight::{self, Sight};
 
 /// A unit's revisions change with every reading, so they are not read more often than this.
@@ -20,9 +20,9 @@ const UNIT_PAUSE: Duration = Duration::from_millis(200);
 /// Longer than a device holds an order back for want of a proof. After that, only its disk keeps one out of the inbox.
 const ENTRY_WAIT_MAX: Duration = Duration::from_secs(45);
 
-pub async fn follow(gateway: &Gateway, status: &Status) {
+pub async fn follow(gateway: &Gateway) {
     lose_sight(gateway);
-    if status.tier == "device" { follow_inbox(gateway).await } else { follow_unit(gateway, status).await }
+    if gateway.is_device() { follow_inbox(gateway).await } else { follow_unit(gateway).await }
 }
 
 /// What was last read of a node says nothing of the orders since.
@@ -36,7 +36,8 @@ async fn or_lose_sight<T>(gateway: &Gateway, result: Result<T, CallError>) -> Op
 }
 
 fn binds(status: &Status, order: &Command) -> bool {
-    let is_ours = |target: &String| *target == status.node || status.chain.iter().any(|up| up.unit == *target);
+    let own = Role::from(status).addressed_as;
+    let is_ours = |target: &String| *target == own || status.chain.iter().any(|up| up.unit == *target);
     !order.spared
         && if order.target_names.is_empty() { is_ours(&order.target) } else { order.target_names.iter().any(is_ours) }
 }
@@ -72,6 +73,14 @@ impl<'a> States<'a> {
         }
     }
 
+    /// Whether a unit has been moved from under a standing order.
+    fn has_left(&self, status: &Status, order: &Command) -> bool {
+        order.state == CommandState::Standing
+            && !self.sight.is_stale
+            && !binds(status, order)
+            && self.listed.iter().all(|listed| listed.id != order.id)
+    }
+
     /// Ends those of the book's orders that have ended, and publishes it. No trouble with one holds up the others.
     async fn settle(&self, mut book: Book, gateway: &Gateway, status: &Status) -> Result<(), CallError> {
         let mut result = Ok(());
@@ -82,6 +91,9 @@ impl<'a> States<'a> {
             let would_hold = self.sight.rules_out_lost_orders() || arrived_in.as_ref() == Some(&self.sight.boot);
             book.set_unheld(&command.id, false);
             match self.look_up(&command.id).await {
+                Ok(Some(command)) if book.unit.is_some() && self.has_left(status, &command) => {
+                    book.take(Order::left(command))
+                }
                 Ok(Some(command)) => book.take(command.into()),
                 Ok(None) if would_hold => book.take(Order::missing(command)),
                 Ok(None) => book.set_unheld(&command.id, true),
@@ -105,7 +117,7 @@ impl<'a> States<'a> {
 }
 
 /// A unit has no inbox. Its people are bound by the orders to it and to the units above it.
-async fn follow_unit(gateway: &Gateway, status: &Status) {
+async fn follow_unit(gateway: &Gateway) {
     let (mut seen, mut after, mut boot) = (None, None, None);
     loop {
         sleep(UNIT_PAUSE).await;
@@ -115,9 +127,7 @@ async fn follow_unit(gateway: &Gateway, status: &Status) {
         let seen_before = seen.take();
         let Some(revisions) = or_lose_sight(gateway, revisions).await else { continue };
         let revision = Some((revisions.boot, revisions.commands, revisions.status));
-        if revision != seen_before
-            && or_lose_sight(gateway, read_unit(gateway, status, &mut boot).await).await.is_none()
-        {
+        if revision != seen_before && or_lose_sight(gateway, read_unit(gateway, &mut boot).await).await.is_none() {
             continue;
         }
         (seen, after) = (revision, Some(revisions.next));
@@ -125,10 +135,11 @@ async fn follow_unit(gateway: &Gateway, status: &Status) {
 }
 
 /// `boot` is the node's start at the last read.
-async fn read_unit(gateway: &Gateway, status: &Status, boot: &mut Option<String>) -> Result<(), CallError> {
+async fn read_unit(gateway: &Gateway, boot: &mut Option<String>) -> Result<(), CallError> {
     let mut book = gateway.feeds.orders.borrow().clone();
     // Once the orders are going out, a restart of the node holds up neither them nor the doubt that it casts on them.
     let states = States::read(&gateway.node, book.is_open.then_some(Stale::Ok)).await?;
+    let status = &ask!(gateway.node, Request::Status => Status)?;
     let arrived_in = boot.replace(states.sight.boot.clone()).filter(|boot| *boot == states.sight.boot);
     let bound = states.listed.iter().filter(|order| gateway.has_onlookers || binds(status, order));
     let (standing, ended): (Vec<_>, Vec<_>) = bound.partition(|order| order.state == CommandState::Standing);

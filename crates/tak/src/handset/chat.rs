@@ -15,14 +15,23 @@ const OLD_AFTER: Duration = Duration::from_secs(3_600);
 /// An app dates a chat by its arrival, so one that is older than this says so.
 const FRESH_FOR: Duration = Duration::from_secs(30);
 
+pub const UID_PREFIX: &str = "Echelon-";
+
 pub fn contact_of(unit: &str) -> Contact {
-    Contact { uid: format!("Echelon-{}", fingerprint(&format!("unit {unit}"))), callsign: unit.to_owned() }
+    Contact { uid: format!("{UID_PREFIX}{}", fingerprint(&format!("unit {unit}"))), callsign: unit.to_owned() }
 }
 
 /// The unit that a chat in this room is for. What is said to everyone is for the crew.
 pub fn unit_of_room(gateway: &Gateway, room: &str) -> Option<String> {
     let is_it = |unit: &&String| room == Contact::everyone().uid || room == contact_of(unit).uid;
     gateway.feeds.chain.borrow().iter().find(is_it).cloned()
+}
+
+/// Until the node has said which units are above it, a chat that may be for one is addressed to its room.
+pub fn addressee(gateway: &Gateway, room: &str) -> Option<String> {
+    let may_be_unit =
+        room == Contact::everyone().uid || (room.starts_with(UID_PREFIX) && room != gateway.contact().uid);
+    unit_of_room(gateway, room).or_else(|| (may_be_unit && gateway.role.borrow().is_none()).then(|| room.to_owned()))
 }
 
 pub fn contacts(gateway: &Gateway, handset: &Handset) -> Vec<String> {
@@ -58,9 +67,12 @@ impl Heard {
     /// They are direct chats, so they wait until the handset has named itself.
     pub fn news(&mut self, gateway: &Gateway, handset: &Handset) -> Vec<String> {
         let (talk, me, mut chats) = (gateway.feeds.talk.borrow(), gateway.node_name(), Vec::new());
-        let Some(holder) = handset.contact() else { return chats };
+        // People's messages stay inside the incident.
+        let Some(holder) = handset.contact().filter(|_| !gateway.has_onlookers) else { return chats };
+        let is_to_me =
+            |message: &Message| gateway.role.borrow().as_ref().is_some_and(|role| role.addressed_as == message.to);
         self.0.retain(|id, _| talk.messages.iter().any(|message| message.id == *id));
-        for message in talk.messages.iter().filter(|it| gateway.is_device() || it.to == me || it.received.is_none()) {
+        for message in talk.messages.iter().filter(|it| gateway.is_device() || is_to_me(it) || it.received.is_none()) {
             let (age, is_own) = (talk.age(message), message.from == me);
             let is_delivered = is_own && message.is_delivered();
             let text = if is_own { receipt(message, age) } else { Some(words(message, age)) };

@@ -329,7 +329,7 @@ impl<'a> Listener<'a> {
     }
 
     fn chat(&self, room: &str, text: &str, mark: Mark, now: Timestamp) {
-        let unit = super::chat::unit_of_room(self.gateway, room);
+        let unit = super::chat::addressee(self.gateway, room);
         let message = match unit.map(|to| Errand::Say(echelon_api::NewMessage { to, text: text.to_owned() })) {
             Some(message) if room == crate::cot::write::Contact::everyone().uid => return self.send(message),
             None if room != self.gateway.contact().uid => return self.handset.notes.say(words::NO_SUCH_ROOM),

@@ -78,6 +78,7 @@ impl Errand {
             Self::Raise(_) => "your emergency".into(),
             Self::Cancel(_) => "the cancelling of your emergency".into(),
             Self::SetDuty(duty) => format!("your going {}", words::shift(*duty)),
+            Self::Say(message) if message.to.starts_with(crate::handset::UID_PREFIX) => "your message".into(),
             Self::Say(message) => format!("your message to {}", message.to),
             Self::Answer(order, ..) => format!("your answer to order {}", words::number(order)),
             Self::Report(item, _) => reports::label(item),
@@ -411,7 +412,8 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
             Ok(())
         }
         Errand::Say(NewMessage { to, text }) => {
-            let (text, loss) = super::shortened(text.clone());
+            let unit = crate::handset::unit_of_room(gateway, to).filter(|_| gateway.is_device());
+            let (to, (text, loss)) = (unit.as_ref().unwrap_or(to), super::shortened(text.clone()));
             let (message, key) = (NewMessage { to: to.clone(), text }, Some(waiting.key.clone()));
             gateway.node.call(Request::Say { message, key }).await?;
             attempt.say(format!("Saved on the radio: your message to {to}.{loss}"));
