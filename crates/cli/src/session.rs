@@ -146,6 +146,11 @@ impl Session {
         self.run(takes_stale(&request), self.client.call_within(PATIENCE, request))
     }
 
+    /// For a caller that tells refusals apart.
+    pub fn try_call(&self, request: Request) -> Result<Reply, CallError> {
+        self.runtime.block_on(self.client.call_within(PATIENCE, request))
+    }
+
     pub fn status(&self) -> Result<Status> {
         call!(self, Request::Status => Status)
     }

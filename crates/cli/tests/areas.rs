@@ -63,3 +63,18 @@ fn the_nearest_medics_are_listed_from_where_a_caller_was() {
     assert!([NEIGHBOUR, "1112 m", "180°"].iter().all(|part| shown.contains(part)) && !shown.contains(MATE), "{shown}");
     incident.until(&format!("positions --node {DEVICE}"), |map| map["features"][1]["properties"]["device"] == MATE);
 }
+
+#[test]
+fn a_name_that_may_be_one_more_target_is_not_taken_for_an_orders_words() {
+    let mut incident = Incident::new();
+    incident.start("ic");
+    for rest in ["d1-s1-c2", "d1-s1-c2-u1, and D1-s1-c2-u2", "--and d1-s1-c2-u1 d1-s1-c2-u2 leave now"] {
+        incident.refused(&format!("order evacuate d1-s1-c1 {rest}"), "write --and");
+    }
+    let quoted = incident.command("order evacuate d1-s1-c1 d1-s1-c2").arg("Leave now").output().unwrap();
+    assert_eq!(quoted.status.code(), Some(1));
+    let texts = ["d1-s1-c2.", "follow d1-s1-c2", "d1-s1-c2 leads"];
+    texts.iter().for_each(|text| _ = incident.ok(&format!("order evacuate d1-s1-c1 {text}")));
+    let given = incident.json("orders --stale");
+    assert_eq!(Vec::from_iter(given["commands"].as_array().unwrap().iter().map(|order| &order["text"])), texts);
+}

@@ -1,6 +1,7 @@
 //! `order`, `cancel` and `orders`
 
 mod audience;
+mod stray_names;
 
 use std::process::ExitCode;
 use std::slice;
@@ -45,6 +46,7 @@ pub fn order(args: OrderArgs) -> Result<ExitCode> {
     let (kind, target, text) = (args.kind, args.target, args.text.text());
     let command = NewCommand { to: args.to, expires_s: args.expires, ..NewCommand::new(kind, &target, text) };
     let command = args.audience.narrow(command)?;
+    stray_names::refuse(&session, &command, &args.text.words)?;
     if args.audience.preview {
         let preview = call!(session, Request::Preview(command.clone()) => Preview)?;
         session.show(&preview, |preview| audience::show(preview, &command))?;

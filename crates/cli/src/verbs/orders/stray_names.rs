@@ -1,0 +1,40 @@
+//! An order's words need no quotes, so a target that lacks its `--and` would pass for them, and be left out.
+
+use anyhow::{Result, bail};
+use echelon_api::{CommandKind, ErrorCode, NewCommand, Request};
+use echelon_daemon::CallError;
+
+use crate::session::Session;
+
+/// No failure to find out holds up an order.
+fn is_name(session: &Session, word: &str) -> bool {
+    match session.try_call(Request::Preview(NewCommand::new(CommandKind::Notice, word, String::new()))) {
+        Ok(_) => true,
+        Err(CallError::Refused(refusal)) => matches!(refusal.code, ErrorCode::Forbidden | ErrorCode::Conflict),
+        Err(_) => false,
+    }
+}
+
+/// `words` are the arguments of which the command's text was made.
+pub fn refuse(session: &Session, command: &NewCommand, words: &[String]) -> Result<()> {
+    let is_name = |word: &&str| is_name(session, word);
+    let pieces = words.iter().flat_map(|word| word.split(',')).map(str::trim);
+    let pieces = Vec::from_iter(pieces.filter(|&piece| !piece.is_empty() && piece != "and"));
+    let Some(&first) = pieces.first() else { return Ok(()) };
+    let has_quotes = words.iter().any(|word| word.contains(' '));
+    let stray = if pieces.iter().all(is_name) {
+        Some(first)
+    } else if words.len() == 1 {
+        None
+    } else if has_quotes {
+        words.iter().map(String::as_str).find(is_name)
+    } else {
+        let after_list = (!command.targets.is_empty()).then_some(first);
+        after_list.into_iter().chain([command.text.as_str()]).find(is_name)
+    };
+    let Some(name) = stray else { return Ok(()) };
+    bail!(
+        "no order was given, as {name:?} is the name of a unit or a device. If the order is for it too, write --and {name:?}. \
+         If it is part of what the order says, put all the words in one pair of quotes, and end them with a full stop"
+    )
+}
