@@ -310,7 +310,7 @@ fn a_reserve_goes_to_rows_and_not_to_whatever_fills_the_disk() {
 }
 
 #[test]
-fn a_salvage_with_no_room_for_telemetry_keeps_the_orders() {
+fn a_salvage_with_no_room_for_telemetry_keeps_the_orders_and_the_record() {
     if !may_mount() {
         return;
     }
@@ -318,6 +318,8 @@ fn a_salvage_with_no_room_for_telemetry_keeps_the_orders() {
     mount_small_disk(&incident, "ic");
     incident.start("ic");
     incident.ok("order evacuate ic south");
+    let record = incident.ok("record");
+    assert!(record.contains("south"));
     incident.stop("ic", Signal::TERM);
     let data = incident.folder("ic").data();
     let (mut store, _) = Store::open(&data, Load::Unit).unwrap();
@@ -333,6 +335,7 @@ fn a_salvage_with_no_room_for_telemetry_keeps_the_orders() {
     incident.start("ic");
     assert!(data.join("damaged-1").exists());
     assert_eq!(count(&incident, "orders --stale", "commands"), 1);
+    assert!(incident.ok("record").starts_with(&record));
 }
 
 #[test]
