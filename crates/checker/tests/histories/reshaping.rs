@@ -390,3 +390,20 @@ fn a_retirement_may_take_a_device_with_its_former_crew_only_until_the_post_must_
     let verdicts = [is_wrong("d2-s1-c1", s(80)), is_wrong("d2-s1-c2", s(80)), is_wrong("d2-s1-c1", s(140))];
     assert_eq!(verdicts, [false, true, true]);
 }
+
+/// Bug 2110. Whether it is truly outside is judged apart.
+#[test]
+fn a_radio_of_a_unit_that_is_being_moved_may_be_outside_but_not_missing() {
+    let is_missed = |outside: &[&str]| {
+        let mut history = with_moved_team();
+        alter!(history, "d2", .., RollCall(roll) => {
+            let is_hidden = roll.pending.iter().any(|name| name == HIDDEN) && strike_off(roll, "new", HIDDEN);
+            let outside = if is_hidden { outside } else { &[] };
+            roll.outside = Some(outside.len() as u64);
+            roll.outside_names = Some(outside.iter().map(|&name| name.into()).collect());
+        });
+        let examples = history.report().promises[&Promise::TrueAcknowledgments].examples.join("\n");
+        ["did not await d1-s1-c1-u1", "as outside, with no word of it"].map(|words| examples.contains(words))
+    };
+    assert_eq!([is_missed(&[]), is_missed(&[HIDDEN])], [[true, false], [false, true]]);
+}

@@ -31,7 +31,8 @@ impl Replay<'_> {
     pub(super) fn judge_on_paper(&self, roll: &Roll, findings: &mut Findings) {
         for &(device, _) in self.on_paper.iter().filter(|(_, when)| when.covers(roll.read.sent, roll.read.at)) {
             let [applied, pending, _] = self.places(device);
-            findings.check(Promise::TrueAcknowledgments, applied + pending > 0, || {
+            let is_named = applied + pending > 0 || self.is_in(RollList::Outside, device);
+            findings.check(Promise::TrueAcknowledgments, is_named, || {
                 format!(
                     "{} did not await {}, whose unit had yet to save its move",
                     self.what(roll),
