@@ -57,6 +57,11 @@ fn judge_retirement(truth: &Truth, call: Call, unit: NodeId, listed: &[NodeId], 
         let is_in = |crew| inside(crew, Certainty::Maybe).touches(call.sent, call.done);
         truth.tree.is_device(node) && truth.placements.of(node).crews_within(since, call.done).any(is_in)
     };
+    // Or moved out.
+    let seemed_gone = |node, since| {
+        let is_in = |crew| inside(crew, Certainty::Surely).contains(call.sent.saturating_sub(1));
+        truth.tree.is_device(node) && !truth.placements.of(node).crews_within(since, call.done).all(is_in)
+    };
     for node in truth.tree.nodes() {
         let is_listed = listed.contains(&node);
         if !is_listed && inside(node, Certainty::Surely).first().is_none() {
@@ -69,7 +74,7 @@ fn judge_retirement(truth: &Truth, call: Call, unit: NodeId, listed: &[NodeId], 
         } else {
             let was_there = inside(node, Certainty::Surely).covers(since, call.sent.saturating_sub(1));
             let has_left = truth.tree.is_device(node) && truth.placements.of(node).has_moved(call.sent, call.done);
-            (!was_there || has_left, "left out", "which it knew to be there")
+            (!was_there || has_left || seemed_gone(node, since), "left out", "which it knew to be there")
         };
         findings.check(Promise::CountedOnce, is_right, || {
             let [post, unit, node] = [call.node, unit, node].map(|node| truth.name(node));

@@ -4,6 +4,7 @@ use echelon_api::{EntryType, Member, Released, RollCall};
 use echelon_checker::chart::{Addition, Groundwork, TreeChange};
 use echelon_checker::history::{Entry, Micros, Record, TreeOutcome};
 use echelon_checker::{Checker, Promise};
+use echelon_incident::Tree;
 
 use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, mayday_id, s, tree_call};
 use crate::{EVERY_NODE, History, alter};
@@ -406,4 +407,22 @@ fn a_radio_of_a_unit_that_is_being_moved_may_be_outside_but_not_missing() {
         ["did not await d1-s1-c1-u1", "as outside, with no word of it"].map(|words| examples.contains(words))
     };
     assert_eq!([is_missed(&[]), is_missed(&[HIDDEN])], [[true, false], [false, true]]);
+}
+
+/// Bug 2111. `MOVER` goes from `d2-s1-c1` to `d2-s2-c1` at 70 s, so it is in `d2` throughout.
+#[test]
+fn a_retirement_may_spare_a_device_with_its_former_crew_only_until_the_post_must_know_that_it_has_left() {
+    let is_wrong = |crew, at| {
+        let changes = [(at, moving(crew, "d1-s2")), (at + s(2), TreeChange::Retire { unit: "d2".into() })];
+        let mut history = History::new();
+        history.0.retain(|record| record.at_us < at);
+        history.add(changes.into_iter().flat_map(|(at, change)| tree_call(at, "ic", change, Vec::new())));
+        let tree = Tree::from_shape("2x2x2x2".parse().unwrap());
+        let names = tree.nodes().map(|node| tree.name(node));
+        *retired_list(&mut history) =
+            names.filter(|it| it.starts_with("d2") && !it.starts_with(crew) && it != MOVER).collect();
+        history.report().promises[&Promise::CountedOnce].examples.iter().any(|it| it.contains("left out d2-s1-c1-u2"))
+    };
+    let verdicts = [is_wrong("d2-s1-c1", s(80)), is_wrong("d2-s1-c2", s(80)), is_wrong("d2-s1-c1", s(140))];
+    assert_eq!(verdicts, [false, true, true]);
 }
