@@ -14,6 +14,7 @@ mod posts;
 pub mod register;
 mod seeming;
 mod stragglers;
+mod thieves;
 pub mod turns;
 
 use std::sync::Arc;
@@ -128,7 +129,8 @@ impl<'a> Truth<'a> {
     /// The latest moment of `from` that `to` can know of at `at`.
     pub fn news(&self, from: NodeId, to: NodeId, at: Micros) -> Micros {
         let carried = self.last_carried(from, to, at);
-        self.facts.faults.of(from).paused.around(carried).map_or(carried, |(paused, _)| paused)
+        let pause = self.facts.faults.of(from).paused.around(carried);
+        pause.map_or(carried, |(paused, _)| paused.max(self.last_impersonated(from, carried).unwrap_or(0)))
     }
 
     /// Whether `to`, at `at`, can know anything of `from` that dates from `since` or later.

@@ -2,7 +2,7 @@
 
 use echelon_api::{Clearing, EntryType, InboxEntry, NewCommand, Request};
 use echelon_checker::chart::TreeChange;
-use echelon_checker::history::{Disk, Micros, Outcome};
+use echelon_checker::history::{Disk, Entry, Micros, Outcome};
 use echelon_checker::{Checker, Promise};
 
 use crate::model::{CHECK, HIDDEN, Plot, WITNESS, entry, mayday_id, maydays, s, write};
@@ -144,4 +144,22 @@ fn a_node_on_an_empty_disk_may_undo_a_thiefs_clearing_once_and_only_until_it_mus
         history.report().promises[&Promise::Critical].examples.iter().any(|it| it.contains("after its clearing"))
     };
     assert_eq!([is_wrong(s(135), 1), is_wrong(s(135), 2), is_wrong(s(75), 1)], [false, true, true]);
+}
+
+/// Bug 2112.
+#[test]
+fn a_thief_speaks_for_a_paused_relay_only_until_it_is_known() {
+    let is_false = |at, stolen| {
+        let change = TreeChange::ReplaceRelay { unit: "d2".into(), stolen };
+        let mut history = History::of(Plot { changes: vec![(s(10), change)], ..Plot::default() });
+        history.note(s(15), Entry::Paused { node: "d2".into() });
+        history.note(at + s(1), Entry::Resumed { node: "d2".into() });
+        history.note(s(15), Entry::Paused { node: "ic".into() });
+        history.note(s(80), Entry::Resumed { node: "ic".into() });
+        history.note(s(270), Entry::Paused { node: "ic".into() });
+        history.read_again("d2-s1", at, |reply| matches!(reply, echelon_api::Reply::Summary(it) if it.unit == "d2"));
+        history.0.retain(|record| record.at_us == at || !matches!(record.entry, Entry::Read { .. }));
+        history.report().promises[&Promise::TrueAge].examples.iter().any(|it| it.contains("had no news of it"))
+    };
+    assert_eq!([is_false(s(60), true), is_false(s(60), false), is_false(s(280), true)], [false, true, true]);
 }
