@@ -238,6 +238,7 @@ fn is_witness(truth: &Truth, earlier: Read, start: Micros, (read, unseen): (Read
     if !is_neighbour
         || !has_stayed(node)
         || !has_stayed(witness)
+        || truth.last_deceived(node, witness, read.sent) == Some(read.sent)
         || !truth.facts.faults.of(witness).running().covers(earlier.sent, read.at)
     {
         return false;

@@ -163,3 +163,19 @@ fn a_thief_speaks_for_a_paused_relay_only_until_it_is_known() {
     };
     assert_eq!([is_false(s(60), true), is_false(s(60), false), is_false(s(280), true)], [false, true, true]);
 }
+
+/// Bug 2112.
+#[test]
+fn a_restarted_radio_may_catch_up_with_a_thief_only_until_it_must_know_of_the_theft() {
+    let is_wrong = |started: Micros, stolen| {
+        let change = TreeChange::ReplaceRelay { unit: "d2-s1-c1".into(), stolen };
+        let mut history = History::of(Plot { changes: vec![(s(160), change)], ..Plot::default() });
+        history.restart(WITNESS, started - s(1), started, Disk::Kept);
+        for (node, at) in [("d2-s1-c1", started), (WITNESS, started + s(2))] {
+            history.read_again(node, at, |reply| matches!(reply, echelon_api::Reply::Commands(_)));
+        }
+        alter!(history, WITNESS, started..started + s(3), Commands(list) => list.commands.pop());
+        history.report().promises[&Promise::CaughtUp].examples.iter().any(|it| it.contains("as current without"))
+    };
+    assert_eq!([is_wrong(s(170), true), is_wrong(s(170), false), is_wrong(s(230), true)], [false, true, true]);
+}
