@@ -154,6 +154,12 @@ pub enum Entry {
         node: String,
         beside: Option<String>,
     },
+    /// From now on the device's radio shares its channel with other nets, which these crews run or stand by for. Any of
+    /// them may serve it, but no promise rests on that.
+    Overhears {
+        node: String,
+        crews: Vec<String>,
+    },
     /// Packets from one node to another meet these conditions from now on, while that direction is up.
     Conditions {
         from: String,

@@ -1,6 +1,7 @@
 //! Which pairs of nodes have a link right now, and in what state.
 
 mod nets;
+mod overhearing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,6 +64,9 @@ pub struct LinkGraph {
     tunings: BTreeMap<RadioId, Tuning>,
     /// Those that have yet to be given out.
     retuned: Vec<(RadioId, Tuning)>,
+    /// By device: the crews of other nets that it can hear.
+    overheard: BTreeMap<NodeId, Vec<NodeId>>,
+    newly_overheard: Vec<(NodeId, Vec<NodeId>)>,
 }
 
 impl LinkGraph {
@@ -98,6 +102,8 @@ impl LinkGraph {
             shared_channels,
             tunings,
             retuned,
+            overheard: BTreeMap::new(),
+            newly_overheard: Vec::new(),
         }
     }
 
@@ -269,6 +275,7 @@ impl LinkGraph {
 
     fn changes_at(&mut self, lower: NodeId) -> Vec<LinkChange> {
         self.retune(lower);
+        self.listen(lower);
         let links: Vec<_> = self.uppers(lower).into_iter().map(|upper| (upper, self.state(lower, upper))).collect();
         let given = &mut self.given[lower.0 as usize];
         let gone = given.iter().filter(|(old, _)| links.iter().all(|(upper, _)| upper != old));

@@ -1,5 +1,7 @@
 //! What was done to nodes and links, over time.
 
+use std::collections::BTreeMap;
+
 use echelon_incident::NodeId;
 use rustc_hash::FxHashMap;
 
@@ -29,6 +31,8 @@ pub struct NodeFaults {
     pub starts: Vec<Micros>,
     /// When it was switched off for good.
     pub gone: Option<Micros>,
+    /// Each crew whose net has been on this device's channel beside its own, and when.
+    pub overheard: BTreeMap<NodeId, Spans>,
 }
 
 impl NodeFaults {
@@ -184,6 +188,18 @@ impl Faults {
         self.links.get(&(from, to)).map(|way| way.cut.clone().or(&way.useless)).unwrap_or_default()
     }
 
+    pub(super) fn overhear(&mut self, device: NodeId, at: Micros, crews: &[NodeId]) {
+        let overheard = &mut self.nodes[device.0 as usize].overheard;
+        overheard.values_mut().for_each(|when| when.switch(at, false));
+        crews.iter().for_each(|&crew| overheard.entry(crew).or_default().switch(at, true));
+    }
+
+    /// When nothing could pass, by a link or by a shared channel.
+    fn sealed(&self, from: NodeId, to: NodeId) -> Spans {
+        let shared = self.of(from).overheard.get(&to).or(self.of(to).overheard.get(&from));
+        shared.into_iter().fold(self.blocked(from, to), |blocked, shared| blocked.minus(shared))
+    }
+
     pub(super) fn steal(&mut self, unit: NodeId, at: Micros) {
         let stolen = &mut self.nodes[unit.0 as usize].stolen;
         *stolen = Spans::of(at, NEVER).or(stolen);
@@ -196,13 +212,13 @@ impl Faults {
 
     /// When neither node was dead and packets passed at least one way. A paused node's socket keeps what it is sent.
     pub fn any_way(&self, a: NodeId, b: NodeId) -> Spans {
-        self.blocked(a, b).and(&self.blocked(b, a)).or(&self.of(a).silent()).or(&self.of(b).silent()).complement()
+        self.sealed(a, b).and(&self.sealed(b, a)).or(&self.of(a).silent()).or(&self.of(b).silent()).complement()
     }
 
     /// When something that one node sent could get to another. A paused node's socket keeps what it is sent.
     pub fn one_way(&self, from: NodeId, to: NodeId) -> Spans {
         let paused = self.of(from).paused.clone().minus(&self.of(from).stolen);
-        self.blocked(from, to).or(&self.of(from).silent()).or(&paused).or(&self.of(to).silent()).complement()
+        self.sealed(from, to).or(&self.of(from).silent()).or(&paused).or(&self.of(to).silent()).complement()
     }
 
     /// When any link carried less than the usual one, so that what was due may have been late by chance.

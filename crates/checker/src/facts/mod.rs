@@ -195,6 +195,13 @@ impl Facts {
                 }
                 self.stays.set(node(name)?, at, beside);
             }
+            Entry::Overhears { node: name, crews } => {
+                let crews: Vec<_> = crews.iter().map(|crew| node(crew)).collect::<Result<_, _>>()?;
+                if !crews.iter().all(|&crew| self.setup.tree.is_crew(crew)) {
+                    return Err(HistoryError(format!("{name} can overhear only crews")));
+                }
+                self.faults.overhear(node(name)?, at, &crews);
+            }
             Entry::Conditions { from, to, link } => self.faults.set_conditions(node(from)?, node(to)?, at, *link),
             Entry::Usage(usage) => self.usage.push((node(&usage.node)?, usage.clone())),
         }

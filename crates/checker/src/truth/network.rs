@@ -244,6 +244,9 @@ impl<'a> Network<'a> {
                 crews.iter().for_each(|&crew| stand(crew, &Spans::of(*start, *end)));
             }
             self.facts.stays.of(device).iter().for_each(|(crew, when)| stand(*crew, when));
+            let faults = &self.facts.faults;
+            let overheard = faults.of(device).overheard.iter();
+            contacts.extend(overheard.map(|(&crew, when)| (crew, faults.any_way(device, crew).and(when))));
             contacts
         })
     }

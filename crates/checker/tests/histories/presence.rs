@@ -62,3 +62,19 @@ fn a_device_that_is_absent_at_the_check_is_only_late() {
     let report = history.violates(&[Converged, Exact]);
     assert!(!report.has_wrong() && report.promises[&Converged].examples[0].contains(HIDDEN), "{report}");
 }
+
+/// Bug 2113. `HIDDEN` is behind the ridge from 100 s.
+#[test]
+fn a_crew_on_a_shared_channel_may_carry_a_radios_answer_only_while_it_is_there() {
+    let is_wrong = |crew: &str, until| {
+        let mut history = History::new();
+        for (at, crews) in [(s(101), vec![crew.to_owned()]), (until, Vec::new())] {
+            history.note(at, echelon_checker::history::Entry::Overhears { node: crate::model::HIDDEN.into(), crews });
+        }
+        history.passes();
+        alter!(history, "ic", s(183)..s(184), Roster(roster) => roster.members[0].present = true);
+        history.report().has_wrong()
+    };
+    let verdicts = [is_wrong("d2-s1-c1", s(150)), is_wrong("d2-s1-c1", s(115)), is_wrong("d1-s1-c2", s(150))];
+    assert_eq!(verdicts, [false, true, true]);
+}

@@ -375,6 +375,10 @@ impl Conductor {
             }
         }
         self.actions.extend(self.graph.retunings().into_iter().map(|(radio, tuning)| Action::Tune { radio, tuning }));
+        for (device, crews) in self.graph.overhearings() {
+            let crews = crews.into_iter().map(|crew| self.name(crew)).collect();
+            self.record(at, Entry::Overhears { node: self.name(device), crews });
+        }
     }
 
     /// A history takes every link to be whole at first, which those that a net replaces are not.

@@ -60,12 +60,12 @@ impl LinkGraph {
     }
 
     /// The head of the net on which a node is a child. A device that stays keeps its radio on its old crew's.
-    fn net_of(&self, node: NodeId) -> Option<NodeId> {
+    pub(super) fn net_of(&self, node: NodeId) -> Option<NodeId> {
         let is_carried = |nets: &&Nets| nets.carries(self.whereabouts.tree().tier(node));
         self.nets.as_ref().filter(is_carried).and(self.stays_beside(node).or(self.whereabouts.parent(node)))
     }
 
-    fn standby_of(&self, head: NodeId) -> Option<NodeId> {
+    pub(super) fn standby_of(&self, head: NodeId) -> Option<NodeId> {
         self.whereabouts.tree().ring_next(head).filter(|_| self.neighbours)
     }
 
@@ -99,7 +99,7 @@ impl LinkGraph {
     }
 
     /// A head, and the others whose nets are on its channel. Steps that share a net share one channel.
-    fn sharers(&self, head: NodeId) -> Vec<NodeId> {
+    pub(super) fn sharers(&self, head: NodeId) -> Vec<NodeId> {
         let (mut heads, mut next) = (vec![head], 0);
         while let Some(&one) = heads.get(next) {
             let steps = self.faults[one.0 as usize].iter().filter_map(|(id, _)| self.shared_channels.get(id));
