@@ -148,7 +148,7 @@ impl Draft<'_> {
                 }
                 (TreeChange::ReplaceRelay { unit, stolen }, None)
             }
-            TreeVerb::Retire {} => {
+            TreeVerb::Retire { .. } => {
                 let nodes = Tier::ALL.iter().flat_map(|&tier| self.paper.below(node, tier));
                 let work = Groundwork::Gone { nodes: nodes.map(|node| self.paper.name(node)).collect() };
                 (TreeChange::Retire { unit }, Some(work))

@@ -26,7 +26,11 @@ pub enum TreeVerb {
         #[serde(default = "yes")]
         stolen: bool,
     },
-    Retire {},
+    Retire {
+        /// Whether the post retires it again, as gone, once its radios are off.
+        #[serde(default)]
+        gone: bool,
+    },
 }
 
 /// A unit's number of children, and theirs, down to devices. `5x10` is a strike team.
@@ -61,7 +65,7 @@ impl TreeVerb {
             Self::AddUnit { .. } => "add_unit",
             Self::MoveUnit { .. } => "move_unit",
             Self::ReplaceRelay { .. } => "replace_relay",
-            Self::Retire {} => "retire",
+            Self::Retire { .. } => "retire",
         }
     }
 }

@@ -55,6 +55,10 @@ pub enum TreeChange<Node = String> {
     Retire {
         unit: Node,
     },
+    /// It is retired again, as gone, after its radios have been switched off.
+    WriteOff {
+        unit: Node,
+    },
 }
 
 impl<Node> TreeChange<Node> {
@@ -62,7 +66,8 @@ impl<Node> TreeChange<Node> {
         let (Self::AddUnit { unit }
         | Self::MoveUnit { unit, .. }
         | Self::ReplaceRelay { unit, .. }
-        | Self::Retire { unit }) = self;
+        | Self::Retire { unit }
+        | Self::WriteOff { unit }) = self;
         unit
     }
 }
@@ -76,6 +81,7 @@ impl TreeChange {
             Self::MoveUnit { parent, .. } => TreeChange::MoveUnit { unit, parent: chart.new_parent(unit, parent)? },
             &Self::ReplaceRelay { stolen, .. } => TreeChange::ReplaceRelay { unit, stolen },
             Self::Retire { .. } => TreeChange::Retire { unit },
+            Self::WriteOff { .. } => TreeChange::WriteOff { unit },
         })
     }
 }

@@ -245,6 +245,7 @@ impl<'a> Judge<'a> {
                 TreeChange::MoveUnit { .. } => Recorded::UnitMoved,
                 TreeChange::ReplaceRelay { .. } => Recorded::RelayReplaced,
                 TreeChange::Retire { .. } => Recorded::UnitRetired,
+                TreeChange::WriteOff { .. } => continue,
             };
             let released = value.listed.iter().filter(|&&node| self.facts.setup.tree.is_device(node));
             all.extend(released.map(|&device| (*call, Recorded::Released, "", Some(device))));

@@ -3,9 +3,11 @@
 use echelon_incident::NodeId;
 
 use crate::chart::TreeChange;
+use crate::facts::units::UnitList;
 use crate::facts::{Call, Fate};
 use crate::findings::Findings;
 use crate::report::Promise;
+use crate::spans::NEVER;
 use crate::time::Secs;
 use crate::truth::Truth;
 use crate::truth::chains::Transfer;
@@ -16,10 +18,31 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         judge_parent(truth, unit, findings);
     }
     for write in truth.facts.tree.changes().filter(|write| write.call.fate == Fate::Saved) {
-        if let TreeChange::Retire { unit } = write.value.change {
-            judge_retirement(truth, write.call, unit, &write.value.listed, findings);
+        match write.value.change {
+            TreeChange::Retire { unit } => judge_retirement(truth, write.call, unit, &write.value.listed, findings),
+            TreeChange::WriteOff { unit } => judge_write_off(truth, write.call, unit, findings),
+            _ => {}
         }
     }
+}
+
+/// After the heal, a post may need to retire a unit afresh only if no disk that showed the retirement is left.
+fn judge_write_off(truth: &Truth, call: Call, unit: NodeId, findings: &mut Findings) {
+    let facts = truth.facts;
+    let lists_of = |node| facts.units.0.iter().filter(move |list| list.read.node == node && list.read.at <= call.sent);
+    let has_it = |list: &&UnitList| list.parents.contains_key(&unit);
+    if lists_of(call.node).next_back().filter(has_it).is_none_or(|list| list.stale || list.read.sent < facts.heal) {
+        return;
+    }
+    let has_kept_retirement = |&node: &NodeId| {
+        let shown = lists_of(node).skip_while(|list| !has_it(list)).find(|list| !has_it(list) && !list.stale);
+        shown.is_some_and(|list| facts.faults.of(node).lost_unsaved_at(list.read.at) == NEVER)
+    };
+    let witness = truth.tree.nodes().find(has_kept_retirement);
+    findings.check(Promise::CaughtUp, witness.is_none(), || {
+        let [post, unit, witness] = [call.node, unit, witness.unwrap_or_default()].map(|node| truth.name(node));
+        format!("{post} at {} had to retire {unit} afresh, though {witness} had the retirement", Secs(call.sent))
+    });
 }
 
 /// A move wins against one that its post had seen. Of two that conflict, either may. A retirement of the new parent that

@@ -11,7 +11,7 @@ use super::Truth;
 use super::chains::{Paper, Transfer};
 use super::network::Certainty;
 use super::orders::Order;
-use crate::facts::Call;
+use crate::facts::{Call, Fate};
 use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
 
@@ -137,6 +137,12 @@ impl Truth<'_> {
     /// one that was not retired.
     pub fn may_know_retired(&self, device: NodeId) -> Micros {
         self.retired_may_know.get(&device).copied().unwrap_or(NEVER)
+    }
+
+    /// Whether a post has said that a node has gone, on a disk that it has kept.
+    pub fn is_written_off(&self, node: NodeId) -> bool {
+        let is_kept = |call: Call| call.fate == Fate::Saved && self.facts.faults.of(call.node).keeps(call.done);
+        self.chains().write_off(node).is_some_and(is_kept)
     }
 
     pub(super) fn date_retirements(&self) -> FxHashMap<NodeId, Micros> {

@@ -36,6 +36,7 @@ pub struct Chains<'a> {
     additions: FxHashMap<NodeId, Call>,
     /// By each node that was listed.
     retirements: FxHashMap<NodeId, Call>,
+    write_offs: FxHashMap<NodeId, Call>,
 }
 
 fn transfer(facts: &Facts, call: Call, unit: NodeId, to: NodeId) -> Transfer {
@@ -50,7 +51,7 @@ fn transfer(facts: &Facts, call: Call, unit: NodeId, to: NodeId) -> Transfer {
 impl<'a> Chains<'a> {
     pub fn new(facts: &'a Facts) -> Self {
         let (tree, (transfers, timelines, additions, retirements)) = (&facts.setup.tree, Default::default());
-        let mut chains = Self { tree, transfers, timelines, additions, retirements };
+        let mut chains = Self { tree, transfers, timelines, additions, retirements, write_offs: FxHashMap::default() };
         for &Write { call, ref value } in facts.tree.changes() {
             match value.change {
                 TreeChange::AddUnit { unit } => drop(chains.additions.entry(unit).or_insert(call)),
@@ -60,6 +61,12 @@ impl<'a> Chains<'a> {
                 TreeChange::Retire { .. } => {
                     for &node in &value.listed {
                         chains.retirements.entry(node).or_insert(call);
+                    }
+                }
+                TreeChange::WriteOff { unit } => {
+                    let earlier = facts.tree.changes().filter(|it| it.value.change == TreeChange::Retire { unit });
+                    for &node in earlier.filter(|it| it.call.node == call.node).flat_map(|it| &it.value.listed) {
+                        chains.write_offs.entry(node).or_insert(call);
                     }
                 }
                 // To the checker, a new relay is a start on an empty disk.
@@ -83,6 +90,11 @@ impl<'a> Chains<'a> {
 
     pub fn retirement(&self, node: NodeId) -> Option<Call> {
         self.retirements.get(&node).copied()
+    }
+
+    /// The first call that may have said that a retired node has gone.
+    pub fn write_off(&self, node: NodeId) -> Option<Call> {
+        self.write_offs.get(&node).copied()
     }
 
     /// The call that may have added a node. One that is there from the start has none.

@@ -22,6 +22,7 @@ mod thefts;
 mod units;
 mod verdicts;
 mod whole_roll_calls;
+mod write_offs;
 
 use std::ops::{Range, RangeBounds};
 

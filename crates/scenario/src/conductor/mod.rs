@@ -98,6 +98,7 @@ enum Purpose {
     Transit,
     Straggler,
     Farewell(Farewell),
+    Departure(NodeId),
     Clear { desk: Desk, count: usize },
     Final,
 }
@@ -155,6 +156,10 @@ pub struct Conductor {
     /// The additions that posts have been asked for, and have yet to finish.
     arriving: BTreeSet<NodeId>,
     transits: BTreeMap<NodeId, Transit>,
+    /// Each post, with a unit that it is to retire as gone once that is so.
+    write_offs: BTreeSet<(NodeId, NodeId)>,
+    /// The retirements whose radios are off.
+    departures: Vec<Farewell>,
     finals: Finals,
     /// For the observers alone.
     rng: Generator,
@@ -224,6 +229,8 @@ impl Conductor {
             outages: BTreeMap::new(),
             arriving: BTreeSet::new(),
             transits: BTreeMap::new(),
+            write_offs: BTreeSet::new(),
+            departures: Vec::new(),
             finals: Finals::default(),
             rng: generator(seed, "observers", 0),
         };
@@ -273,6 +280,7 @@ impl Conductor {
                     Purpose::Transit => self.follow_transit(at, node, &outcome),
                     Purpose::Straggler => self.follow_straggler(at, node, &outcome),
                     Purpose::Farewell(farewell) => self.follow_farewell(at, farewell, &outcome),
+                    Purpose::Departure(unit) => self.follow_departure(at, node, unit, &outcome),
                     Purpose::Clear { desk, count } => self.clear_listed(at, desk, count, &outcome),
                     Purpose::Sample => true,
                 };

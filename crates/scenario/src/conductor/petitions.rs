@@ -45,7 +45,7 @@ impl Conductor {
             TreeChange::MoveUnit { unit, parent } => self.expect_move(unit, parent),
             // What the post knows now decides what stands.
             TreeChange::ReplaceRelay { stolen: true, .. } => self.look_at_all_commands(post),
-            TreeChange::ReplaceRelay { .. } | TreeChange::Retire { .. } => {}
+            TreeChange::ReplaceRelay { .. } | TreeChange::Retire { .. } | TreeChange::WriteOff { .. } => {}
         }
         let losses = self.contact(post).disks.losses;
         self.petition(Petition { id, post, change, nodes, has_begun: false, losses });
@@ -80,6 +80,7 @@ impl Conductor {
                 Request::AddUnit { unit: NewUnit { unit: name, replace: true, stolen, ..NewUnit::default() }, key }
             }
             TreeChange::Retire { .. } => Request::RetireUnit { name, retirement: Retirement::default(), key },
+            TreeChange::WriteOff { .. } => Request::RetireUnit { name, retirement: Retirement { gone: true }, key },
         }
     }
 
@@ -120,7 +121,7 @@ impl Conductor {
             }
             (_, Reply::UnitAdded(added)) => self.plan_chore(at, Chore::Arrive { node, key: added.key }),
             (_, Reply::Enrolled(enrolled)) => self.plan_chore(at, Chore::Arrive { node, key: enrolled.key }),
-            (_, Reply::UnitRetired(retired)) => {
+            (TreeChange::Retire { .. }, Reply::UnitRetired(retired)) => {
                 let names = [retired.units, retired.devices].concat();
                 let nodes = Vec::from_iter(names.iter().filter_map(|name| self.tree().find(name)));
                 nodes.iter().for_each(|&node| self.contact(node).is_retired = true);

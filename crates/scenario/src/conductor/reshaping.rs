@@ -15,6 +15,8 @@ const WATCH_EVERY: Micros = 250 * MILLISECOND;
 /// How long a moved unit keeps its old uplink, once it has a path by the new.
 const OLD_WAY_KEPT_FOR: Micros = 60 * SECOND;
 const RESCUE_TAKES: Micros = 30 * SECOND;
+/// From the heal until a post is asked whether it has got its retirements back.
+const DEPARTURES_CHECKED_AFTER: Micros = 55 * SECOND;
 const REHOUSE_EVERY: Micros = 5 * SECOND;
 
 /// A unit that a post has been asked to move. It is watched from then on, as a move by the other post may yet win.
@@ -28,7 +30,7 @@ pub(super) struct Transit {
     has_path_since: Option<Micros>,
 }
 
-/// A retirement whose radios are still on.
+/// A retirement that a post has made.
 pub(super) struct Farewell {
     pub(super) post: NodeId,
     /// How many disks the post had lost when it made it.
@@ -46,7 +48,8 @@ pub(super) enum Chore {
     Relink { unit: NodeId, parent: NodeId },
     SwapRelay { unit: NodeId, stolen: bool, key: String },
     Dismiss(Farewell),
-    SwitchOff(Vec<NodeId>),
+    SwitchOff(Farewell),
+    CheckDeparture { post: NodeId, unit: NodeId },
     Rehouse { device: NodeId, is_again: bool },
 }
 
@@ -78,7 +81,8 @@ impl Conductor {
             Chore::Relink { unit, parent } => self.relink(unit, parent),
             Chore::SwapRelay { unit, stolen, key } => self.swap_relay(unit, stolen, key),
             Chore::Dismiss(farewell) => self.dismiss(farewell),
-            Chore::SwitchOff(nodes) => self.switch_off(&nodes),
+            Chore::SwitchOff(farewell) => self.switch_off(farewell),
+            Chore::CheckDeparture { post, unit } => self.read(post, Request::Units, Purpose::Departure(unit)),
             Chore::Rehouse { device, is_again } => self.rehouse(due, device, is_again),
         }
     }
@@ -210,7 +214,7 @@ impl Conductor {
             rescues.into_iter().for_each(|change| self.change_tree(farewell.post, change));
             self.plan_chore(self.now + RESCUE_TAKES, Chore::Dismiss(farewell));
         } else if self.contact(farewell.post).disks.losses == farewell.losses {
-            self.switch_off(&farewell.nodes);
+            self.switch_off(farewell);
         } else {
             self.read(farewell.post, Request::Units, Purpose::Farewell(farewell));
         }
@@ -220,18 +224,40 @@ impl Conductor {
         let name = self.name(farewell.unit);
         match outcome {
             Outcome::Reply(Reply::Units(list)) if !list.stale && list.units.iter().all(|unit| unit.name != name) => {
-                self.plan_chore(at, Chore::SwitchOff(farewell.nodes));
+                self.plan_chore(at, Chore::SwitchOff(farewell));
             }
             _ => self.plan_chore(at + ASK_AGAIN_AFTER, Chore::Dismiss(farewell)),
         }
         false
     }
 
-    fn switch_off(&mut self, nodes: &[NodeId]) {
-        let nodes: Vec<_> = nodes.iter().copied().filter(|&node| self.tree().exists(node)).collect();
+    fn switch_off(&mut self, farewell: Farewell) {
+        let nodes: Vec<_> = farewell.nodes.iter().copied().filter(|&node| self.tree().exists(node)).collect();
         self.do_groundwork(Groundwork::Gone { nodes: nodes.iter().map(|&node| self.name(node)).collect() });
         self.settle(&nodes);
         self.tree().devices().for_each(|device| self.look_for_crew(device));
+        if self.write_offs.remove(&(farewell.post, farewell.unit)) {
+            self.change_tree(farewell.post, TreeChange::WriteOff { unit: self.name(farewell.unit) });
+        }
+        self.departures.push(farewell);
+    }
+
+    /// A post that was cut off may have lost the only copy of a retirement with its disk, after the unit had gone home.
+    pub(super) fn check_departures(&mut self) {
+        for Farewell { post, losses, unit, .. } in std::mem::take(&mut self.departures) {
+            if self.contact(post).disks.losses != losses {
+                self.plan_chore(self.now + DEPARTURES_CHECKED_AFTER, Chore::CheckDeparture { post, unit });
+            }
+        }
+    }
+
+    pub(super) fn follow_departure(&mut self, at: Micros, post: NodeId, unit: NodeId, outcome: &Outcome) -> bool {
+        let unit = self.name(unit);
+        if matches!(outcome, Outcome::Reply(Reply::Units(list)) if !list.stale && list.units.iter().any(|it| it.name == unit))
+        {
+            self.plan_chore(at, Chore::Change(post, TreeChange::WriteOff { unit }));
+        }
+        self.stage <= Stage::Quiet
     }
 
     /// The holder of a radio that is left in a crew that has gone joins the nearest that is still there.

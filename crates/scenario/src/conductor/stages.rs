@@ -114,6 +114,7 @@ impl Conductor {
         if let Some(recorder) = &mut self.recorder {
             recorder.record_lost_links_whole(self.now, &self.graph);
         }
+        self.check_departures();
         let fixed_end = self.script().fixed_quiet.map(|quiet| due + quiet);
         let soonest_end = self.now + self.script().quiet_min;
         self.enter(Stage::Quiet, Phase::Heal, fixed_end.or(Some(soonest_end)));

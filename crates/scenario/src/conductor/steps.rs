@@ -13,7 +13,9 @@ use super::disks::Snapshot;
 use super::writes::{Desk, Write};
 use super::{Conductor, Task};
 use crate::load::Wish;
-use crate::{ANY, BurstStep, CommandStep, Deed, DiskFate, Fault, Generator, Micros, Nodes, Step, generator, micros};
+use crate::{
+    ANY, BurstStep, CommandStep, Deed, DiskFate, Fault, Generator, Micros, Nodes, Step, TreeVerb, generator, micros,
+};
 
 pub(super) struct Script {
     pub(super) seed: u64,
@@ -142,7 +144,13 @@ impl Conductor {
             Deed::Tree(step) => {
                 let changes =
                     this.script().changes.remove(&(round.step, round.number)).expect("each round was planned");
-                changes.into_iter().for_each(|change| this.change_tree(find(this.tree(), &step.issuer), change));
+                let post = find(this.tree(), &step.issuer);
+                for change in changes {
+                    if step.verb == (TreeVerb::Retire { gone: true }) {
+                        this.write_offs.insert((post, find(this.tree(), change.unit())));
+                    }
+                    this.change_tree(post, change);
+                }
             }
             Deed::Replace(step) => nodes.for_each(|device| this.replace(due, device, step.revoked_for_s.map(micros))),
             Deed::Command(command) if command.together => this.command(due, command, &Vec::from_iter(nodes), rng),

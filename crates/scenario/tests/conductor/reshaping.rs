@@ -55,7 +55,7 @@ impl StandIns {
             }
             TreeChange::AddUnit { .. } | TreeChange::ReplaceRelay { .. } => Reply::UnitAdded(added),
             // A post that has heard of no device's move.
-            TreeChange::Retire { unit } => {
+            TreeChange::Retire { unit } | TreeChange::WriteOff { unit } => {
                 let (tree, mut retired) = (&self.tree, UnitRetired::default());
                 for node in Tier::ALL.iter().flat_map(|&tier| tree.below(unit, tier)) {
                     if tree.is_unit(node) { &mut retired.units } else { &mut retired.devices }.push(tree.name(node));

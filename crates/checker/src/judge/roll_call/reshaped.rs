@@ -50,6 +50,7 @@ impl Replay<'_> {
         };
         self.order.issue.command.kind != CommandKind::Evacuate
             || !roll.named
+            || truth.chains().write_off(device).is_some_and(|call| call.sent <= read.at)
             || self.is_in(RollList::Applied, device)
             || truth.may_have_word(retirement, device, truth.news(device, read.node, read.at))
     }
@@ -74,8 +75,8 @@ impl Replay<'_> {
         let (Some(call), Some(gone)) = (truth.chains().retirement(device), truth.facts.faults.of(device).gone) else {
             return;
         };
-        let was_told =
-            [call.node, self.order.issuer].iter().all(|&unit| truth.heard_by(device, unit, call.done) <= gone);
+        let was_told = truth.is_written_off(device)
+            || [call.node, self.order.issuer].iter().all(|&unit| truth.heard_by(device, unit, call.done) <= gone);
         // One that had moved out before has left, like any other.
         let was_target = truth.surely_bound(self.order, device).contains(call.sent.saturating_sub(1));
         // One that has joined a crew which serves is still on the ground.

@@ -95,6 +95,7 @@ impl Model {
                     retired = nodes.into_iter().map(|node| self.tree.name(node)).collect();
                     self.work(at + SAVING + RETIRED_RUN_FOR, Groundwork::Gone { nodes: retired.clone() });
                 }
+                TreeChange::WriteOff { .. } => {}
                 TreeChange::ReplaceRelay { .. } => {
                     self.note(at + 2 * SAVING, Entry::Killed { node: name.clone() });
                     self.note(at + s(1), Entry::Started { node: name, disk: Disk::NewRadio });

@@ -1,4 +1,4 @@
-//! Open bugs of a tree that changes. Each test is expected to fail, and plays the scenario that found its bug.
+//! Bugs of a tree that changes. Each test plays the scenario that found its bug, and is expected to fail while that is open.
 
 use echelon_scenario::{Promise, Scenario};
 use echelon_sim::{Options, run};
@@ -31,8 +31,7 @@ fn open_the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1583")]
-fn open_the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone() {
+fn the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone() {
     assert_kept(
         "1583",
         Promise::Converged,
