@@ -7,6 +7,7 @@
 //!
 //! Record [`Entry::Call`] before a write is sent, and [`Entry::Return`] when it ends. Don't retry a write. Give
 //! commands distinct texts where their length allows: one whose outcome is unknown is recognised by its text.
+//! No two messages of one sender may have the same text.
 //! Enrolments and revocations may name only the devices of the header's shape, and each of those must have a running
 //! radio again by the heal.
 //!
@@ -34,6 +35,8 @@
 //! | from a start until its status names no one as unheard | the node | status, commands and maydays, often; then the roster |
 //! | from a call that moves a unit until it has saved that | the unit | status, often |
 //! | if the tree changes, every 5 s and after `Check` | the nodes that are read then | units |
+//! | from each message until all have it, or `Check` | its sender | that message, often. When its receipt changes for the better, all messages on those who should then have it |
+//! | if there are messages, with each list of commands | the same node | all messages |
 //! | after a move, and after a `reassign` enters the inbox | the device | status |
 //! | every 500 ms, for 30 s after a cut ends | the post in charge | positions and roster of the unit that was cut off |
 //! | if the telemetry cap may be reached | each division | a standing poll on telemetry, so that whole events are counted before they are folded |

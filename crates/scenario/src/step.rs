@@ -58,6 +58,7 @@ pub enum Deed {
     Move(MoveStep),
     Burst(BurstStep),
     Duty(echelon_api::Duty),
+    Say(SayStep),
     Clear(ClearStep),
     Replace(ReplaceStep),
     Tree(TreeStep),
@@ -200,6 +201,13 @@ pub struct ClearStep {
     pub count: usize,
 }
 
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SayStep {
+    /// Each node sends a message to the unit of this tier that it is in.
+    pub to: Tier,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PartitionStep {
@@ -270,6 +278,7 @@ impl Step {
             "move" => Deed::Move(parse(keys)?),
             "burst" => Deed::Burst(parse(keys)?),
             "duty" => Deed::Duty(parse(keys)?),
+            "say" => Deed::Say(parse(keys)?),
             "clear" => Deed::Clear(parse(keys)?),
             "replace" => Deed::Replace(parse(keys)?),
             "add_unit" | "move_unit" | "replace_relay" | "retire" => Deed::Tree(TreeStep::from_keys(verb, keys)?),
@@ -281,7 +290,7 @@ impl Step {
             _ => {
                 return Err(format!(
                     "do = {verb:?} is unknown; give cut, cut_uplink, partition, link, share_channel, busy, stay, kill, pause, clock, \
-                     disk_full, disk_unreadable, command, move, burst, duty, clear, replace, add_unit, move_unit, replace_relay or retire"
+                     disk_full, disk_unreadable, command, move, burst, duty, say, clear, replace, add_unit, move_unit, replace_relay or retire"
                 ));
             }
         };
@@ -329,8 +338,12 @@ impl Step {
             Deed::Command(command) => command.validate(names),
             Deed::Move(MoveStep { to }) => only_devices(&tiers, "move").and_then(|()| validate_crew(names, to)),
             Deed::Burst(burst) => burst.validate(),
-            // Making the plan has tried each change.
             Deed::Duty(_) => only_devices(&tiers, "go on or off shift"),
+            Deed::Say(SayStep { to }) => match tiers.iter().find(|&tier| tier <= to) {
+                Some(tier) => Err(format!("nodes has one of tier {}, so `to` must be a higher tier", tier.name())),
+                None => Ok(()),
+            },
+            // Making the plan has tried each change.
             Deed::Clear(_) | Deed::Tree(_) => Ok(()),
             Deed::Replace(ReplaceStep { revoked_for_s }) => {
                 revoked_for_s.iter().try_for_each(|&for_s| within("revoked_for_s", for_s, SECONDS))?;

@@ -29,6 +29,9 @@ pub struct Args {
     /// Give every seed's orders to lists and areas
     #[arg(long, conflicts_with = "RunArgs")]
     pub audiences: bool,
+    /// Add messages, shifts and retirements as gone to every seed
+    #[arg(long, conflicts_with = "RunArgs")]
+    pub extras: bool,
     /// Let every seed draw these, and no other change to the incident [default: every third seed draws all of them]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
@@ -57,6 +60,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
         None => swarm::scenario_text(seed),
     };
     let draw = |seed| if args.audiences { swarm::with_audiences(seed, &draw(seed)) } else { draw(seed) };
+    let draw = |seed| if args.extras { swarm::with_extras(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.nets { swarm::on_nets(seed, &draw(seed)) } else { draw(seed) };
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => {

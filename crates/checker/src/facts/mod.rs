@@ -6,6 +6,7 @@ pub mod events;
 pub mod faults;
 pub mod inbox;
 pub mod maydays;
+pub mod messages;
 pub mod pictures;
 pub mod record;
 pub mod shown;
@@ -92,6 +93,7 @@ pub struct Facts {
     pub codes: codes::Codes,
     pub commands: commands::Commands,
     pub maydays: maydays::Maydays,
+    pub messages: messages::Messages,
     pub pictures: pictures::Pictures,
     pub records: record::Records,
     /// These three are by node.
@@ -127,6 +129,7 @@ impl Facts {
             codes: codes::Codes::default(),
             commands: commands::Commands::default(),
             maydays: maydays::Maydays::default(),
+            messages: messages::Messages::default(),
             pictures: pictures::Pictures::default(),
             records: record::Records::default(),
             inboxes: vec![inbox::Inbox::default(); nodes],
@@ -263,6 +266,8 @@ impl Facts {
                 let unit = self.unit(read, query.unit.as_ref())?;
                 self.maydays.list(setup, &self.events, (read, unit), list, findings);
             }
+            (Request::Messages(query), Reply::Messages(page)) => self.messages.page(read, query, page),
+            (Request::Message { .. }, Reply::Message(message)) => self.messages.one(read, message),
             (Request::Units, Reply::Units(list)) => self.units.note(setup, read, list, findings),
             (Request::Record(query), Reply::Record(page)) => self.records.page(setup, read, query, page)?,
             (Request::Revisions(_), _) => {}

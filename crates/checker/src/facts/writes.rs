@@ -65,6 +65,7 @@ enum Kind {
     Issue,
     Cancel,
     Answer,
+    Message,
     Change,
 }
 
@@ -95,6 +96,9 @@ impl Facts {
             }
             Request::SetCapabilities(set) => {
                 Some((Kind::Capabilities, append(&mut self.capabilities[index], call, self.pictures.intern(set))))
+            }
+            Request::Say { message, .. } => {
+                Some((Kind::Message, append(&mut self.messages.said, call, message.clone())))
             }
             Request::SetDuty(duty) => Some((Kind::Duty, append(&mut self.off_shift[index], call, !duty.on))),
             Request::Issue { command, .. } => Issue::new(&self.setup, node, command.clone(), due).map(|issue| {
@@ -162,7 +166,7 @@ impl Facts {
         }
         if let Some(clearing) = pending.clearing {
             self.maydays.clearings[clearing].call = call;
-        } else if matches!(kind, Kind::Event | Kind::Issue) {
+        } else if matches!(kind, Kind::Event | Kind::Issue | Kind::Message) {
             // Only a post knows without a roster that a device is its own.
             let is_to_device = || {
                 let Issue { target, list, .. } = &self.commands.issues[slot].value;
@@ -207,13 +211,14 @@ impl Facts {
             (Kind::Move, _) => self.moves[node][slot].call = call,
             (Kind::Capabilities, _) => self.capabilities[node][slot].call = call,
             (Kind::Duty, _) => self.off_shift[node][slot].call = call,
+            (Kind::Message, _) => self.messages.said[slot].call = call,
             (Kind::Cancel, _) => self.commands.cancels[slot].call = call,
             (Kind::Answer, _) => self.commands.answers[slot].call = call,
         }
         Ok(())
     }
 
-    /// For events and commands, which always need the disk, and never wait for a node to catch up.
+    /// For events, commands and messages, which always need the disk, and never wait for a node to catch up.
     fn judge_outcome(&self, call: Call, outcome: &Outcome, findings: &mut Findings) {
         let write = || format!("a write sent to {} at {}", self.setup.tree.name(call.node), Secs(call.sent));
         match outcome {

@@ -7,6 +7,7 @@ mod currency;
 mod delivery;
 mod inbox;
 mod maydays;
+mod messages;
 mod moves;
 mod names;
 mod positions;
@@ -69,6 +70,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     report.repeats = inbox::judge(truth, findings);
     delivery::judge(truth, &confirmations, findings, report);
     command_lists::judge(truth, findings);
+    messages::judge(truth, findings);
     moves::judge(truth, findings);
     names::judge(truth, findings);
     tree::judge(truth, findings);

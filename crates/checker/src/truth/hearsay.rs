@@ -34,6 +34,21 @@ impl Truth<'_> {
         steady.iter().filter(|(start, end)| end - start >= GRACE).last().map_or(0, |(_, end)| end - GRACE)
     }
 
+    /// When a device was surely in a crew that had heard it join.
+    pub fn known_to_its_crew(&self, device: NodeId) -> Spans {
+        let placement = self.placements.of(device);
+        if placement.moves.is_empty() && self.tree.added_with(device).is_none() {
+            return placement.swaps.complement();
+        }
+        let stays = placement.timeline.iter().filter(|stay| stay.2.len() == 1);
+        let known = stays.map(|&(came, left, ref crews)| {
+            let heard = self.heard_by(device, crews[0], came);
+            let losses = [device, crews[0]].into_iter().flat_map(|node| &self.facts.faults.of(node).losses);
+            (heard, losses.map(|loss| loss.killed).filter(|&at| at >= heard).fold(left, Micros::min))
+        });
+        known.collect::<Spans>().minus(&placement.swaps)
+    }
+
     /// An issuer that has not heard from a device's units since its start lists it only when it does.
     fn listed_by(&self, order: &Order, device: NodeId) -> Micros {
         let mut rolls = self.facts.commands.rolls.get(&(order.id, order.issuer)).into_iter().flatten();

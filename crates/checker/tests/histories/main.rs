@@ -11,6 +11,7 @@ mod deputy;
 mod files;
 mod maydays;
 mod measures;
+mod messages;
 mod model;
 mod moves;
 mod presence;

@@ -78,6 +78,7 @@ impl Conductor {
 
     fn final_reads(&mut self, node: NodeId) -> VecDeque<Request> {
         let issued = self.finals.issued.remove(&node).unwrap_or_default();
+        let messages = self.script().has_messages.then(|| Request::Messages(CursorQuery::default()));
         let (changes_tree, tree) = (self.script().changes_tree, self.tree());
         let of = |unit| UnitQuery { unit: Some(self.name(unit)), stale: None };
         let mut reads = VecDeque::from([
@@ -88,6 +89,7 @@ impl Conductor {
             self.all_maydays(node),
             Request::Summary(UnitQuery::default()),
         ]);
+        reads.extend(messages);
         let stride = (u64::from(tree.node_count()) * u64::from(tree.unit_count())).div_ceil(UNIT_ROWS_MAX);
         if changes_tree && (tree.is_post(node) || u64::from(node.0).is_multiple_of(stride)) {
             reads.push_back(Request::Units);

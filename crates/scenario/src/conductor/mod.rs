@@ -6,6 +6,7 @@ mod disks;
 mod faults;
 mod finals;
 mod judge;
+mod messages;
 mod moves;
 mod observers;
 mod petitions;
@@ -28,12 +29,13 @@ use echelon_radio::LinkConditions;
 use crate::load::{Stream, Traffic};
 use crate::plan::Plan;
 use crate::{
-    Action, CallId, Chart, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Nets, Outcome, Report,
+    Action, CallId, Chart, Deed, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Nets, Outcome, Report,
     Scenario, Share, Stage, Usage, Whereabouts, generator, micros,
 };
 use disks::Disks;
 use faults::{Health, Outage};
 use finals::Finals;
+use messages::Awaited;
 use moves::Trail;
 use observers::{Poll, Sample};
 use petitions::Petition;
@@ -77,6 +79,7 @@ enum Task {
     Chore(Chore),
     Poll(Box<Poll>),
     Sample(Sample),
+    AskForReceipt(Awaited),
     Locate { device: NodeId, turn: u64 },
     Glance(NodeId),
     Rejoin(NodeId),
@@ -97,6 +100,7 @@ enum Purpose {
     Adopt,
     Transit,
     Straggler,
+    Receipt(Awaited),
     Farewell(Farewell),
     Departure(NodeId),
     Clear { desk: Desk, count: usize },
@@ -186,6 +190,7 @@ impl Conductor {
             fixed_quiet: None,
             duration: micros(scenario.duration_s),
             steps: scenario.steps.iter().zip(0..).map(|(step, n)| (step.clone(), generator(seed, "step", n))).collect(),
+            has_messages: scenario.steps.iter().any(|step| matches!(step.deed, Deed::Say(_))),
             changes_tree: !changes.is_empty(),
             changes,
             founding: Arc::new(scenario.tree()).into(),
@@ -282,6 +287,7 @@ impl Conductor {
                     Purpose::Farewell(farewell) => self.follow_farewell(at, farewell, &outcome),
                     Purpose::Departure(unit) => self.follow_departure(at, node, unit, &outcome),
                     Purpose::Clear { desk, count } => self.clear_listed(at, desk, count, &outcome),
+                    Purpose::Receipt(awaited) => self.follow_receipt(at, awaited, &outcome),
                     Purpose::Sample => true,
                 };
                 if is_news && matches!(outcome, Outcome::Reply(_) | Outcome::Refused(_)) {
@@ -334,6 +340,7 @@ impl Conductor {
             Task::Chore(chore) => self.do_chore(due, chore),
             Task::Poll(_)
             | Task::Sample(_)
+            | Task::AskForReceipt(_)
             | Task::Locate { .. }
             | Task::Glance(_)
             | Task::Rejoin(_)
@@ -342,6 +349,7 @@ impl Conductor {
             Task::Poll(poll) => self.poll(poll),
             Task::Sample(sample) => self.sample(sample),
             Task::Locate { device, turn } => self.ask_location(device, turn),
+            Task::AskForReceipt(awaited) => self.ask_for_receipt(awaited),
             Task::Glance(device) => self.glance(device),
             Task::Rejoin(device) => self.rejoin(due, device),
             Task::Adopt(unit) => self.adopt(unit),

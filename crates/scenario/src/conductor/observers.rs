@@ -274,6 +274,7 @@ impl Conductor {
         if self.can_look_at(node) {
             self.read(node, Request::Commands(CommandsQuery::default()), Purpose::Sample);
             self.read(node, self.all_maydays(node), Purpose::Sample);
+            self.look_at_messages(node);
         }
     }
 
@@ -289,7 +290,7 @@ impl Conductor {
         Request::Maydays(MaydaysQuery { unit: team.map(|team| self.name(team)), ..MaydaysQuery::default() })
     }
 
-    fn can_look_at(&self, node: NodeId) -> bool {
+    pub(super) fn can_look_at(&self, node: NodeId) -> bool {
         let health = &self.contacts[node.0 as usize].health;
         self.share().has(node) && !health.killed && !health.paused
     }

@@ -13,6 +13,7 @@ use super::disks::Snapshot;
 use super::writes::{Desk, Write};
 use super::{Conductor, Task};
 use crate::load::Wish;
+use crate::step::TEXT_BYTES;
 use crate::{
     ANY, BurstStep, CommandStep, Deed, DiskFate, Fault, Generator, Micros, Nodes, Step, TreeVerb, generator, micros,
 };
@@ -30,6 +31,7 @@ pub(super) struct Script {
     /// It gives the code of an added unit's id.
     pub(super) founding: Topology,
     pub(super) changes_tree: bool,
+    pub(super) has_messages: bool,
     pub(super) polls_telemetry: bool,
 }
 
@@ -159,6 +161,10 @@ impl Conductor {
                 let crew = this.destination(&step.to, TOP, device, rng);
                 this.graph.plan_move(device, crew);
                 this.grant(due, device, Wish::Move { crew }, None);
+            }),
+            Deed::Say(step) => nodes.for_each(|sender| {
+                let words = this.traffic().command_text(rng, TEXT_BYTES);
+                this.say(due, sender, step.to, format!("{}.{}: {words}", round.step + 1, round.number + 1));
             }),
             Deed::Duty(duty) => nodes.for_each(|device| this.grant(due, device, Wish::SetDuty(*duty), None)),
             Deed::Burst(step) => {

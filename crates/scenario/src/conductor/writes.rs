@@ -4,6 +4,7 @@ use echelon_api::{Placement, Reply, Request};
 use echelon_checker::history::{Entry, STOLEN_SUFFIX};
 use echelon_incident::NodeId;
 
+use super::messages::Awaited;
 use super::replacements::Replacement;
 use super::{Conductor, Errand, Task};
 use crate::load::{Stream, Traffic, Wish};
@@ -51,6 +52,9 @@ pub(super) enum Write {
     },
     Cancel {
         issuer: NodeId,
+    },
+    Say {
+        to: NodeId,
     },
     Enrol(Replacement),
     Revoke {
@@ -135,6 +139,10 @@ impl Conductor {
                 self.follow_revocation(enrol_at.max(at), replacement, outcome);
             }
             (Write::Enrol(replacement), outcome) => self.follow_enrolment(at, replacement, outcome),
+            (Write::Say { to }, Outcome::Reply(Reply::Said(message))) => {
+                let awaited = Awaited { sender: node, to, id: message.id.clone(), is_received: false };
+                self.schedule(at, Task::AskForReceipt(awaited));
+            }
             (Write::Move { crew }, outcome) => self.follow_move(at, node, crew, outcome),
             (Write::Issue { cancel, is_stolen }, Outcome::Reply(Reply::Issued(issued))) => {
                 if self.script.is_some() && !is_stolen && self.finals.note_issued(node, &issued.id) {

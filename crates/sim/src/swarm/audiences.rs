@@ -4,21 +4,16 @@ use echelon_incident::NodeId;
 use echelon_scenario::{Scenario, generator};
 use rand::Rng;
 
-use super::draft::{Draft, STEP};
+use super::draft::Draft;
 
 /// `text` is a valid scenario.
 pub fn with_audiences(seed: u64, text: &str) -> String {
     let plain: Scenario = text.parse().expect("the swarm draws valid scenarios");
-    let mut draft =
-        Draft::new(generator(seed, "swarm audiences", 0), seed, plain.shape.fan_outs(), plain.duration_s as u32);
-    let mut parts = text.split(STEP);
-    draft.text = parts.next().unwrap_or_default().to_owned();
-    for step in parts {
-        draft.text += &format!("{STEP}{step}");
+    let mut draft = Draft::amending(generator(seed, "swarm audiences", 0), &plain, text, |draft, step| {
         if step.contains("do = \"command\"") && !step.contains("\"reassign\"") {
-            narrow(&mut draft);
+            narrow(draft);
         }
-    }
+    });
     for _ in 0..draft.rng.random_range(1..=4) {
         let (before, at_s, unit) = (draft.text.len(), draft.moment(), draft.unit());
         let (issuer, kind) = (draft.pick(&[NodeId::IC, unit]), draft.pick(&["evacuate", "evacuate", "notice"]));

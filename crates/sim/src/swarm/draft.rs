@@ -3,7 +3,7 @@
 use std::fmt::{Display, Write};
 
 use echelon_incident::{NodeId, Tier, Tree};
-use echelon_scenario::Generator;
+use echelon_scenario::{Generator, Scenario};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -55,6 +55,18 @@ impl Draft {
         draft.key("duration_s", duration_s);
         // TOML's integers are signed.
         draft.key("seed", seed & (u64::MAX >> 1));
+        draft
+    }
+
+    /// Goes on from the text of a scenario, and lets `amend` add keys to each of its steps.
+    pub(super) fn amending(rng: Generator, plain: &Scenario, text: &str, amend: impl Fn(&mut Self, &str)) -> Self {
+        let mut parts = text.split(STEP);
+        let (tree, text) = (Tree::from_shape(plain.shape), parts.next().unwrap_or_default().to_owned());
+        let mut draft = Self { rng, tree, duration_s: plain.duration_s as u32, text };
+        for step in parts {
+            draft.text += &format!("{STEP}{step}");
+            amend(&mut draft, step);
+        }
         draft
     }
 

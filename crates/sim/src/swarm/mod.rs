@@ -3,6 +3,7 @@
 mod audiences;
 mod bad_links;
 mod draft;
+mod extras;
 mod nets;
 mod plots;
 mod roll_calls;
@@ -17,6 +18,7 @@ use std::{fmt, iter, thread};
 pub use audiences::with_audiences;
 pub use bad_links::bad_link_text;
 use echelon_scenario::{Report, Scenario};
+pub use extras::with_extras;
 pub use nets::on_nets;
 pub use season::Novelty;
 use serde::Serialize;
