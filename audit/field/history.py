@@ -79,6 +79,8 @@ class History:
         self.endings: dict[str, Write] = defaultdict(Write)
         """Cancellations and clearings, by the words of what they end."""
         self.reports: dict[str, list[Call]] = defaultdict(list)
+        self.moves: dict[str, list[tuple[Call, str]]] = defaultdict(list)
+        """By device, each call that may have sent it to a crew."""
         self._settings: dict[tuple[str, str], list[Call]] = defaultdict(list)
         self._index_writes()
 
@@ -87,6 +89,10 @@ class History:
         for call in self.sent:
             if not (call.ok or call.status in (0, 500)):
                 continue
+            if call.path == "/v1/placement":
+                self.moves[call.node].append((call, call.body["crew"]))
+            elif call.path == "/v1/commands" and call.body["kind"] == "reassign":
+                self.moves[call.body["target"]].append((call, call.body["to"]))
             if call.method == "PUT":
                 self._settings[call.node, next(iter(call.body))].append(call)
             if call.method != "POST":
@@ -171,7 +177,9 @@ class History:
             if move.body.get("move") == node and move.start < end:
                 seen = {read.reply["parent"] for read in reads if move.start < read.start < start}
                 parents |= {move.body["to"]} - seen
-        return parents
+        # A device can go and come back between two reads of its status.
+        looked = reads[first].start if first >= 0 else 0
+        return parents | {crew for move, crew in self.moves[node] if move.end > looked and move.start < end}
 
     def above(self, node: str | None, start: float, end: float, surely: bool = True) -> set[str]:
         """The node, and the units that it was surely in for all that time, or else may have been in."""

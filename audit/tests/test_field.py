@@ -197,3 +197,19 @@ class FieldJudge(unittest.TestCase):
         self.assertEqual(
             list(judge(replace(RECORD, calls=calls)).failures), [("late", "a settled node answers")]
         )
+
+    def test_a_move_just_after_a_settled_read_blames_no_true_reply(self) -> None:
+        """Bug 2114. The device's next status has its new crew, so it may have been in either."""
+        mover, end = DEVICES[0], max(call.end for call in RECORD.calls)
+        looks = [call for call in RECORD.calls if call.node == mover and call.route == "/v1/status"]
+        crew = max({name.rpartition("-")[0] for name in DEVICES} - {looks[-1].reply["parent"]})
+        placement = {"method": "PUT", "path": "/v1/placement", "body": {"crew": crew}}
+        move = replace(looks[-1], start=end + 1, end=end + 2, purpose="load", **placement)
+        moved = replace(looks[-1], start=end + 3, end=end + 4, reply=looks[-1].reply | {"parent": crew})
+
+        def with_move(record: Record) -> Record:
+            return replace(record, calls=[*record.calls, move, moved])
+
+        self.assertEqual(list(judge(with_move(RECORD)).failures), [])
+        self.assert_wrong("a roster is true", with_move(told("roster", each("members", crew=crew))))
+        self.assert_wrong("a roster is true", with_move(told("roster", without("members", "device", mover))))

@@ -65,8 +65,13 @@ def _moves(h: History, v: Verdict, device: str) -> None:
                 v.true("a device's own move holds", crew == last.body["crew"], read, crew)
 
 
-def _members(h: History, read: Call) -> list[str]:
-    return [device for device in h.devices if read.reply["unit"] in h.lately_above(device, read)]
+def _members(h: History, read: Call) -> tuple[set[str], set[str]]:
+    """Those who were surely in the unit during a settled read, and those who may have been."""
+    unit = read.reply["unit"]
+    possible = {d for d in h.devices if unit in h.above(d, read.start - 1, read.end, surely=False)}
+    gone = {device for device, since in h.gone.items() if since < read.start}
+    unborn = {call.body.get("add") for call in h.changes if call.start > read.end}
+    return {device for device in possible if unit in h.lately_above(device, read)}, possible - gone - unborn
 
 
 def _roster(h: History, v: Verdict, read: Call) -> None:
@@ -84,23 +89,26 @@ def _roster(h: History, v: Verdict, read: Call) -> None:
                 if fault.kind in ("kill", "pause", "cut") and fault.start and fault.blocks(device, read.node):
                     v.true("the silent are absent", not rows[device]["present"], read, device)
     if settled(read):
-        true = {(d, *h.parents(d, read.start, read.end), True) for d in _members(h, read)}
-        shown = {(device, row["crew"], row["present"]) for device, row in rows.items()}
-        v.timely("a roster is true", shown == true, read, {"shown": shown - true, "true": true - shown})
+        sure, possible = _members(h, read)
+        true = {(d, crew, True) for d in possible for crew in h.parents(d, read.start, read.end)}
+        false = {(device, row["crew"], row["present"]) for device, row in rows.items()} - true
+        missing = sure - rows.keys()
+        v.timely("a roster is true", not false and not missing, read, {"false": false, "missing": missing})
         for device, row in rows.items():
             pump = row["capabilities"].get("pump_lpm", 0)
             v.timely("capabilities are true", pump in h.settings(device, "pump_lpm", 0, read), read, row)
 
 
 def _summary(h: History, v: Verdict, read: Call) -> None:
-    members, summary = _members(h, read), read.reply
+    (members, possible), summary = _members(h, read), read.reply
     counts = summary["devices"], summary["present"]
-    v.timely("a summary counts each device once", counts == (len(members),) * 2, read, (counts, len(members)))
-    pumps = [h.settings(device, "pump_lpm", 0, read) for device in members]
+    counted = len(members) <= counts[0] == counts[1] <= len(possible)
+    v.timely("a summary counts each device once", counted, read, (counts, len(members)))
+    pumps = [h.settings(d, "pump_lpm", 0, read) | (set() if d in members else {0}) for d in possible]
     pump = summary["capabilities"].get("pump_lpm", 0)
     v.timely("capabilities add up", sum(map(min, pumps)) <= pump <= sum(map(max, pumps)), read, pump)
     reports = [report for device in members if (report := last_report(h, device, read))]
-    if all(report.ok and h.holds(report, read.end) for report in reports):
+    if members == possible and all(report.ok and h.holds(report, read.end) for report in reports):
         true = sum(report.body["readings"]["wind_kph"] for report in reports)
         shown = summary["readings"].get("wind_kph", {}).get("sum", 0)
         v.timely("readings add up", shown == true, read, (shown, true))
