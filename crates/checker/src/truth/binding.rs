@@ -95,7 +95,31 @@ impl Truth<'_> {
             let there = || self.placements.maybe_in(device, part).within(saved, self.heard_by(device, unit, saved));
             (has_crossed && saved != NEVER).then(there)
         };
-        moves.filter_map(unheard).fold(bound.clone(), |all, unheard| all.or(&unheard))
+        let followed = Spans::of(self.may_follow_from(order, device), NEVER);
+        moves.filter_map(unheard).fold(followed.or(&bound), |all, unheard| all.or(&unheard))
+    }
+
+    /// From when an evacuation may bind a radio wherever it is, or else [`NEVER`]. It does so if a move on paper took the
+    /// radio out of its reach, and the radio may not have been known to have it.
+    pub fn may_follow_from(&self, order: &Order, device: NodeId) -> Micros {
+        let placement = self.placements.of(device);
+        if order.issue.command.kind != CommandKind::Evacuate || placement.is_fixed {
+            return NEVER;
+        }
+        let bound = self.maybe_bound(order, device);
+        let mut entries = self.facts.inboxes[device.0 as usize].appearances.iter();
+        let taken = entries.find(|entry| entry.id == order.id && !entry.was_unsaved);
+        let confirmed = taken.map_or(NEVER, |entry| self.heard_by(device, order.issuer, entry.seen));
+        let took_it_out = |moved: &&Transfer| {
+            let (made, saved) = (moved.call.sent, self.saved_for(moved, device));
+            let there = self.placements.maybe_in(device, moved.unit).and(&bound);
+            made < confirmed
+                && order.sent <= self.saved_by_all(moved)
+                && there.touches(made, saved)
+                && self.tree.tier(order.issuer) < self.tree.tier(moved.unit)
+        };
+        let moves = placement.units.iter().flat_map(|&unit| self.chains().transfers(unit));
+        moves.filter(took_it_out).map(|moved| moved.call.sent).min().unwrap_or(NEVER)
     }
 
     fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {

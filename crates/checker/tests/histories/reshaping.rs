@@ -1,6 +1,6 @@
 //! Units that are added, moved and retired.
 
-use echelon_api::{EntryType, Member, Released, RollCall};
+use echelon_api::{CommandKind, EntryType, Member, Released, RollCall};
 use echelon_checker::chart::{Addition, Groundwork, TreeChange};
 use echelon_checker::history::{Entry, Micros, Record, TreeOutcome};
 use echelon_checker::{Checker, Promise};
@@ -425,4 +425,20 @@ fn a_retirement_may_spare_a_device_with_its_former_crew_only_until_the_post_must
     };
     let verdicts = [is_wrong("d2-s1-c1", s(80)), is_wrong("d2-s1-c2", s(80)), is_wrong("d2-s1-c1", s(140))];
     assert_eq!(verdicts, [false, true, true]);
+}
+
+/// Bug 2004. The team saves its move at 200 s, and its crews have done so a second later.
+#[test]
+fn only_an_evacuation_from_before_a_move_was_saved_may_follow_a_radio_that_lacked_it() {
+    let is_wrong = |kind, issued| {
+        let history = with_moved_team().with_units("d1-s1-c1", s(201), CHECK, &[]);
+        let mut history = history.with_units("d1-s1-c2", s(201), CHECK, &[]);
+        let order = echelon_api::InboxEntry { issuer: "d1".into(), kind, ..entry(EntryType::Applied, "later") };
+        history.issue(issued, &order, "d1", 3600);
+        history.deliver(HIDDEN, s(290), order);
+        history.add([crate::model::inbox_page(s(289), HIDDEN, false, Vec::new())]);
+        history.report().to_string().contains("which did not bind it then")
+    };
+    let cases = [(CommandKind::Evacuate, s(160)), (CommandKind::Notice, s(160)), (CommandKind::Evacuate, s(210))];
+    assert_eq!(cases.map(|(kind, issued)| is_wrong(kind, issued)), [false, true, true]);
 }
