@@ -34,12 +34,14 @@ See [1761](1761-air-bytes-change-hands.md).
 
 We put 1742604, 1742766, 1743546 and 1742919 there by their symptoms, and because they pass with the fixes. We did not trace them one by one.
 
+In [1742682](1583-1742682.toml) and 94001334, a cut-off post retired a team, and lost its disk after the team was switched off. No copy was left, so every node rightly listed the team. The checker takes whatever is switched off for retired.
+The bench now does what a person would: if the post still lists the unit 55 s after the heal, it retires that as gone. The checker calls this wrong if any disk that showed the retirement is left, so a retirement that a node drops is still caught.
+
 ## Still open
 
 | seeds | what happened | cause |
 | --- | --- | --- |
-| [1582256](1583-1582256.toml), 1742394 | Rosters and roll calls had one name twice, after `ic` lost its disk between two replacements of that radio | The checker, which has one radio for each name. The manual says that both enrolments stand, with the doubt `one_name_two_radios` |
-| [1742682](1583-1742682.toml) | Nodes listed a team that had gone home | The checker. `ic` retired it while cut off, and lost its disk after the team was switched off. The checker takes whatever is switched off for retired |
+| [1582256](1583-1582256.toml), 1742394, 94001878 | Rosters and roll calls had one name twice, after `ic` lost its disk between two replacements of that radio | The checker, which has one radio for each name. The manual says that both enrolments stand, with the doubt `one_name_two_radios` |
 | 1744184, 1747035, 1748538 | A radio gave the doubt `maybe_unseen` with no restart | Not traced. The first two are on links of 9.6 kbps, where a closer date may take over the 5 s that a radio waits. In the last two, its crew had started under 2 s before the order |
 | 1744184 | A roll call named a radio that was no target, on an overloaded link | Not traced. It looks like [1580](1580-roll-call-names-an-unheard-leaver.md) |
 | 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
@@ -52,5 +54,5 @@ For two radios with one name, we weighed three ways, and built none.
 - The scenario could replace the name again once `ic` shows the doubt, as the manual tells a person to. The checks at the end then stay as they are, and the checker need only allow a second row in a reply that has the doubt. This seems the best.
 
 ## Test
-`open_the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name` and `open_the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone`, in `units::open`.
+`open_the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name` and `the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone`, in `units::open`.
 The others have none, as each rests on one draw. `echelon sim --swarm-scenario SEED` prints them.
