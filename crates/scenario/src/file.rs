@@ -27,6 +27,8 @@ pub struct Scenario {
     /// The least time between the heal and the check.
     pub quiet_s: f64,
     pub seed: u64,
+    /// Which draw of the losses and delays the simulator makes. The load and the steps do not depend on it.
+    pub redraw: u32,
     /// Whether ring and standby links exist.
     pub neighbours: bool,
     /// Whether `ic2` exists.
@@ -101,6 +103,7 @@ struct TopLevel {
     startup_s: Option<f64>,
     quiet_s: Option<f64>,
     seed: Option<u64>,
+    redraw: Option<u32>,
     neighbours: Option<bool>,
     #[serde(default)]
     deputy: bool,
@@ -235,6 +238,7 @@ impl FromStr for Scenario {
             duration_s: top.duration_s,
             quiet_s: top.quiet_s.unwrap_or(QUIET_S_MIN),
             seed: top.seed.unwrap_or(1),
+            redraw: top.redraw.unwrap_or(0),
             neighbours: top.neighbours.unwrap_or(true),
             deputy: top.deputy,
             uplink_kbps: top.uplink_kbps,

@@ -67,7 +67,9 @@ fn play(
         options.telemetry_cap_kib.map_or_else(|| default_caps_kib(scenario, &tree, &settings), |cap| [cap; 2]);
     let mut world =
         World::new(tree, scenario.chart(), Settings { telemetry_cap_kib, ..settings }, upper_cap_kib, scenario.seed)?;
-    scenario.net.iter().for_each(|nets| world.add_nets(nets.clone(), scenario.seed));
+    let air_seed = scenario.seed ^ u64::from(scenario.redraw) << 32;
+    world.seed_links(air_seed);
+    scenario.net.iter().for_each(|nets| world.add_nets(nets.clone(), air_seed));
     world.provision.retrees = options.retrees;
     world.captured = trace.is_some().then(Vec::new);
     let mut conductor = Conductor::new(scenario, Recording { telemetry_cap_kib, history: options.history.as_deref() })?;

@@ -101,6 +101,12 @@ impl World {
     }
 
     /// Before the first window.
+    pub(crate) fn seed_links(&mut self, seed: u64) {
+        self.air = Air::new(seed);
+        self.shards.iter_mut().for_each(|shard| shard.air = Air::new(seed));
+    }
+
+    /// Before the first window.
     pub(crate) fn add_nets(&mut self, nets: Nets, seed: u64) {
         let nets = self.nets.insert(NetAir::new(nets, seed));
         self.window = self.window.min(nets.delay()).max(WINDOW_MIN);
