@@ -63,6 +63,8 @@ pub struct Channel {
     radio_free_at: Time,
     /// When it is free if the others' share of a half-duplex radio is counted.
     shared_free_at: Time,
+    /// When another's long frame last took a radio that we share.
+    others_busy_at: Time,
     /// When our turn has come, however busy the others are.
     turn_at: Time,
     /// When it is free at a trickle.
@@ -90,6 +92,7 @@ impl Channel {
             proven: Default::default(),
             radio_free_at: Time::MIN,
             shared_free_at: Time::MIN,
+            others_busy_at: Time::MIN,
             turn_at: Time::MIN,
             trickle_at: Time::MIN,
             drained_at: Time::MIN,
@@ -184,6 +187,9 @@ impl Channel {
     pub fn heard(&mut self, now: Time, link: &Estimate, payload_bytes: usize, skipped: u64) {
         if self.is_shared {
             self.others_air += self.air_time(payload_bytes) * (1 + skipped.min(64) as Time);
+            if payload_bytes >= SHORT_BYTES {
+                self.others_busy_at = now;
+            }
             let busy = self.span(payload_bytes, link.rate.slowdown) * (1 + skipped.min(3) as Time);
             let free_at = self.shared_free_at.max(now - busy) + (busy as f64 * YIELD) as Time;
             // After a pause, many frames are read at once whose air time is long past.
@@ -195,6 +201,10 @@ impl Channel {
     fn blind_slowdown(&self, now: Time, link: &Estimate) -> f64 {
         let slowdown = if link.is_lossy() { self.trickle.min(link.rate.dared(now)) } else { self.trickle };
         slowdown * if self.is_shared { 1.0 + YIELD } else { 1.0 }
+    }
+
+    pub fn others_busy_at(&self) -> Time {
+        self.others_busy_at
     }
 
     pub fn others_air(&self) -> Time {

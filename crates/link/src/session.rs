@@ -41,6 +41,8 @@ pub struct Grant {
     pub ack_free_at: Time,
     /// The least time from a frame to the next copy of what it carried.
     pub copy_gap: Time,
+    /// When the peer last sent a long frame, if its frames and ours take the same air.
+    pub others_busy_at: Time,
     /// The longest payload that is sure to fit one packet.
     pub room_bytes: usize,
 }
@@ -124,6 +126,7 @@ impl<T> Session<T> {
             urgent_free_at,
             ack_free_at: channel.ack_free_at(&self.estimate),
             copy_gap: channel.copy_gap(),
+            others_busy_at: channel.others_busy_at(),
             room_bytes: channel.payload_bytes_max() - OVERHEAD_BYTES_MAX,
         }
     }

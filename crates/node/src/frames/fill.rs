@@ -7,7 +7,7 @@ use echelon_incident::NodeId;
 use echelon_link::{Ask, Grant};
 
 use super::Framing;
-use super::compose::{Composer, Sent};
+use super::compose::{Composer, Sent, evacuating_issuers};
 use super::records::Records;
 use super::turn::{Carries, Role, Turn};
 use crate::peer::{Class, Exchange, Key, Part, Peer};
@@ -21,8 +21,20 @@ const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
 
 /// After this, a second more makes little difference to a notice.
 const NOTICE_AWAITED_FOR: Time = 10 * SECOND;
+/// After this, a mayday that has yet to cross is part of a backlog.
+const MAYDAY_NEW_FOR: Time = 5 * SECOND;
 
 impl Exchange {
+    /// Whether the lower end of the link has yet to be level with the upper.
+    pub(super) fn is_catching_up(&self, is_upstream: bool) -> bool {
+        if is_upstream { !self.resync.is_current() } else { self.resync.is_answering() || self.awaits_word() }
+    }
+
+    fn owes_new_mayday(&self, replica: &Replica, now: Time) -> bool {
+        let called_at = |key: Key| replica.maydays.open().get(&key.event()?)?.at;
+        self.outbox.has_any(Class::Maydays, |key| called_at(key).is_some_and(|at| now - at < MAYDAY_NEW_FOR))
+    }
+
     /// Whether the peer sends up through us, and has yet to say that we have all that it holds.
     pub fn awaits_word(&self) -> bool {
         self.advert().and_then(|advert| advert.attachment.as_ref()).is_some_and(|side| !side.has_given_all)
@@ -51,7 +63,7 @@ impl Exchange {
     /// No one waits for a header until an order follows it, nor for a unit's copy of an old order, unless it is
     /// more than a notice and someone on its side lacks it. Nor may copies of a new notice hold up a unit that is catching up.
     fn is_order_awaited(&self, replica: &Replica, now: Time) -> bool {
-        let is_behind = self.resync.is_answering() || self.awaits_word();
+        let is_behind = self.is_catching_up(false);
         let is_notice = |entry: &Entry| entry.standing().is_some_and(|body| body.action == Action::Notice);
         self.outbox.has_any(Class::Orders, |key| match key {
             Key::Command(_, Part::Header) => false,
@@ -133,6 +145,11 @@ impl<'a> Framing<'a> {
             // Three are back to back on a short link. A device's battery counts for more, and its frames are short.
             copies: if is_device { 2 } else { 3 },
             is_order_awaited: peer.exchange.as_ref().is_some_and(|with| with.is_order_awaited(self.replica, now)),
+            is_evacuating: peer
+                .exchange
+                .as_ref()
+                .is_some_and(|with| !evacuating_issuers(self.replica, &with.outbox).is_empty()),
+            has_new_mayday: peer.exchange.as_ref().is_some_and(|with| with.owes_new_mayday(self.replica, now)),
             readings_period: if is_device { DEVICE_READINGS_PERIOD } else { UNIT_READINGS_PERIOD },
         })
     }

@@ -25,6 +25,8 @@ const LOSSY_FOR: Time = 50 * SECOND;
 const LOSSY_PROBE_PERIOD: Time = 40 * MILLISECOND;
 /// Roster frames that someone waits for go again this often. A timeout can take seconds, as each later frame puts it off.
 const REPEAT_PERIOD: Time = 400 * MILLISECOND;
+/// While copies would take the air from a side that is catching up, each class sends a frame of them this often at most.
+const SPARING_PERIOD: Time = SECOND;
 /// For this long a new order disregards the channel's caution. A backlog must not, or a queue would never drain.
 const PRESSING_FOR: Time = SECOND;
 /// For this long it is repeated back to back, however long the round trip.
@@ -58,6 +60,10 @@ pub struct Role {
     pub copies: Time,
     /// Whether someone is likely to be waiting for one of the orders that it is owed.
     pub is_order_awaited: bool,
+    /// Whether one of those is an evacuation.
+    pub is_evacuating: bool,
+    /// Whether it is owed a mayday that has just been called.
+    pub has_new_mayday: bool,
 }
 
 /// What a link has sent lately.
@@ -188,6 +194,10 @@ impl Turn {
             if trip >= LONG_TRIP && !is_lossy { exchange.hurry(now, spacing, &fresh, repeats) } else { repeats };
         let not_before = exchange.scheduler.sent_at.map(|at| at + grant.copy_gap);
         let repeats: ByClass<_> = std::array::from_fn(|class| repeats[class].map(|at| at.max(not_before[class])));
+        let has_first_copies = fresh[..=Class::Repair as usize].iter().flatten().any(|&at| at <= now);
+        let is_air_wanted = has_first_copies || grant.others_busy_at > now - SPARING_PERIOD - trip;
+        let is_sparing = is_air_wanted && !is_lossy && exchange.is_catching_up(role.is_upstream);
+        let repeats = if is_sparing { exchange.spare(role, trip, repeats) } else { repeats };
         let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
         // While an order waits behind one that is on its way, each frame is a copy of that.
         let orders = Class::Orders as usize;
@@ -362,6 +372,19 @@ impl Exchange {
         })
     }
 
+    /// While a side catches up, frames follow each other so closely that a loss is soon known, and each copy takes the place
+    /// of a first one. On a half-duplex radio that may be the peer's.
+    fn spare(&self, role: Role, trip: Time, repeats: ByClass<Option<Time>>) -> ByClass<Option<Time>> {
+        Class::ALL.map(|class| {
+            let at = repeats[class as usize]?;
+            Some(match class {
+                Class::Orders if role.is_evacuating => at,
+                Class::Maydays if role.has_new_mayday => at,
+                _ => at.max(self.scheduler.sent_at[class as usize] + SPARING_PERIOD.max(trip)),
+            })
+        })
+    }
+
     /// When the next probe is due, and from when any frame asks for an acknowledgment at once. A silent link gives
     /// what it would send.
     fn probe_times(
@@ -439,6 +462,8 @@ mod tests {
                 readings_period: SECOND,
                 copies: 3,
                 is_order_awaited: false,
+                is_evacuating: false,
+                has_new_mayday: false,
             };
             let mut exchange = Exchange::default();
             exchange.outbox.mark(Class::Roster, Key::MaydayFix(NodeId(9)));
