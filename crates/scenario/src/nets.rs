@@ -30,6 +30,9 @@ impl Nets {
             key_up_ms: take(&mut keys, "key_up_ms")?.unwrap_or(usual.key_up_ms),
             hidden: take(&mut keys, "hidden")?.unwrap_or(usual.hidden),
             standby_hidden: take(&mut keys, "standby_hidden")?.unwrap_or(usual.standby_hidden),
+            framing_bytes: take(&mut keys, "framing_bytes")?.unwrap_or(usual.framing_bytes),
+            told_kbps: take(&mut keys, "told_kbps")?,
+            told_delay_ms: take(&mut keys, "told_delay_ms")?,
             pair: LinkConditions { mtu, ..link.with(&parse(keys)?) },
         };
         Ok(Self { tiers, conditions })

@@ -5,7 +5,7 @@ use serde::Deserialize;
 
 use crate::conditions::WAIT_MS_MAX;
 use crate::noise::air_time;
-use crate::{LinkConditions, Micros};
+use crate::{HEADER_BYTES, LinkConditions, Micros};
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct NetConditions {
@@ -17,6 +17,11 @@ pub struct NetConditions {
     pub hidden: f64,
     /// The share of children that are hidden from the standby too.
     pub standby_hidden: f64,
+    /// What a modem adds to each frame on the air. Its `mtu` and its queue count 28 bytes whatever this is, and so do the nodes.
+    pub framing_bytes: u8,
+    /// What the nodes are told in place of the true rate and delay.
+    pub told_kbps: Option<f64>,
+    pub told_delay_ms: Option<f64>,
 }
 
 impl Default for NetConditions {
@@ -34,12 +39,21 @@ impl NetConditions {
     /// A net on the radios that nodes are told of, with the faults of these links.
     pub fn of(told: &NetSettings, link: LinkConditions) -> Self {
         let &NetSettings { kbps, mtu, key_up_ms, delay_ms, .. } = told;
-        Self { pair: LinkConditions { kbps, mtu, delay_ms, ..link }, key_up_ms, hidden: 0.3, standby_hidden: 0.0 }
+        Self {
+            pair: LinkConditions { kbps, mtu, delay_ms, ..link },
+            key_up_ms,
+            hidden: 0.3,
+            standby_hidden: 0.0,
+            framing_bytes: HEADER_BYTES as u8,
+            told_kbps: None,
+            told_delay_ms: None,
+        }
     }
 
     /// All that nodes are told of the nets of these tiers.
     pub fn told(&self, tiers: Vec<Tier>) -> NetSettings {
         let LinkConditions { kbps, mtu, delay_ms, .. } = self.pair;
+        let (kbps, delay_ms) = (self.told_kbps.unwrap_or(kbps), self.told_delay_ms.unwrap_or(delay_ms));
         NetSettings { tiers, kbps, mtu, key_up_ms: self.key_up_ms, delay_ms, ..NetSettings::default() }
     }
 
@@ -58,6 +72,11 @@ impl NetConditions {
         let frame_us = air_time(&self.pair, self.pair.mtu.into()) as f64;
         let quiet = 1.0 - voice.map_or(0.0, |voice| voice.share);
         self.pair.kbps * quiet * frame_us / (frame_us + self.key_up() as f64)
+    }
+
+    /// How long a frame of this length is on the air.
+    pub(super) fn air_time(&self, bytes: usize) -> Micros {
+        air_time(&self.pair, bytes as u32 + u32::from(self.framing_bytes))
     }
 
     pub(super) fn key_up(&self) -> Micros {

@@ -10,7 +10,7 @@ use super::channel::Channel;
 use super::transceiver::Frame;
 use super::tuning::Terrain;
 use super::{Access, NetConditions, RadioId, Transceiver, Tuning, Use};
-use crate::noise::{air_time, cross};
+use crate::noise::cross;
 use crate::{Arrival, Loss, Micros};
 
 /// A frame that a radio hands to its node at `at`. A node is told only the bytes.
@@ -199,7 +199,7 @@ impl Medium {
             return self.rouse(now, channel);
         };
         let frame = self.seat(id).radio.pop().expect("no frame is taken back");
-        let ends = now + air_time(&self.terrain.conditions.pair, frame.size);
+        let ends = now + self.terrain.conditions.air_time(frame.bytes.len());
         self.seat(id).state = State::Sending { frame, on_air: now..ends, more };
         self.plan(id, Some((ends, Due::FrameEnds)));
     }

@@ -16,6 +16,8 @@ const NET: Choices = &[
     ("standby_hidden", &["0.3", "1"]),
     ("mtu", &["200", "233", "508"]),
 ];
+/// No modem is just as its settings say.
+const MODEMS: Choices = &[("framing_bytes", &["4", "4", "12", "40"]), ("told_delay_ms", &["5", "20", "50"])];
 const VOICE: Choices = &[("share", &["0.1", "0.1", "0.3", "0.6"]), ("burst_ms", &["300", "3000", "3000"])];
 const LASTING: Choices = &[("for_s", &["3", "20", "75"])];
 /// The most crews that an incident may have for them to grow to their real size.
@@ -53,6 +55,9 @@ pub fn on_nets(seed: u64, text: &str) -> String {
             draft.some(keys, 1.0);
         }
     }
+    let steps = draft.text.split_off(top.len());
+    draft.some(MODEMS, 0.3);
+    draft.text += &steps;
     draft.finish()
 }
 

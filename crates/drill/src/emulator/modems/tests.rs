@@ -24,7 +24,7 @@ fn child(station: u32) -> RadioId {
 fn clean(kbps: f64) -> NetConditions {
     let pair = LinkConditions { kbps, loss: 0.0, delay_ms: 20.0, mtu: u16::MAX, ..LinkConditions::default() };
     let pair = LinkConditions { queue_bytes: 1 << 20, ..pair };
-    NetConditions { pair, key_up_ms: 10.0, hidden: 0.0, standby_hidden: 0.0 }
+    NetConditions { pair, key_up_ms: 10.0, hidden: 0.0, standby_hidden: 0.0, ..NetConditions::default() }
 }
 
 struct Station {
