@@ -39,6 +39,7 @@ mod parked;
 pub mod probe;
 mod publish;
 mod receive;
+mod refusals;
 mod reopening;
 mod repair;
 mod replicator;

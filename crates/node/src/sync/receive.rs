@@ -34,6 +34,10 @@ impl Replicating<'_> {
         let (source, catalogue) = (Some(peer), &self.incident.settings.catalogue);
         match item {
             Item::Message { serial, message } => self.receive_message(origin, serial, message),
+            Item::Command { id, header, .. } if !self.is_within_authority(id, &header) => {
+                self.counters.items_unauthorised += 1;
+                self.ask_for_units_of(id, &header, peer);
+            }
             Item::Command { id, header, dated, age, slack, signed } => {
                 let issued_by = built_by - age.least(slack);
                 let issued = match signed {
@@ -144,6 +148,7 @@ impl Replicating<'_> {
                     self.merge_sweep(stream, sweep, source);
                 } else {
                     self.counters.signatures_refused += 1;
+                    self.ask_for_unit(stream.issuer, source);
                 }
             }
             // It has been noted with its frame.
@@ -224,6 +229,7 @@ impl Replicating<'_> {
             }
         } else {
             self.counters.signatures_refused += 1;
+            self.ask_for_units_of(id, &entry.header, origin.peer);
             self.report_forgery(crate::wire::Forgery::Command(id, entry.header, signed), None);
         }
     }

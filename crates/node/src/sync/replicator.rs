@@ -72,6 +72,8 @@ pub struct Replicator {
     pub(super) listed_clearings: Option<((NodeId, u64), Vec<Key>)>,
 
     pub(super) early_cards: EarlyCards,
+    /// How many records had been refused when the tree last changed.
+    pub(super) refusals_before_tree: u64,
     pub(super) custody: Custody,
     pub(super) memos_review_at: Time,
     pub(super) compact_at: Time,
@@ -104,6 +106,7 @@ impl Replicator {
             mayday_watch: MaydayWatch::default(),
             listed_clearings: None,
             early_cards: EarlyCards::default(),
+            refusals_before_tree: 0,
             custody: Custody::default(),
             memos_review_at: now,
             compact_at: now + random.random_range(compact::PERIOD / 2..compact::PERIOD),
@@ -219,6 +222,7 @@ impl Replicating<'_> {
     pub fn note(&mut self, change: &Change) {
         if matches!(change, Change::Tree(_)) {
             self.review_early_cards();
+            self.compare_for_refused();
         }
         if let Change::Tree(reshaping) = change {
             self.note_theft(&reshaping.change);

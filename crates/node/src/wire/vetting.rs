@@ -118,10 +118,7 @@ impl Item {
         let tree = &incident.tree;
         let from_unit = tree.is_unit(sender);
         match self {
-            Self::Command { id, header, signed, .. } => {
-                (tree.is_device(header.target) || tree.has_ever_commanded(id.issuer(), header.target))
-                    && (from_unit || *signed != Signed::Nothing)
-            }
+            Self::Command { signed, .. } => from_unit || *signed != Signed::Nothing,
             _ if from_unit => true,
             Self::Sweep { .. } | Self::Amendment(_) | Self::TreeChange { .. } | Self::HeldBack | Self::Verdict(_) => {
                 true

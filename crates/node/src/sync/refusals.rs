@@ -1,0 +1,29 @@
+//! Only the tree says whose key and authority hold, so an honest record is refused if it overtakes a change to the tree, or names a unit
+//! that has gone home, whose history no comparison brings. The sender is asked for that unit, and the next change is followed by a
+//! comparison, which brings the record again.
+
+use echelon_crdt::{CommandId, Header};
+use echelon_incident::NodeId;
+
+use super::Replicating;
+use crate::peer::Cue;
+
+impl Replicating<'_> {
+    pub(super) fn is_within_authority(&self, id: CommandId, header: &Header) -> bool {
+        let tree = &self.incident.tree;
+        tree.is_device(header.target) || tree.has_ever_commanded(id.issuer(), header.target)
+    }
+
+    pub(super) fn ask_for_units_of(&mut self, id: CommandId, header: &Header, sender: NodeId) {
+        let target = Some(header.target).filter(|&unit| unit != id.issuer() && self.incident.tree.is_unit(unit));
+        target.into_iter().chain([id.issuer()]).for_each(|unit| self.ask_for_unit(unit, Some(sender)));
+    }
+
+    /// After a change to the tree. Only a post makes one, so no forger can keep a node comparing.
+    pub(super) fn compare_for_refused(&mut self) {
+        let refusals = self.counters.signatures_refused + self.counters.items_unauthorised;
+        if std::mem::replace(&mut self.state.refusals_before_tree, refusals) != refusals {
+            self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
+        }
+    }
+}

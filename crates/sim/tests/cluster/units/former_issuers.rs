@@ -1,0 +1,42 @@
+//! A cancellation follows a radio, whatever has become of the unit that gave the order.
+
+use echelon_api::{EntryType, Request};
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use super::bring_in;
+use crate::support::*;
+
+const NODES: [&str; 3] = ["d1-s2", "d1-s2-c1", "d1-s2-c1-u1"];
+const NEW_CREW: &str = "d2-s1-c1";
+
+/// Bug 2024.
+fn assert_cancellations_follow(change: Request, emptied: &[&str]) {
+    let mut cluster = Cluster::changing("3x1x1x1", false, &[("d1", "1x1")], 1);
+    let [team, crew, device] = NODES;
+    bring_in(&mut cluster, &NODES);
+    cluster.run_for(30 * SECOND);
+    let orders = [(crew, crew), (crew, device), (team, crew), ("d1", team), ("ic", crew)];
+    let orders = orders.map(|(issuer, target)| cluster.at(issuer).evacuate(target));
+    orders.iter().for_each(|id| cluster.expect_delivery(device, id));
+    cluster.at(device).call(place(NEW_CREW)).unwrap();
+    cluster.walk(device, NEW_CREW);
+    cluster.run_for(MINUTE);
+    cluster.call("ic", change).unwrap();
+    cluster.run_for(MINUTE);
+    emptied.iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+    for (id, pause) in orders.iter().zip([0, 0, 0, 25 * MINUTE, 0]) {
+        cluster.run_for(pause);
+        cluster.call("ic", cancel(id)).unwrap();
+        cluster.expect(id, |cluster| cluster.at(device).entries_for(id).contains(&EntryType::Cancelled));
+    }
+}
+
+#[test]
+fn it_follows_the_leaver_of_a_retired_unit_through_emptied_relays() {
+    for emptied in [&[][..], &[NEW_CREW], &[NEW_CREW, "d2-s1", "d2"]] {
+        for unit in &NODES[..2] {
+            println!("{unit} is retired, and {emptied:?} are emptied");
+            assert_cancellations_follow(retirement(unit, false), emptied);
+        }
+    }
+}
