@@ -124,3 +124,24 @@ fn a_radio_that_is_off_is_ordered_once_and_a_later_roster_takes_that_back() {
     assert_eq!(changes(&ground, ""), "");
     ground.assert_evacuates("Ash", "a1 a2");
 }
+
+/// Bugs 2021 and 2022.
+#[test]
+fn a_crew_that_left_with_its_radios_off_returns_and_leaves_again() {
+    let mut ground = Ground::new(21_260);
+    ["b1", "Birch"].into_iter().for_each(|node| _ = ground.stop(node, Signal::KILL));
+    let without = "Alpha,T1,Ash,a1,-,\nAlpha,T1,Ash,a2,-,\nAlpha,T2,-,-,,";
+    ground.write_roster(without);
+    assert_eq!(changes(&ground, "--apply --remove-missing"), "missing_unit");
+    let units = ground.json("units")["units"].clone();
+    ground.write_roster(FOUNDERS);
+    ground.refused("enrol --roster roster.csv --apply", "\"b1\" was retired, but may still be on the ground");
+    assert_eq!(ground.json("units")["units"], units);
+
+    ground.write_roster(&FOUNDERS.replace("b1", "b2"));
+    assert_eq!(changes(&ground, "--apply"), "add_unit enrol");
+    ground.refused("unit retire Birch --gone", "d1-s2-c1");
+    ground.write_roster(without);
+    assert_eq!(changes(&ground, "--apply --remove-missing"), "missing_unit");
+    assert_eq!(names(&ground.json("unit retire d1-s2-c1 --gone")["devices"], ""), "b1");
+}

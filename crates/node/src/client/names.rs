@@ -1,5 +1,7 @@
 //! Between what clients write and read, and the ids and integers inside.
 
+mod retired;
+
 use echelon_api::{
     self as api, ApiError, Capabilities, CommandKind, CommandState, ErrorCode, EventClass, NewEvent, Position, Readings,
 };

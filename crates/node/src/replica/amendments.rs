@@ -285,11 +285,19 @@ impl Replica {
         nodes
     }
 
-    /// The node that has this name, or else the last that had it.
+    /// Before a code, it says that a retired unit is meant, and no node that has that code as its name.
+    pub const RETIRED: &str = "retired:";
+
+    /// The node that has this name, or else the last that had it, or else the unit that has this code.
     pub fn find(&self, name: &str) -> Option<NodeId> {
         let is_it = |&node: &NodeId| self.is_serving(node) && name::lower(&self.name(node)) == name::lower(name);
         let tree = self.tree();
-        let by_code = || tree.find_code(name).filter(|&unit| tree.is_added(unit) && tree.listing(unit).is_some());
+        let by_code = || match name.strip_prefix(Self::RETIRED) {
+            Some(code) => tree.find_code(code).filter(|&unit| tree.is_unit(unit) && tree.is_retired(unit)),
+            None => tree.find_code(name).filter(|&unit| {
+                tree.is_unit(unit) && (tree.is_retired(unit) || (tree.is_added(unit) && tree.listing(unit).is_some()))
+            }),
+        };
         tree.find(name)
             .filter(is_it)
             .or_else(|| self.namesakes(name).pop())

@@ -130,6 +130,13 @@ impl Replica {
         IdSet::union([untold, self.staying_on()])
     }
 
+    /// For a retired unit, whether a relay or a radio in it may still be on the ground.
+    pub fn lingers(&self, unit: NodeId) -> bool {
+        self.tree().units_in(unit).meets(self.tree().leaving())
+            || self.placed_in(unit).meets(&self.leaving())
+            || !self.members(unit).is_empty()
+    }
+
     /// The retired radios that are in serving crews, which they joined unknown to the post or afterwards.
     pub fn staying_on(&self) -> IdSet {
         let tree = self.tree();
@@ -168,9 +175,15 @@ impl Replica {
         if tree.tier(self.me) <= Tier::Division || tree.retired().is_empty() {
             return Vec::new();
         }
-        let (around, issuers) =
-            (side.surroundings(tree).with_visitors(self), self.commands().keys().map(|id| id.issuer()));
-        let units = issuers.chain(tree.stranded().filter_map(|unit| tree.parent(unit))).map(|unit| unit.0).collect();
+        let around = side.surroundings(tree).with_visitors(self);
+        let of_orders = self.commands().iter().flat_map(|(id, entry)| [id.issuer(), entry.header.target]);
+        let of_orders = tree.with_all_ever_above(of_orders.filter(|&node| tree.is_unit(node)));
+        let units = of_orders
+            .iter()
+            .map(NodeId)
+            .chain(tree.stranded().filter_map(|unit| tree.parent(unit)))
+            .map(|unit| unit.0)
+            .collect();
         let on_roll_calls = self.receipts.values().flat_map(|all| all.rungs()).map(|(_, nodes)| nodes);
         let named = IdSet::union(on_roll_calls.chain([&units]));
         let changes = || tree.changes().iter().map(|held| &held.change);

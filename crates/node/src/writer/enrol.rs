@@ -143,6 +143,7 @@ impl Drafting<'_> {
                 let advice = "choose another name, or ask to replace its radio";
                 return Err(conflict(format!("{name:?} is on the roster already, in {crew}; {advice}")));
             }
+            Some(_) if !new.replace => self.require_no_lingering_radio(&name)?,
             None if new.replace => return Err(self.unknown_radio(&name)),
             _ => {}
         }

@@ -24,7 +24,7 @@ impl Drafting<'_> {
             return Err(bad_request("a new relay needs `replace`, and takes no `parent`"));
         }
         // A retired unit's key still opens links, and still counts for those who were under it.
-        let unit = if new.stolen { self.find_unit(name)? } else { self.find_serving_unit(name)? };
+        let unit = if new.stolen { self.find_sole_unit(name)? } else { self.find_serving_unit(name)? };
         let tree = &self.incident.tree;
         if tree.is_post(unit) {
             let message = format!(

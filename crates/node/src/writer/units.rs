@@ -106,7 +106,7 @@ impl Drafting<'_> {
             None if name::fold(name) == DEPUTY_NAME => {
                 Err(conflict(format!("{name:?} is kept for the deputy; choose another name")))
             }
-            None => Ok(()),
+            None => self.require_no_lingering_radio(name),
         }
     }
 
@@ -149,7 +149,8 @@ impl Drafting<'_> {
 
     /// What an earlier try was told, if its change has come back after the loss of a disk.
     pub(super) fn recall_tree_change(&self, request: &Request, name: &str, mark: &[u8]) -> Option<Reply> {
-        let (tree, units) = (&self.incident.tree, self.replica.namesakes(&name::tidy(name)));
+        let (tree, mut units) = (&self.incident.tree, self.replica.namesakes(&name::tidy(name)));
+        units.extend(self.replica.find(name).filter(|_| units.is_empty()));
         let mut changes = units.iter().flat_map(|&unit| tree.changes_of(unit));
         let is_main = |change: &TreeChange| change.key().is_some() || !matches!(request, Request::AddUnit { .. });
         let change = changes.find(|change| is_main(change) && change.has_mark(self.credentials, mark))?;
@@ -210,7 +211,7 @@ impl Drafting<'_> {
     /// To retire a unit again takes whoever has turned up in it since. To say that it has gone takes no one more.
     pub(super) fn draft_retirement(&self, draft: &mut Draft, name: &str, gone: bool) -> Outcome<UnitRetired> {
         self.require_post()?;
-        let (tree, unit) = (&self.incident.tree, self.find_unit(name)?);
+        let (tree, unit) = (&self.incident.tree, self.find_sole_unit(name)?);
         if tree.is_post(unit) {
             return Err(bad_request(format!("{} is a command post, which can't be retired", self.name(unit))));
         }

@@ -1,9 +1,11 @@
 //! Units are added, moved and retired while the incident runs.
 
 mod conflicts;
+mod former_issuers;
 mod hosted;
 mod lost_radios;
 mod moves;
+mod namesakes;
 mod open;
 mod overtaking;
 mod rates;

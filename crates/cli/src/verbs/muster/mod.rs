@@ -15,6 +15,7 @@ use echelon_api::{
 };
 use echelon_daemon::CallError;
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, NodeFolder, SharedFiles, SpareFolder};
+use echelon_incident::name;
 use serde::Serialize;
 
 use self::matching::Present;
@@ -27,6 +28,8 @@ use crate::session::{Session, SessionArgs, call};
 
 /// How long a move may take to reach the roster, once there is a path.
 const NEWS_MS: u64 = 60_000;
+/// The doubts that name retired radios which may still be on the ground.
+const LINGERING: [&str; 2] = ["may_not_know_retired", "retired_in_serving_crew"];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "A whole roster")]
@@ -125,6 +128,16 @@ impl Muster<'_> {
                 SpareFolder::prepare(self.dir, name, self.out.map(|_| self.folder(name)).as_deref(), None).err();
             problems.extend(refusal.map(|refusal| format!("the folder of {name:?} can't be made: {refusal}")));
         }
+        let lingering = units.doubts.iter().filter(|doubt| LINGERING.contains(&&*doubt.code));
+        let lingering = Vec::from_iter(lingering.flat_map(|doubt| doubt.names.iter().map(move |name| (doubt, name))));
+        for name in steps.iter().filter_map(Step::newcomer) {
+            problems.extend(name::matching(name, lingering.iter().copied()).pop().map(|doubt| {
+                format!(
+                    "{name:?} was retired, but may still be on the ground, and a new radio would shut it out. {}",
+                    doubt.text
+                )
+            }));
+        }
         steps.splice(..0, Pending::unfinished(self.dir).filter(|step| step.newcomer().is_some_and(is_in)));
         ensure!(
             problems.is_empty(),
@@ -204,8 +217,8 @@ impl Muster<'_> {
                     key: None,
                 }
             }
-            Step::MissingUnit { unit, .. } if self.args.remove_missing => {
-                Request::RetireUnit { name: unit, retirement: Retirement::default(), key: None }
+            Step::MissingUnit { unit, code, .. } if self.args.remove_missing => {
+                Request::RetireUnit { name: code.unwrap_or(unit), retirement: Retirement::default(), key: None }
             }
             Step::MissingDevice { device, .. } if self.args.remove_missing => {
                 Request::Revoke { revocation: Revocation { device }, key: None }

@@ -52,6 +52,9 @@ pub enum Step {
     },
     MissingUnit {
         unit: String,
+        /// A retired unit may have its name too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        code: Option<String>,
         devices: Vec<String>,
     },
     /// The file lacks it, but has devices that are still in it.
@@ -249,6 +252,9 @@ impl<'a> Planner<'a> {
                 None => {}
             }
         }
-        self.steps.extend(leaving.into_iter().map(|(unit, devices)| Step::MissingUnit { unit: unit.clone(), devices }));
+        for (unit, devices) in leaving {
+            let code = present.unit(unit).and_then(|unit| unit.code.clone());
+            self.steps.push(Step::MissingUnit { unit: unit.clone(), code, devices });
+        }
     }
 }

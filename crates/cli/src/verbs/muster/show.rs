@@ -27,10 +27,10 @@ fn row(step: &Step) -> [String; 3] {
         Step::AwaitsCrew { device, from, to } => {
             ("later", device, format!("from {from} to {to}, once that relay is heard"))
         }
-        Step::MissingUnit { unit, devices } if devices.is_empty() => {
+        Step::MissingUnit { unit, devices, .. } if devices.is_empty() => {
             ("missing", unit, "a unit with no devices".to_owned())
         }
-        Step::MissingUnit { unit, devices } => ("missing", unit, format!("a unit, with {}", devices.join(", "))),
+        Step::MissingUnit { unit, devices, .. } => ("missing", unit, format!("a unit, with {}", devices.join(", "))),
         Step::AwaitsMoves { unit } => {
             ("later", unit, "missing, but devices of the file have yet to leave it".to_owned())
         }
