@@ -4,6 +4,7 @@
 Usage: record_overruled.py BINARY ARCHIVE. `crates/cli/tests/upgrade.rs` opens the archive.
 """
 
+import json
 import signal
 import sys
 import tarfile
@@ -11,6 +12,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from record_release import FIRST, ROSTER, UNITS, Incident
 
@@ -39,8 +41,8 @@ def init(binary: Path, home: Path) -> Incident:
     return incident
 
 
-def archive(home: Path, target: Path) -> None:
-    (home / "answers.json").write_text("{}")
+def archive(home: Path, target: Path, answers: dict[str, Any] | None = None) -> None:
+    (home / "answers.json").write_text(json.dumps(answers or {}))
     for note in list(home.rglob("bound.toml")):
         note.unlink()
     with tarfile.open(target, "w:gz") as file:

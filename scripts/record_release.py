@@ -132,7 +132,10 @@ def reassign_a_crew(incident: Incident) -> None:
         "roster d1-s1-c3",
         lambda roster: {member["device"] for member in roster["members"]} == {RESIDENT, VISITOR},
     )
-    incident.until(f"inbox --node {VISITOR}", lambda inbox: len(inbox["entries"]) == 3)
+    incident.until(
+        f"inbox --node {VISITOR}",
+        lambda inbox: sum(entry["type"] != "cancelled" for entry in inbox["entries"]) == 3,
+    )
     incident.kill(VISITOR)
     incident.order("order reassign d1-s1-c3 regroup --to d1-s1-c2", 1)
 

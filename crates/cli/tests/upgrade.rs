@@ -1,6 +1,8 @@
 //! Today's code on the folders and disks of each release. `scripts/record_release.py` makes the archives.
 
 mod common;
+#[path = "upgrade/season.rs"]
+mod season;
 
 use std::fs;
 
@@ -14,7 +16,8 @@ const THIRD_CREW: &str = "d1-s1-c3";
 /// The release never ran it.
 const NEWCOMER: &str = "d1-s1-c2-u2";
 /// These follow the clock or the links, last for one start, or are opaque.
-const FLEETING: [&str; 11] = [
+const FLEETING: [&str; 12] = [
+    "targets_age_ms",
     "age_ms",
     "last_position_age_ms",
     "cleared",
@@ -51,15 +54,22 @@ test_releases!(
     ffcb3ca_reassigned: "releases/ffcb3ca-reassigned.tar.gz",
     at_5f514d1: "releases/5f514d1.tar.gz",
     ab17874: "releases/ab17874.tar.gz",
-    ab17874_swept: "releases/ab17874-swept.tar.gz"
+    ab17874_swept: "releases/ab17874-swept.tar.gz",
+    a63f5bab: "releases/a63f5bab.tar.gz"
 );
 
 /// The incident, with nothing running, and what the release answered just before its nodes were killed.
-fn released(archive: &[u8]) -> (Incident, Value) {
+fn unpacked(archive: &[u8]) -> (Incident, Value) {
     let incident = Incident::empty();
     tar::Archive::new(flate2::read::GzDecoder::new(archive)).unpack(incident.path(".")).unwrap();
-    fs::write(incident.path("incident/addresses.txt"), "").unwrap();
     let answers = serde_json::from_slice(&fs::read(incident.path("answers.json")).unwrap()).unwrap();
+    (incident, answers)
+}
+
+/// Likewise, for nodes that dial only those that the test has started.
+fn released(archive: &[u8]) -> (Incident, Value) {
+    let (incident, answers) = unpacked(archive);
+    fs::write(incident.path("incident/addresses.txt"), "").unwrap();
     (incident, answers)
 }
 
@@ -71,6 +81,17 @@ fn assert_keeps(now: &Value, before: &Value, path: &str) {
             for (name, value) in fields.iter().filter(|(name, _)| !FLEETING.contains(&name.as_str())) {
                 if name == "pending" && before["state"] == "cancelled" {
                     assert_awaits_cancellation(now, before, path);
+                } else if name == "doubts" {
+                    let is_kept = |doubt: &Value| {
+                        now[name].as_array().into_iter().flatten().any(|it| it["code"] == doubt["code"])
+                    };
+                    assert!(
+                        value.as_array().unwrap().iter().all(is_kept),
+                        "{path}: {} lacks some of {value}",
+                        now[name]
+                    );
+                } else if name == "maydays" && value.is_array() {
+                    assert_keeps(&by_id(&now[name]), &by_id(value), &format!("{path}.{name}"));
                 } else {
                     assert_keeps(&now[name], value, &format!("{path}.{name}"));
                 }
@@ -81,6 +102,13 @@ fn assert_keeps(now: &Value, before: &Value, path: &str) {
         }
         _ => assert_eq!(now, before, "{path}"),
     }
+}
+
+/// Maydays are listed by their ages, which a restart loses.
+fn by_id(rows: &Value) -> Value {
+    let mut rows = rows.as_array().unwrap().clone();
+    rows.sort_by_key(|row| row["id"].to_string());
+    rows.into()
 }
 
 /// No release recorded who had saved a cancellation, so those who applied the command may be pending too.
@@ -111,6 +139,21 @@ fn without_released(mut reply: Value) -> Value {
     reply
 }
 
+/// A radio counts as outside an area only while it is heard, and is otherwise awaited.
+fn with_outsiders_unheard(mut reply: Value) -> Value {
+    for name in reply["outside_names"].as_array().cloned().unwrap_or_default() {
+        reply["pending"].as_array_mut().unwrap().push(name);
+        reply["targets"] = json!(reply["targets"].as_u64().unwrap() + 1);
+        (reply["outside"], reply["outside_names"], reply["outside_age_ms"]) = (json!(0), json!([]), json!([]));
+    }
+    reply
+}
+
+/// Lines on contact are saved only with some other write, and the release was killed.
+fn saved_lines(record: &str) -> Vec<&str> {
+    record.lines().filter(|line| !line.contains(r#""what":"contact"#)).collect()
+}
+
 fn texts(list: &Value) -> Vec<&str> {
     list.as_array().unwrap().iter().map(|entry| entry["text"].as_str().unwrap()).collect()
 }
@@ -128,15 +171,29 @@ fn assert_answers_alone(archive: &[u8]) {
         for _ in 0..2 {
             incident.start(node);
             for (line, before) in reads.as_object().unwrap() {
-                let stale = if ["events", "inbox", "maydays"].contains(&line.as_str()) { "" } else { " --stale" };
-                let (line, mut before) = (format!("{line}{stale} --node {node}"), before.clone());
+                let stale = if ["events", "inbox", "maydays", "messages", "units"].contains(&line.as_str()) {
+                    ""
+                } else {
+                    " --stale"
+                };
+                let (line, mut before) =
+                    (format!("{line}{stale} --node {node}"), with_outsiders_unheard(before.clone()));
                 for mayday in before.get_mut("maydays").and_then(Value::as_array_mut).into_iter().flatten() {
                     // A device follows a team-mate who has called in memory alone, and so did the release.
-                    if !UNITS.contains(&node.as_str()) && mayday["device"] != *node {
+                    if reads.get("inbox").is_some() && mayday["device"] != *node {
                         mayday.as_object_mut().unwrap().remove("last_position");
                     }
                 }
-                assert_keeps(&without_released(incident.json(&line)), &before, &line);
+                let now = incident.json(&line);
+                assert_keeps(
+                    &if before.get("released").is_some() { now } else { without_released(now) },
+                    &before,
+                    &line,
+                );
+            }
+            if let Some(record) = answers["records"][node].as_str() {
+                let now = incident.ok(&format!("record --json --node {node}"));
+                assert!(!record.is_empty() && saved_lines(&now).starts_with(&saved_lines(record)), "{node}");
             }
             incident.stop(node, Signal::TERM);
         }
@@ -235,9 +292,9 @@ fn assert_carries_on(archive: &[u8]) {
         assert_eq!(from_command.collect::<Vec<_>>(), ["south", "after-restarts", "upgraded"], "{newcomer}");
     }
     for device in old_devices {
-        let before = texts(&answers["reads"][device]["inbox"]["entries"]);
+        let before = orders_in(&answers["reads"][device]["inbox"]);
         let now = incident.json(&format!("inbox --node {device}"));
-        assert_eq!(texts(&orders_in(&now)), [before, vec!["upgraded"]].concat(), "{device}");
+        assert_eq!(texts(&orders_in(&now)), [texts(&before), vec!["upgraded"]].concat(), "{device}");
     }
 
     incident.ok(&format!("cancel {evacuation}"));
