@@ -70,6 +70,9 @@ pub struct Deed {
     pub min_age_ms: u64,
     /// For a move, the unit and the parent that it had.
     pub moved: Option<[String; 2]>,
+    /// For a move, the deed that it took the place of, if that is listed too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier: Option<String>,
     /// It only fills a tier, and gives no one a key or a name. Honest radios may have been put there since, so a revocation keeps it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub harmless: bool,

@@ -105,6 +105,7 @@ pub enum Recorded {
     UnitRetired,
     RelayReplaced,
     RelayDistrusted,
+    Voided,
     Contact,
     ContactLost,
     /// The wall clock has jumped.

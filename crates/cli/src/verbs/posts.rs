@@ -1,10 +1,12 @@
 //! The verbs that add, replace and revoke a command post. They sign with `authority.key`, which no node has.
 
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use echelon_api::{Deed, Deeds, Request, UnitAdded, UnitChange, Warrant};
+use echelon_api::{Deed, Deeds, ErrorCode, Request, UnitAdded, UnitChange, Warrant};
+use echelon_daemon::CallError;
 use echelon_daemon::folder::{DIR_DEFAULT, IncidentDir, NodeFolder, SpareFolder};
 use echelon_incident::{Credentials, DEPUTY_NAME, NodeId, Tier, TreeChange, address, name};
 
@@ -193,6 +195,24 @@ pub(super) fn add_deputy(name: &str, relay: RelayArgs, args: &SessionArgs) -> Re
     })
 }
 
+/// It has an empty file for each relay that was made for the post, named by its serial.
+fn serials_of(path: &Path, post: &str) -> PathBuf {
+    path.join(format!("{post}.serials"))
+}
+
+fn last_serial(path: &Path, post: &str) -> Result<Option<u32>> {
+    let folder = serials_of(path, post);
+    let files = folder.exists().then(|| fs::read_dir(&folder)).transpose()?.into_iter().flatten().flatten();
+    Ok(files.filter_map(|file| file.file_name().to_str()?.parse().ok()).max())
+}
+
+fn note_serial(path: &Path, post: &str, serial: u32) -> std::io::Result<()> {
+    let folder = serials_of(path, post);
+    fs::create_dir_all(&folder)?;
+    File::create(folder.join(serial.to_string()))?;
+    [&folder, path].into_iter().try_for_each(|folder| File::open(folder)?.sync_all())
+}
+
 /// It calls no node, as there may be no post left. The new relay brings its own warrant.
 fn replace(name: &str, relay: RelayArgs, path: &Path) -> Result<()> {
     let dir = open(path)?;
@@ -202,13 +222,16 @@ fn replace(name: &str, relay: RelayArgs, path: &Path) -> Result<()> {
     let last = &last.as_ref().unwrap_or(dir.incident()).tree;
     // The time orders the relays that this folder has not seen.
     let now = u32::try_from(UNIX_EPOCH.elapsed()?.as_secs()).context("this machine's clock is wrong")?;
-    let serial = last.last_replacement(post).map_or(0, |last| last.version().generation).saturating_add(1).max(now);
+    let made = last.last_replacement(post).map(|last| last.version().generation).max(last_serial(path, &name)?);
+    let serial = made.unwrap_or(0).saturating_add(1).max(now);
     // Its resets must be told from the last relay's, by the first byte of its key.
-    let taken = last.last_replacement(post).and_then(|last| last.key()).map(|key| key[0]);
-    let is_distinct = |&serial: &u32| Some(dir.authority().replace_post(post, serial, None).public_key()[0]) != taken;
+    let initial = |serial| dir.authority().replace_post(post, serial, None).public_key()[0];
+    let is_distinct = |&serial: &u32| Some(initial(serial)) != made.map(initial);
     let serial = (serial..u32::MAX).find(is_distinct).unwrap_or(serial);
     let address = read_address(&relay)?.or_else(|| last.address(post).map(str::to_owned));
     let spare = SpareFolder::prepare(path, &name, relay.out.as_deref(), None)?;
+    note_serial(path, &name, serial)
+        .with_context(|| format!("no relay was made, as {} can't be written", path.display()))?;
     let folder = spare.fill_relay(&added(&dir, &dir.authority().replace_post(post, serial, address)), relay.listen)?;
     line(format_args!("Made a new relay for {name}. The old one is shut out wherever the new one's word reaches."))?;
     say_how_to_start(folder)?;
@@ -234,17 +257,15 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
             void.push(deed.clone());
         }
     }
+    // Only a move that is signed before the warrant comes after the thief's, and after all that the thief's took the place of.
+    let moves = move_back(&session, ways_back(&list.deeds, &void)).context("nothing is revoked yet; run this again")?;
     for warrant in dir.authority().revoke_post(post, list.serial, &valid) {
-        hand_in(&session, warrant).context("the revocation is not complete")?;
+        hand_in(&session, warrant)
+            .with_context(|| format!("the revocation is not complete; run this again{}", then_move(&moves)))?;
     }
-    // A move has taken the place of the one before it, so the unit would otherwise go back to its first parent.
-    for [name, parent] in void.iter().filter_map(|deed| deed.moved.clone()) {
-        let change = UnitChange { parent: Some(parent.clone()), ..UnitChange::default() };
-        if let Err(error) = session.call(Request::ChangeUnit { name: name.clone(), change, key: None }) {
-            eprintln!("{}", crate::output::harmless(&format!("{name} was not moved back under {parent}: {error}")));
-        }
-    }
-    session.show(&Deeds { deeds: void, ..list }, |void| {
+    // The thief may have retired a unit or its parent.
+    let moves = move_back(&session, moves.clone()).unwrap_or(moves);
+    session.show(&Deeds { deeds: void.clone(), ..list }, |void| {
         line(format_args!(
             "Revoked that relay of {}. Deeds that stay valid: {}. Void: {}.",
             void.post,
@@ -256,5 +277,40 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
         }
         show_deeds(&void.deeds)?;
         line("People may have acted on its orders. Cancel each that it gave, and issue again each that it cancelled.")
-    })
+    })?;
+    ensure!(
+        moves.is_empty(),
+        "that relay is revoked, but not all of its moves could be undone; look at `echelon units`{}",
+        then_move(&moves)
+    );
+    Ok(())
+}
+
+/// Each unit whose last move is void, with the parent that it had before the void moves that led up to that one.
+fn ways_back<'a>(all: &[Deed], void: &'a [Deed]) -> Vec<&'a [String; 2]> {
+    let is_last = |deed: &&Deed| deed.moved.is_some() && all.iter().all(|it| it.earlier.as_ref() != Some(&deed.id));
+    let earlier = |deed: &&Deed| void.iter().find(|it| deed.earlier.as_ref() == Some(&it.id));
+    let last_moves = void.iter().filter(is_last);
+    last_moves.filter_map(|last| std::iter::successors(Some(last), earlier).last()?.moved.as_ref()).collect()
+}
+
+/// Gives those that the tree does not allow.
+fn move_back<'a>(session: &Session, moves: Vec<&'a [String; 2]>) -> Result<Vec<&'a [String; 2]>> {
+    let mut refused = Vec::new();
+    for way @ [name, parent] in moves {
+        let change = UnitChange { parent: Some(parent.clone()), direct: true, ..UnitChange::default() };
+        match session.try_call(Request::ChangeUnit { name: name.clone(), change, key: None }) {
+            Err(CallError::Refused(it))
+                if matches!(it.code, ErrorCode::NotFound | ErrorCode::Conflict | ErrorCode::BadRequest) =>
+            {
+                refused.push(way)
+            }
+            outcome => _ = outcome?,
+        }
+    }
+    Ok(refused)
+}
+
+fn then_move(moves: &[&[String; 2]]) -> String {
+    moves.iter().map(|[name, parent]| format!(", and move {name} back under {parent}")).collect()
 }

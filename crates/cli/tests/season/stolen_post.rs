@@ -102,3 +102,50 @@ fn an_honest_dozer_stays_in_its_division_though_the_thief_put_the_first_radio_th
     let roll = ground.json("order evacuate Alpha Leave --node ic2");
     ground.until(&format!("orders {} --node ic2", roll["id"].as_str().unwrap()), |roll| roll["applied"] == 4);
 }
+
+/// The deputy has put Birch directly under Alpha, and the thief then moves it to each of these in turn.
+fn after_thiefs_moves(port: u16, parents: &[&str]) -> Ground {
+    let mut ground = Ground::new(port);
+    ground.ok(&format!("unit add ic2 --deputy --address {}:{}", host(), port + 10));
+    ground.start("ic2");
+    ground.until("unit move Birch --under T2 --node ic2", |_| true);
+    ground.ok("unit move Birch --under T1 --node ic2");
+    ground.ok("enrol b2 --crew Birch --node ic2");
+    ground.ok("unit move Birch --under Alpha --direct --node ic2");
+    steal_ic(&mut ground);
+    let await_parent = |post: &str, parent: &str| {
+        let is_it = |unit: &serde_json::Value| unit["name"] == "Birch" && unit["parent"] == parent;
+        ground.until(&format!("units --node {post}"), |list| list["units"].as_array().unwrap().iter().any(is_it));
+    };
+    await_parent("thief", "Alpha");
+    for parent in parents {
+        ground.until(&format!("unit move Birch --under {parent} --node thief"), |_| true);
+        await_parent("ic2", parent);
+    }
+    ground
+}
+
+/// Bugs 2202 to 2204. The key of `b2` brings an earlier move back.
+#[test]
+fn a_unit_goes_back_to_where_the_last_honest_move_put_it() {
+    for (port, parents) in [(21_900, &["T1"][..]), (21_920, &["T1", "T2", "T1"])] {
+        let mut ground = after_thiefs_moves(port, parents);
+        let void = ground.until("post revoke ic --back 0 --after none --node ic2", |_| true);
+        assert_eq!(void["deeds"].as_array().unwrap().len(), parents.len());
+        ground.start("b2");
+        ground.until("summary Birch --node ic2", |summary| summary["present"] == 2);
+        ground.until("status Birch", |status| status["parent"] == "Alpha");
+    }
+}
+
+/// Bug 2207. Runs in one second are like runs on a clock that has fallen back.
+#[test]
+fn each_new_relay_of_a_post_comes_after_the_last_whatever_the_clock_says() {
+    let incident = crate::common::Incident::new();
+    let serials = ["a", "b", "c", "d"].map(|folder| {
+        incident.ok(&format!("post replace ic --out {folder}"));
+        let (_, key) = echelon_daemon::folder::NodeFolder::open(&incident.path(folder)).unwrap().identity().unwrap();
+        key.tree_changes[0].version().generation
+    });
+    assert!(serials.is_sorted_by(|one, next| one < next), "{serials:?}");
+}

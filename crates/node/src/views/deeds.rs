@@ -1,5 +1,7 @@
 //! All that one relay of a command post has signed, so that a person can say where its thief took over.
 
+mod earlier_moves;
+
 use std::ops::Range;
 
 use echelon_api::{ApiError, Deeds, DeedsQuery, ErrorCode};
@@ -63,7 +65,10 @@ impl View<'_> {
         let nodes = first..end.unwrap_or(u32::MAX);
 
         let mut deeds = Vec::from_iter(if cursor.is_none() { self.old_deeds(post)? } else { None });
-        deeds.extend(self.changes_under(post, key, &nodes).chain(self.amendments_under(key, &nodes)?));
+        for (change, row) in self.changes_under(post, key, &nodes) {
+            deeds.append(&mut self.with_earlier_moves(change, row, query.back)?);
+        }
+        deeds.extend(self.amendments_under(key, &nodes)?);
         if cursor.is_none() {
             deeds.extend(self.commands_under(post, key));
         }
@@ -93,7 +98,7 @@ impl View<'_> {
         Row { id, what, age_ms: self.age_ms(made.earliest), min_age_ms, record: record.to_text(), ..Row::default() }
     }
 
-    fn changes_under(&self, post: NodeId, key: &Key, nodes: &Range<u32>) -> impl Iterator<Item = Row> {
+    fn changes_under(&self, post: NodeId, key: &Key, nodes: &Range<u32>) -> impl Iterator<Item = (&TreeChange, Row)> {
         let changes = self.incident.tree.changes().iter().map(|held| &held.change);
         let changes = changes.filter(|change| nodes.contains(&change.unit.0));
         changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
@@ -101,11 +106,8 @@ impl View<'_> {
             let moved = change.parents().nth(1).map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
             let filler = change.parents().next().map(Act::add_hosted);
             let harmless = self.incident.tree.changes_of(change.unit).all(|each| Some(&each.act) == filler.as_ref());
-            Row {
-                moved,
-                harmless,
-                ..self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone()))
-            }
+            let row = self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone()));
+            (&**change, Row { moved, harmless, ..row })
         })
     }
 

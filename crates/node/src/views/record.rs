@@ -1,14 +1,17 @@
 //! Pages of the record: its filters, and its entries as lines.
 
+mod names;
+
 use echelon_api::{ApiError, ErrorCode, RecordLine, RecordPage, RecordQuery, Recorded};
 use echelon_crdt::{IdSet, Receipts};
 use echelon_incident::NodeId;
 
+use self::names::Names;
 use super::{View, page_bytes};
 use crate::client::record::{DAY_MS, parse_time, time_text};
 use crate::client::{Outcome, bad_request};
 use crate::coding::{hex, parse_hex};
-use crate::disk::record::{Fact, Filter, GapCause, Noted, Record, Subject, WallMs};
+use crate::disk::record::{Fact, Filter, GapCause, Noted, Subject, WallMs};
 
 /// About a millisecond's work.
 const PAGE_LINES: usize = 2_000;
@@ -80,6 +83,7 @@ fn what(fact: &Fact, is_of_unit: bool) -> Recorded {
         Fact::Retired { .. } => Recorded::Released,
         Fact::RelayReplaced { .. } => Recorded::RelayReplaced,
         Fact::RelayDistrusted { .. } => Recorded::RelayDistrusted,
+        Fact::Voided { .. } => Recorded::Voided,
         Fact::Contact(true) => Recorded::Contact,
         Fact::Contact(false) => Recorded::ContactLost,
         Fact::Clock(_) => Recorded::Clock,
@@ -90,7 +94,8 @@ fn what(fact: &Fact, is_of_unit: bool) -> Recorded {
 impl View<'_> {
     pub(super) fn record(&self, query: &RecordQuery) -> Outcome<RecordPage> {
         let record = self.own_record()?;
-        let filter = self.record_filter(record, query)?;
+        let names = Names::read(self, record)?;
+        let filter = self.record_filter(&names, query)?;
         let (first, first_node) = match (&query.after, filter.subject) {
             (Some(cursor), _) => self.parse_record_cursor(cursor)?,
             (None, Some(subject)) => (record.first_about(subject)?, 0),
@@ -99,7 +104,7 @@ impl View<'_> {
         let (mut lines, mut next_node) = (Vec::new(), 0);
         let mut room = page_bytes(self.incident.tree.tier(self.me)).min(PAGE_LINES * LINE_BYTES);
         let next = record.search(&filter, first, &mut |entry| {
-            let Some(line) = self.common_part(&entry) else { return true };
+            let Some(line) = self.common_part(&names, &entry) else { return true };
             let done = IdSet::from(0..if entry.number == first { first_node } else { 0 });
             let nodes = match entry.fact {
                 Fact::Cancelled { target, .. } => IdSet::of(target.0),
@@ -114,7 +119,7 @@ impl View<'_> {
                 room = room.saturating_sub(LINE_BYTES + line.text.as_ref().map_or(0, String::len));
                 let is_unit = self.incident.tree.is_unit(node);
                 let mut line = RecordLine { what: what(&entry.fact, is_unit), ..line.clone() };
-                *if is_unit { &mut line.unit } else { &mut line.device } = Some(self.name(node));
+                *if is_unit { &mut line.unit } else { &mut line.device } = Some(names.at(entry.number, node));
                 lines.push(line);
             }
             true
@@ -137,7 +142,7 @@ impl View<'_> {
         }
     }
 
-    fn record_filter(&self, record: Record, query: &RecordQuery) -> Outcome<Filter> {
+    fn record_filter(&self, names: &Names, query: &RecordQuery) -> Outcome<Filter> {
         let from = query.from.as_ref().map_or(Ok(WallMs::MIN), |text| parse_time("from", text, 0))?;
         let to = query.to.as_ref().map_or(Ok(WallMs::MAX), |text| parse_time("to", text, DAY_MS))?;
         if from > to {
@@ -148,43 +153,14 @@ impl View<'_> {
             let subject = subject.or_else(|| self.parse_command_id(id).map(Subject::Order));
             subject.ok_or_else(|| bad_request(format!("{id:?} is not the id of an order or a mayday")))
         };
-        let of_unit = query.unit.as_ref().map(|name| self.ever_in(record, name)).transpose()?;
-        let of_device = query.device.as_ref().map(|name| self.radios_named(name)).transpose()?;
+        let of_unit = query.unit.as_ref().map(|name| names.ever_in(name)).transpose()?;
+        let of_device = query.device.as_ref().map(|name| names.radios_named(name)).transpose()?;
         let nodes = [of_unit, of_device].into_iter().flatten().reduce(|one, other| one.intersection(&other));
         Ok(Filter { nodes, subject: query.id.as_ref().map(parse_subject).transpose()?, times: from..to })
     }
 
-    fn radios_named(&self, name: &str) -> Outcome<IdSet> {
-        let (tree, latest) = (&self.incident.tree, self.find(name)?);
-        if tree.is_unit(latest) {
-            return Err(bad_request(format!("{} is a unit; give it as the unit, not the device", self.name(latest))));
-        }
-        let name = self.name(latest);
-        let radios = self.replica.namesakes(&name).into_iter().chain([latest]);
-        Ok(radios.filter(|&radio| tree.is_device(radio)).map(|radio| radio.0).collect())
-    }
-
-    /// An investigator must not lose a device's lines because it has since been moved.
-    fn ever_in(&self, record: Record, name: &str) -> Outcome<IdSet> {
-        let (tree, unit) = (&self.incident.tree, self.find(name)?);
-        if !tree.is_unit(unit) {
-            return Err(bad_request(format!("{} is a device; give it as the device, not the unit", self.name(unit))));
-        }
-        let moved = tree.changes().iter().filter(|held| held.change.is_move()).map(|held| held.change.unit);
-        let former = moved.filter(|&other| !tree.contains(unit, other) && tree.has_ever_commanded(unit, other));
-        let tops = Vec::from_iter(former.chain([tree.place(unit)]));
-        let units = IdSet::union(tops.iter().map(|&top| tree.units_in(top)));
-        let at_home =
-            |&top: &NodeId| [tree.listed_in(top), tree.spares_in(top).intersection(self.replica.amendments.enrolled())];
-        Ok(IdSet::union(tops.iter().flat_map(at_home).chain([
-            record.visitors(&units)?,
-            self.replica.placed_in(unit),
-            units,
-        ])))
-    }
-
     /// What all of an entry's lines share. `None` for one that this node can't have written.
-    fn common_part(&self, Noted { start, ms, wall, fact, nodes, .. }: &Noted) -> Option<RecordLine> {
+    fn common_part(&self, names: &Names, Noted { number, start, ms, wall, fact, nodes }: &Noted) -> Option<RecordLine> {
         let tree = &self.incident.tree;
         let target = if let Fact::Cancelled { target, .. } = *fact { Some(target) } else { None };
         if !tree.are_nodes(nodes) || ![fact.by(), fact.to(), target].into_iter().flatten().all(|node| tree.has(node)) {
@@ -209,9 +185,9 @@ impl View<'_> {
             time: time_text(*wall),
             id,
             text,
-            by: fact.by().map(|node| self.name(node)),
+            by: fact.by().map(|node| names.at(*number, node)),
             kind: kind.map(str::to_owned),
-            to: fact.to().map(|node| self.name(node)),
+            to: fact.to().map(|node| names.at(*number, node)),
             expires_s: fact.wording().and_then(|order| order.expires_s),
             // A spreadsheet would take some strings of hex digits for numbers.
             start: format!("s{}", hex(*start)),

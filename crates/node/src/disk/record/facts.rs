@@ -100,6 +100,11 @@ pub enum Fact {
     RelayDistrusted {
         by: NodeId,
     },
+    /// A revoked post had added it, with this name and parent. No other row has those any more.
+    Voided {
+        name: String,
+        parent: NodeId,
+    },
     Contact(bool),
     /// The wall clock has jumped by this many ms.
     Clock(i64),
@@ -150,6 +155,7 @@ layouts! { Stored:
         20 = Area { 0: CommandId, 1: String },
         21 = Message { to: NodeId, text: String },
         22 = UnitRate { by: NodeId, kbps: String },
+        23 = Voided { name: String, parent: NodeId },
     }
     enum GapCause {
         0 = EmptyDisk, 1 = Upgrade, 2 = Restart, 3 = OldDisk, 4 = FullDisk, 5 = Damage, 6 = Undated, 7 = Archived,

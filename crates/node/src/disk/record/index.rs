@@ -68,6 +68,16 @@ pub fn visitor_key(crew: NodeId, device: u32) -> Vec<u8> {
     key(b'v', &crew.0.to_be_bytes(), device.into())
 }
 
+/// That row is a copy of an entry on a unit's move or new relay, and stays for good too.
+pub fn unit_key(unit: u32, number: u64) -> Vec<u8> {
+    key(b'u', &unit.to_be_bytes(), number)
+}
+
+/// Likewise for an entry on a voided name.
+pub fn voided_key(number: u64) -> Vec<u8> {
+    key(b'w', &[], number)
+}
+
 /// The part of the nodes that is on each shelf.
 pub fn by_shelf(nodes: &IdSet) -> BTreeMap<u8, IdSet> {
     let mut shelves = BTreeMap::<u8, IdSet>::new();
@@ -81,14 +91,20 @@ pub fn by_shelf(nodes: &IdSet) -> BTreeMap<u8, IdSet> {
     shelves
 }
 
-/// The rows of the log for these entries, each under the number of its last, and those of their visitors.
+/// The rows of the log for these entries, each under the number of its last, and those that stay for good.
 pub fn write_log<'a>(entries: impl Iterator<Item = &'a Noted>) -> (Vec<Write>, u64) {
     let (mut writes, mut value, mut bytes) = (Vec::new(), Vec::new(), 0);
     let mut entries = entries.peekable();
     while let Some(entry) = entries.next() {
         Encode::<Stored>::encode(entry, &mut value);
-        if let Fact::Moved { to } = entry.fact {
-            writes.extend(entry.nodes.iter().map(|device| put(visitor_key(to, device), &device)));
+        let nodes = entry.nodes.iter();
+        match entry.fact {
+            Fact::Moved { to } => writes.extend(nodes.map(|device| put(visitor_key(to, device), &device))),
+            Fact::UnitMoved { .. } | Fact::RelayReplaced { .. } => {
+                writes.extend(nodes.map(|unit| put(unit_key(unit, entry.number), entry)))
+            }
+            Fact::Voided { .. } => writes.push(put(voided_key(entry.number), entry)),
+            _ => {}
         }
         if value.len() >= ROW_BYTES || entries.peek().is_none() {
             value.shrink_to_fit();

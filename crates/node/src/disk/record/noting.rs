@@ -175,7 +175,9 @@ impl Saving<'_> {
         let now_in_contact = self.replica.in_contact();
         if now_in_contact != recorder.in_contact {
             let before = std::mem::take(&mut recorder.in_contact);
-            recorder.note(self.now, Fact::Contact(false), &before.minus(&now_in_contact));
+            // Lines give only names, and a revoked radio's may be a working one's.
+            let lost = before.minus(&now_in_contact).minus(self.replica.amendments.shut_out());
+            recorder.note(self.now, Fact::Contact(false), &lost);
             recorder.note(self.now, Fact::Contact(true), &now_in_contact.minus(&before));
             recorder.in_contact = now_in_contact;
         }

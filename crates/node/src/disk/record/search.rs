@@ -9,7 +9,9 @@ use echelon_incident::NodeId;
 use super::Recorder;
 use super::archive::archived;
 use super::facts::{Fact, Noted, Subject, WallMs};
-use super::index::{Span, by_shelf, scan, scan_log, shelf_key, span_key, subject_key, visitor_key};
+use super::index::{
+    Span, by_shelf, scan, scan_log, shelf_key, span_key, subject_key, unit_key, visitor_key, voided_key,
+};
 use crate::disk::Saver;
 use crate::{Disk, DiskError};
 
@@ -97,8 +99,10 @@ impl Record<'_> {
         Ok((!is_done).then_some(search.next))
     }
 
-    /// Where the search for a subject begins: in the first span that has it, as no earlier gap can have hidden anything of it.
+    /// Where the search for a subject begins: at the line that this node wrote as it gave that order. Without such a line, any
+    /// earlier gap may hide some of the subject's.
     pub fn first_about(self, subject: Subject) -> Result<u64, DiskError> {
+        let Subject::Order(id) = subject else { return Ok(0) };
         let (mut last, mut first) = (None, None);
         scan(self.disk, [0, u64::MAX].map(|last| subject_key(subject, last)), |found: u64, _| {
             last = Some(found);
@@ -108,12 +112,39 @@ impl Record<'_> {
         let from =
             last.map_or(self.recorder.head.indexed, |last| last.saturating_sub(super::index::SPAN_BYTES.end / 8));
         let mut goes_on = |entry: &Noted| {
-            first = first.or((entry.fact.subject() == Some(subject)).then_some(entry.number));
+            let is_its_issue = matches!(entry.fact, Fact::Order(_)) && entry.start == id.stream.incarnation;
+            first = first.or((entry.fact.subject() == Some(subject)).then_some(if is_its_issue {
+                entry.number
+            } else {
+                0
+            }));
             first.is_none()
         };
         scan_log(self.disk, from, |entry, _| goes_on(&entry))?;
         self.recorder.shown_unsaved().all(goes_on);
         Ok(first.unwrap_or(0))
+    }
+
+    /// The entries on a unit's moves and new relays, oldest first.
+    pub fn changes_of(self, unit: NodeId) -> Result<Vec<Noted>, DiskError> {
+        self.kept_for_good([0, u64::MAX].map(|number| unit_key(unit.0, number)), |entry| {
+            matches!(entry.fact, Fact::UnitMoved { .. } | Fact::RelayReplaced { .. }) && entry.nodes.contains(unit.0)
+        })
+    }
+
+    /// Oldest first.
+    pub fn voided(self) -> Result<Vec<Noted>, DiskError> {
+        self.kept_for_good([0, u64::MAX].map(voided_key), |entry| matches!(entry.fact, Fact::Voided { .. }))
+    }
+
+    fn kept_for_good(self, keys: [Vec<u8>; 2], is_such: impl Fn(&Noted) -> bool) -> Result<Vec<Noted>, DiskError> {
+        let unsaved = self.recorder.shown_unsaved().filter(|entry| is_such(entry));
+        let mut all = BTreeMap::from_iter(unsaved.map(|entry| (entry.number, entry.clone())));
+        scan(self.disk, keys, |entry: Noted, _| {
+            all.insert(entry.number, entry);
+            true
+        })?;
+        Ok(all.into_values().collect())
     }
 
     /// The devices that have ever moved to one of these crews.

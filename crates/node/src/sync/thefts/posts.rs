@@ -9,6 +9,7 @@ use ed25519_dalek::Signature;
 use super::{Forgeries, Replicating};
 use crate::change::{Change, Reshaping};
 use crate::disk::Row;
+use crate::disk::record::Fact;
 use crate::peer::Cue;
 
 const AGES_KEPT_FOR: Time = 24 * 3_600 * SECOND;
@@ -108,7 +109,9 @@ impl Replicating<'_> {
             |claim: &TreeChange| claim.claimant().is_some_and(|key| unsigned.iter().any(|it| it.key() == Some(key)));
         let changes = Vec::<&Arc<TreeChange>>::from_iter(all().filter(|it| unsigned.contains(it) || is_orphan(it)));
         let records = self.replica.amendments.records().values().filter(|it| amendments(it)).chain(resting);
-        let amendments = Vec::from_iter(records.filter(|it| !it.is_genuine(&incident)).map(|it| it.id()));
+        let records = Vec::from_iter(records.filter(|it| !it.is_genuine(&incident)));
+        let amendments = Vec::from_iter(records.iter().map(|it| it.id()));
+        let newcomers = Vec::from_iter(records.iter().filter_map(|it| Some(it.newcomer()?.device)));
         if changes.is_empty() && amendments.is_empty() {
             return;
         }
@@ -118,6 +121,11 @@ impl Replicating<'_> {
         self.list_unit_leavers(&moved);
         for &id in amendments.iter().filter(|id| self.replica.resting.get(id.device).is_some()) {
             [Row::Resting(id.device), Row::OldEnrolment(id)].into_iter().for_each(|row| self.saver.mark(self.now, row));
+        }
+        let units = changes.iter().filter(|it| it.name().is_some()).map(|it| it.unit);
+        for node in units.chain(newcomers) {
+            let (name, parent) = (self.replica.name(node), before.parent(node).unwrap_or(before.top()));
+            self.saver.note(self.now, node, || Fact::Voided { name, parent });
         }
         self.replica.take_back(before.without(&ids), &amendments);
         let back = retired.minus(self.replica.amendments.retired());
