@@ -1,5 +1,6 @@
 //! What a record says, its filters, and its gaps.
 
+mod hindsight;
 mod judged;
 
 use echelon_api::Recorded::*;
@@ -76,7 +77,7 @@ fn a_devices_story_outlasts_the_sweep_of_its_order_and_the_release_of_its_crew()
             [&lines[2].text, &lines[2].kind, &lines[6].text].map(Option::as_deref),
             ["Go east", "evacuate", "Trapped"].map(Some)
         );
-        assert_eq!(whats(&read(&mut cluster, node, json!({"id": mayday}))), [Mayday, Cleared, Cleared]);
+        assert_eq!(whats(&read(&mut cluster, node, json!({"id": mayday}))), [Gap, Mayday, Cleared, Cleared]);
         assert_eq!(lines[10].text.as_deref(), Some("Out"));
         for crew in [CREW, "d1-s1-c2"] {
             assert_eq!(
