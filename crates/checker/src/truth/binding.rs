@@ -100,7 +100,7 @@ impl Truth<'_> {
     }
 
     /// From when an evacuation may bind a radio wherever it is, or else [`NEVER`]. It does so if a move on paper took the
-    /// radio out of its reach, and the radio may not have been known to have it.
+    /// radio out of its reach, and the radio may not have been known to have it. The moved unit may not know that it had left.
     pub fn may_follow_from(&self, order: &Order, device: NodeId) -> Micros {
         let placement = self.placements.of(device);
         if order.issue.command.kind != CommandKind::Evacuate || placement.is_fixed {
@@ -115,7 +115,7 @@ impl Truth<'_> {
             let there = self.placements.maybe_in(device, moved.unit).and(&bound);
             made < confirmed
                 && order.sent <= self.saved_by_all(moved)
-                && there.touches(made, saved)
+                && there.iter().any(|(came, left)| came <= saved && made <= self.heard_by(device, moved.unit, left))
                 && self.tree.tier(order.issuer) < self.tree.tier(moved.unit)
         };
         let moves = placement.units.iter().flat_map(|&unit| self.chains().transfers(unit));

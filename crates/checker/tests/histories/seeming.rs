@@ -133,3 +133,16 @@ fn a_mayday_may_seem_to_leave_with_its_callers_former_crew_only_until_the_caller
     let verdicts = [is_wrong("d2-s1-c1", s(85)), is_wrong("d2-s1-c2", s(85)), is_wrong("d2-s1-c1", s(140))];
     assert_eq!(verdicts, [false, true, true]);
 }
+
+/// Bug 2004.
+#[test]
+fn an_evacuation_may_follow_one_who_had_left_a_moved_crew_only_until_that_must_know() {
+    let is_wrong = |moved_at| {
+        let mut history = with_move(moved_at, "d2-s1-c1", "d1-s2");
+        let order = InboxEntry { issuer: "d2-s1".into(), ..entry(EntryType::Applied, "old") };
+        history.issue(s(71), &order, "d2-s1", 3600);
+        history.deliver(MOVER, s(250), order);
+        history.report().promises[&OnceInOrder].examples.iter().any(|it| it.contains("which did not bind it then"))
+    };
+    assert_eq!([s(80), s(140)].map(is_wrong), [false, true]);
+}
