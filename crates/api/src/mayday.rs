@@ -96,7 +96,7 @@ fn last_point(text: &str) -> Option<(&str, Position)> {
 impl NewEvent {
     pub fn mayday(text: String, position: Option<Position>) -> Self {
         let (class, kind) = (EventClass::Critical, Some(MAYDAY_KIND.to_owned()));
-        Self { class, position, uptime_ms: None, readings: [].into(), kind, text: Some(text) }
+        Self { class, position, error_m: None, uptime_ms: None, readings: [].into(), kind, text: Some(text) }
     }
 }
 

@@ -29,9 +29,12 @@ pub struct Message {
     /// Likewise, if it goes to each device of `to`: those there now that have yet to save it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending: Option<Vec<String>>,
-    /// Whether `pending` may lack some, as this node's roster of `to` is stale, or `to` is in another division.
+    /// Whether `pending` may lack some, as this node's roster of `to` is stale, `to` is in another division, or it is `partial`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale: bool,
+    /// The crews of `to` that may have a newcomer of whom this node has not heard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<crate::Partial>,
 }
 
 impl Message {

@@ -116,6 +116,9 @@ pub struct Position {
 pub struct NewEvent {
     pub class: EventClass,
     pub position: Option<Position>,
+    /// How far out the position may be, in metres. An order to an area spares the device only beyond that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error_m: Option<f64>,
     /// When telemetry was measured, by the `uptime_ms` of the node's status, or 0 if that is unknown. The event's
     /// age is unknown unless this is within 10 s of its saving. Without it, the event counts as new.
     #[serde(default, skip_serializing_if = "Option::is_none")]

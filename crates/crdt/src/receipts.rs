@@ -59,13 +59,17 @@ impl Receipts {
     pub const IN_ARREARS: u8 = 43;
     /// Those who have found themselves outside an order's area. That ends when they show the order.
     pub const OUTSIDE: u8 = 44;
-    /// Those who were still outside it when they saw it expire.
+    /// Those who were still outside it when they saw it expire, or when a post released them.
     pub const STAYED_OUTSIDE: u8 = 45;
-    pub const RUNGS: u8 = 46;
+    /// Those whom a move of their unit took out of an evacuation's target before they had it. It follows them.
+    pub const CARRIED_OFF: u8 = 46;
+    /// Those who were in a reassignment's target when it was given, unknown to its issuer. It does not move them.
+    pub const LEFT_BEHIND: u8 = 47;
+    pub const RUNGS: u8 = 48;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.
-    pub const MAY_HAVE: [u8; 4] = [Self::APPLIED, Self::LISTED, Self::MAYBE, Self::SHOWN];
+    pub const MAY_HAVE: [u8; 5] = [Self::APPLIED, Self::LISTED, Self::MAYBE, Self::SHOWN, Self::CARRIED_OFF];
     /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.
     pub const OUTCOMES: [u8; 2] = [Self::OVERRULED, Self::MOVED];
 

@@ -95,11 +95,13 @@ impl Follower {
         let (mut reports, mut asked_at, mut fixed_at) = (GpsReports::default(), 0, 0);
         loop {
             let now = self.node.call(Request::Status).await.map(body_of!(Status))?.uptime_ms;
-            let Polled { has_receiver, fix } = timeout(PATIENCE, poll(&mut stream, &mut reports, now)).await??;
+            let Polled { has_receiver, fix, error_m } =
+                timeout(PATIENCE, poll(&mut stream, &mut reports, now)).await??;
             let is_recent = |at: u64| Duration::from_millis(now.abs_diff(at)) < PATIENCE;
             if let Some((point, made_by)) = fix.filter(|_| is_recent(asked_at)) {
                 let (class, position, uptime_ms) = (EventClass::Telemetry, Some(point), Some(asked_at.min(made_by)));
-                let event = NewEvent { class, position, uptime_ms, readings: [].into(), kind: None, text: None };
+                let event =
+                    NewEvent { class, position, error_m, uptime_ms, readings: [].into(), kind: None, text: None };
                 let saved = self.node.call(Request::Emit { event, key: None }).await;
                 self.note(saved.err().map(|refusal| refusal.message));
                 fixed_at = now;

@@ -334,7 +334,9 @@ impl TreeChange {
     /// The nodes that are to say when they have saved it.
     pub fn awaited(&self) -> IdSet {
         match &self.act {
-            Act::Move { bound, .. } => bound.crews.iter().map(|(crew, _)| crew.0).chain([self.unit.0]).collect(),
+            Act::Move { parent, bound, .. } => {
+                bound.crews.iter().map(|(crew, _)| crew.0).chain([self.unit.0, parent.0]).collect()
+            }
             Act::Retire(retirees) if !retirees.gone => IdSet::union([&retirees.units, &retirees.devices]),
             _ => IdSet::default(),
         }

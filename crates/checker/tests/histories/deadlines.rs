@@ -32,6 +32,7 @@ fn emit_kilobytes_of(
     for number in numbers {
         let text = Some("x".repeat(940));
         let event = NewEvent {
+            error_m: None,
             uptime_ms: None,
             class: EventClass::Critical,
             position: None,

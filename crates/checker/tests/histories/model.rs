@@ -261,6 +261,7 @@ impl Model {
         let event = NewEvent {
             class,
             position,
+            error_m: None,
             uptime_ms: None,
             readings: readings.clone(),
             kind: kind.clone(),

@@ -71,6 +71,7 @@ fn event(device: NodeId) -> NewEvent {
         _ => &["battery_pct"],
     };
     NewEvent {
+        error_m: None,
         uptime_ms: None,
         class: EventClass::Telemetry,
         position: Some(Position { lat: 39.0 + spread, lon: -121.0 + f64::from(device.0) / 50_000.0 }),

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use echelon_api::{CursorQuery, Message, NewMessage, Request};
+use echelon_api::{CursorQuery, Message, NewMessage, Partial, Request};
 
 use super::caveats::{warn_if_isolated, warn_if_rewound};
 use super::roll_call::EXIT_MISSING;
@@ -41,6 +41,10 @@ fn receipt(message: &Message) -> String {
     match message.received {
         None => String::new(),
         _ if !missing.is_empty() => format!("NOT YET RECEIVED by {}", missing.join(", ")),
+        _ if let Some(Partial { out_of_reach, behind, .. }) = &message.partial => {
+            let units = [&out_of_reach[..], behind].concat().join(", ");
+            format!("Received by all that this node knows of, but that is PARTIAL: it has no word from {units}")
+        }
         _ if message.stale => "Received by all that this node knows of, but its roster is STALE".to_owned(),
         _ => "Received".to_owned(),
     }

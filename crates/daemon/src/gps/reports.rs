@@ -29,16 +29,25 @@ pub struct Polled {
     pub has_receiver: bool,
     /// One that the last poll lacked, and the uptime by which it had been made.
     pub fix: Option<(Position, u64)>,
+    /// How far out gpsd says that it may be.
+    pub error_m: Option<f64>,
 }
 
 impl GpsReports {
     /// `None` for a line that answers no poll. `now` is the node's uptime in milliseconds.
     pub fn read(&mut self, line: &str, now: u64) -> serde_json::Result<Option<Polled>> {
         let Line::Poll { tpv } = serde_json::from_str(line)? else { return Ok(None) };
-        let fix = tpv.iter().find_map(|report| Some((new_fix(report, &self.before)?, self.lag.made_by(report, now)?)));
+        let read = |report| Some(((new_fix(report, &self.before)?, self.lag.made_by(report, now)?), error_m(report)));
+        let (fix, error_m) = tpv.iter().find_map(read).unzip();
         self.before = tpv;
-        Ok(Some(Polled { has_receiver: !self.before.is_empty(), fix }))
+        Ok(Some(Polled { has_receiver: !self.before.is_empty(), fix, error_m: error_m.flatten() }))
     }
+}
+
+/// A receiver may give its horizontal error as a whole, by its parts, or both.
+fn error_m(report: &Tpv) -> Option<f64> {
+    let by_parts = report.epx.into_iter().chain(report.epy).reduce(f32::hypot);
+    by_parts.into_iter().chain(report.eph).reduce(f32::max).map(f64::from)
 }
 
 /// A receiver that the last poll lacked may be showing a fix of any age.
@@ -79,6 +88,16 @@ mod tests {
         {
             let report = serde_json::json!({"mode": 3, "time": format!("2026-08-14T12:00:{second:02}Z")});
             assert_eq!(lag.made_by(&serde_json::from_value(report).unwrap(), now), Some(made_by));
+        }
+    }
+
+    #[test]
+    fn a_fix_has_the_largest_error_that_gpsd_states() {
+        for (errors, expected) in
+            [("", None), (r#","eph":70,"epx":30"#, Some(70.0)), (r#","epx":30,"epy":40"#, Some(50.0))]
+        {
+            let report = serde_json::from_str(&format!(r#"{{"mode":2{errors}}}"#)).unwrap();
+            assert_eq!(error_m(&report), expected);
         }
     }
 

@@ -1,9 +1,9 @@
 //! A memo as clients see it.
 
-use echelon_api::Message;
+use echelon_api::{Message, Partial};
 use echelon_crdt::{Memo, MemoId};
 
-use super::Lookup;
+use super::{Lookup, Outcome};
 use crate::coding::{hex, parse_hex};
 
 impl Lookup<'_> {
@@ -17,6 +17,16 @@ impl Lookup<'_> {
         })
     }
 
+    pub fn find_message(&self, name: &str) -> Outcome<Option<Message>> {
+        let filed = self.parse_memo_id(name).map(|id| self.saver.memo(&self.replica.memos, &self.incident.tree, id));
+        Ok(filed.transpose()?.flatten().filter(|filed| filed.is_shown).map(|filed| self.show_memo(&filed.memo)))
+    }
+
+    /// For a repeated write. The age and the receipt of its first reply are no longer true.
+    pub fn message_again(&self, first: Message) -> Outcome<Message> {
+        Ok(self.find_message(&first.id)?.unwrap_or(Message { age_ms: None, ..first }))
+    }
+
     pub fn show_memo(&self, memo: &Memo) -> Message {
         let (tree, MemoId { from, start, number }) = (&self.incident.tree, memo.id);
         let is_above = |unit| !self.is_device && tree.contains(self.me, unit);
@@ -25,6 +35,7 @@ impl Lookup<'_> {
         let has_roster = tree.contains(tree.division_of(self.replica.unit_of(self.me)), memo.to);
         let pending = self.replica.yet_to_receive(memo).filter(|_| has_receipts);
         let pending = pending.map(|all| if has_roster { self.sorted_names(&all) } else { Vec::new() });
+        let partial = self.sight_of_memo(memo).filter(|_| pending.is_some() && has_roster);
         Message {
             id: format!("{}.{}.m.{number}", tree.code(from), hex(start)),
             from: self.name(from),
@@ -32,8 +43,16 @@ impl Lookup<'_> {
             text: memo.text.clone(),
             age_ms: self.age_ms(memo.at),
             received: has_receipts.then(|| memo.received.contains(memo.to.0)),
-            stale: pending.is_some() && (!has_roster || self.staleness(memo.to).0),
+            stale: pending.is_some() && (!has_roster || partial.is_some() || self.staleness(memo.to).0),
             pending,
+            partial,
         }
+    }
+
+    fn sight_of_memo(&self, memo: &Memo) -> Option<Partial> {
+        let ground = self.replica.ground_of_memo(memo);
+        let [out_of_reach, behind] = [self.hiding_radios_on(&ground), self.yet_to_answer(&ground, &memo.received)]
+            .map(|units| units.into_iter().map(|unit| self.name(unit)).collect());
+        Partial { out_of_reach, behind, ..Partial::default() }.if_any()
     }
 }

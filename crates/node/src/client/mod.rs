@@ -2,6 +2,7 @@
 
 mod audience;
 mod clashes;
+mod ground;
 mod memos;
 mod names;
 pub mod record;

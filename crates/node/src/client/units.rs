@@ -144,6 +144,12 @@ impl Lookup<'_> {
                 "These have not confirmed their retirement",
                 "They may still be on the ground, so evacuations wait for them. If their radios are off, retire their unit again as gone.",
             ),
+            (
+                "relay_may_not_know_retired",
+                self.silent_retired_relays(),
+                "The relays of these are out of reach, and have not confirmed their retirement",
+                "They may still be serving radios, so no roll call above them is whole. If a relay is off, retire its unit again as gone.",
+            ),
         ];
         let lists = lists.into_iter().filter(|(_, nodes, ..)| !nodes.is_empty()).map(|(code, nodes, what, advice)| {
             let names = Vec::from_iter(nodes.iter().map(|node| self.name(NodeId(node))));

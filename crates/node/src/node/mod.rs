@@ -133,6 +133,7 @@ impl Node {
         self.reroute();
         self.show_unsaved_lines();
         let replies = if Own::takes(&request) {
+            self.lookup().place_in(&request).into_iter().for_each(|place| self.writer().fix_was_given(id, place));
             self.own.queue(id, request).err().map(|busy| (id, Err(busy))).into_iter().collect()
         } else {
             if self.lookup().shows_mates(&request) {
@@ -222,7 +223,11 @@ impl Node {
             self.reply(replies);
         }
         self.hold_revocations();
-        self.outputs.pop_front().or_else(|| self.release_revocation())
+        let output = self.outputs.pop_front().or_else(|| self.release_revocation());
+        if let Some(Output::Reply(id, outcome)) = &output {
+            self.writer().call_has_ended(*id, outcome.as_ref().err());
+        }
+        output
     }
 
     /// When `poll_output` next has work, if nothing else happens first.

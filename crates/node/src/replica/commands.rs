@@ -1,5 +1,6 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
+mod carried;
 mod old_enrolments;
 mod old_reassignments;
 mod said_expired;
@@ -18,6 +19,7 @@ use crate::replica::repack::repack;
 
 /// Whether a unit has a node in it, as far as a crew there goes.
 type Contains = fn(&Topology, NodeId, NodeId, NodeId) -> bool;
+const ON_PAPER: Contains = |tree, unit, node, _| tree.contains(unit, node);
 
 impl Replica {
     pub fn is_of_device(&self) -> bool {
@@ -48,7 +50,7 @@ impl Replica {
     }
 
     fn is_within(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
-        self.is_within_by(|tree, unit, node, _| tree.contains(unit, node), id, entry, device, crew)
+        self.is_within_by(ON_PAPER, id, entry, device, crew)
     }
 
     fn is_within_by(&self, contains: Contains, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
@@ -56,16 +58,35 @@ impl Replica {
         if self.amendments.current_radio(target) == device {
             tree.is_unit(id.issuer()) && contains(tree, id.issuer(), crew, crew)
         } else {
-            let is_on = |list: &IdSet| {
-                let mut by_other_chains = list.iter().map(NodeId).take_while(|_| tree.unsaved_moves().next().is_some());
-                tree.lineage(crew).chain(self.amendments.with_predecessors(device)).any(|node| list.contains(node.0))
-                    || by_other_chains.any(|unit| contains(tree, unit, crew, crew))
-            };
-            tree.is_unit(target)
-                && contains(tree, target, crew, crew)
-                && contains(tree, id.issuer(), target, crew)
-                && entry.list().is_none_or(is_on)
+            self.names_crew_by(contains, id, entry, crew, self.amendments.with_predecessors(device))
         }
+    }
+
+    /// Whether a command to a unit is for this crew, or for one of these radios in it.
+    fn names_crew_by(
+        &self,
+        contains: Contains,
+        id: CommandId,
+        entry: &Entry,
+        crew: NodeId,
+        radios: impl IntoIterator<Item = NodeId>,
+    ) -> bool {
+        let (tree, target) = (self.tree(), entry.header.target);
+        let is_on = |list: &IdSet| {
+            let mut by_other_chains = list.iter().map(NodeId).take_while(|_| tree.unsaved_moves().next().is_some());
+            tree.lineage(crew).chain(radios).any(|node| list.contains(node.0))
+                || by_other_chains.any(|unit| contains(tree, unit, crew, crew))
+        };
+        tree.is_unit(target)
+            && contains(tree, target, crew, crew)
+            && contains(tree, id.issuer(), target, crew)
+            && entry.list().is_none_or(is_on)
+    }
+
+    /// Whether it would bind a radio that joined this crew.
+    pub(super) fn binds_anyone_in(&self, id: CommandId, entry: &Entry, crew: NodeId) -> bool {
+        let contains = if entry.is_evacuation() { Topology::may_contain_by } else { ON_PAPER };
+        !entry.is_reassignment() && self.names_crew_by(contains, id, entry, crew, [])
     }
 
     /// Whether a node that has only a command's header can tell that it is for this device.
@@ -75,13 +96,14 @@ impl Replica {
             && self.binds(id, entry, device)
     }
 
-    /// An evacuation binds a moved unit by both its chains, until that has saved the move.
+    /// An evacuation binds a moved unit by both its chains, until that has saved the move. It then follows those who have yet to get it.
     ///
     /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away,
     /// and a call sign that it has moved itself until that confirms it, as a failing disk may lose it after the move.
     pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         if entry.is_evacuation() {
-            return self.is_within_by(Topology::may_contain_by, id, entry, device, crew);
+            return self.is_within_by(Topology::may_contain_by, id, entry, device, crew)
+                || self.carried_off(id).contains(device.0);
         }
         let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
         if !entry.is_reassignment() {
@@ -103,6 +125,12 @@ impl Replica {
 
     /// All that it binds now. Only a device itself can tell that it is outside an area, so that makes no difference here.
     pub fn bound_by(&self, id: CommandId, entry: &Entry) -> IdSet {
+        let mut bound = self.bound_in_target(id, entry);
+        bound.insert_all(&self.on_roster(&self.carried_off(id)));
+        bound
+    }
+
+    fn bound_in_target(&self, id: CommandId, entry: &Entry) -> IdSet {
         let target = self.amendments.current_radio(entry.header.target);
         let members = |node| if entry.is_evacuation() { self.on_the_ground_in(node) } else { self.members(node) };
         let members = match entry.list() {
@@ -274,7 +302,8 @@ impl Replica {
     pub fn following(&self, device: NodeId) -> impl Iterator<Item = CommandId> + '_ {
         let follows = move |&id: &CommandId| {
             let entry = &self.commands[&id];
-            entry.is_reassignment() && self.tree().is_unit(entry.header.target) && self.binds(id, entry, device)
+            let may_follow = entry.is_reassignment() || self.carried_off(id).contains(device.0);
+            may_follow && self.tree().is_unit(entry.header.target) && self.binds(id, entry, device)
         };
         self.standing_for(device).chain(self.standing().filter(follows))
     }

@@ -178,6 +178,7 @@ impl Interest {
         self.guests.iter().any(is_for_guest)
             || (entry.is_reassignment() && is_for_mover())
             || self.is_bound_on_paper(replica, id, entry)
+            || self.serves_carried_off(replica, id)
             || match replica.scope(id.issuer(), &entry.header) {
                 Some(unit) => self.holds_commands_of(tree, unit),
                 None => self.has_over(tree, id.issuer()),

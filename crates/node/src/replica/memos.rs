@@ -76,17 +76,18 @@ impl Interest {
     /// A crew may serve any device of its strike team.
     pub fn wants_memo(&self, replica: &Replica, memo: &Memo) -> bool {
         let tree = replica.tree();
-        let reach = if self.is_device() { memo.to } else { tree.team_of(memo.to) };
+        let is_near = |unit| self.touches(tree, if self.is_device() { unit } else { tree.team_of(unit) });
         self.holds_receipts_of(replica, memo)
             || self.is_witness_for(tree, replica.unit_of(memo.id.from))
-            || (memo.is_for_devices(tree) && self.touches(tree, reach))
+            || replica.ground_of_memo(memo).into_iter().any(is_near)
     }
 
-    /// Any other side keeps only its own devices' receipts.
+    /// Any other side keeps only its own devices' and crews' receipts.
     pub fn share_of_memo(&self, replica: &Replica, memo: &Memo, nodes: &IdSet) -> IdSet {
+        let units = self.tops().iter().filter(|_| !self.is_device()).map(|&top| replica.tree().units_in(top));
         match self.holds_receipts_of(replica, memo) {
             true => nodes.clone(),
-            false => IdSet::union(self.served().map(|served| nodes.intersection(served))),
+            false => IdSet::union(self.served().cloned().chain(units)).intersection(nodes),
         }
     }
 }
@@ -95,13 +96,14 @@ impl Replica {
     /// The devices that a memo is for, and that have no receipt.
     pub fn yet_to_receive(&self, memo: &Memo) -> Option<IdSet> {
         let sender = IdSet::of(self.amendments.current_radio(memo.id.from).0);
-        memo.is_for_devices(self.tree()).then(|| self.members(memo.to).minus(&memo.received).minus(&sender))
+        let all = || IdSet::union([self.on_the_ground_in(memo.to), self.leaving_in(memo.to)]);
+        memo.is_for_devices(self.tree()).then(|| all().minus(&memo.received).minus(&sender))
     }
 
     /// Under which id this node gives a memo its receipt, if it is for this node.
     pub fn receives_as(&self, memo: &Memo) -> Option<NodeId> {
         let (tree, me) = (self.tree(), self.tree().place(self.me));
         let is_mate = self.is_of_device() && me != memo.id.from && memo.is_for_devices(tree);
-        (me == memo.to || is_mate).then_some(me)
+        (me == memo.to || is_mate || self.is_crew_of(&self.ground_of_memo(memo))).then_some(me)
     }
 }

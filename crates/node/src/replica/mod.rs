@@ -338,6 +338,7 @@ impl Replica {
 
     pub fn set_reach(&mut self, reach: IdSet) {
         self.note_lost_crews(&reach);
+        self.note_lost_posts(&reach);
         self.reach = reach;
     }
 

@@ -67,6 +67,12 @@ impl Replica {
         !entry.expired || entry.expires_at().is_some_and(|at| self.reviewed_at < at + RECEIPT_TAKES)
     }
 
+    /// Those of these radios that have said that they have saved their retirement, after any receipt that they owed.
+    pub fn confirmed_retirees(&self, radios: &IdSet) -> IdSet {
+        let retirements = self.tree().changes().iter().filter(|held| held.change.retirees().is_some());
+        IdSet::union(retirements.map(|held| held.saved_by.intersection(radios)))
+    }
+
     /// Those of `said` whose word holds. No receipt of an expired order will follow a return, so then only the word of those who
     /// `stayed` outside to its end counts.
     pub fn still_outside(&self, entry: &Entry, said: &IdSet, stayed: &IdSet) -> IdSet {

@@ -1,5 +1,7 @@
 //! Whom an order names, whether it has one target or a list.
 
+mod ground;
+
 use echelon_crdt::{CommandId, Entry, IdSet};
 use echelon_incident::NodeId;
 

@@ -5,6 +5,11 @@ use std::collections::BTreeMap;
 use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::NodeId;
 
+use super::Replica;
+
+/// How long a node may take to notice that it has lost a path.
+const NOTICED_WITHIN: Time = 75 * SECOND;
+
 /// A peer's that is older than this is left out of ours, which it would hold back.
 const LAG_MAX: Time = 60 * SECOND;
 
@@ -21,6 +26,28 @@ pub struct Watermarks {
     by_peer: BTreeMap<NodeId, Watermark>,
     /// The last ones of the units that a peer has stopped speaking for.
     stranded: Vec<Watermark>,
+    /// When each post last went out of reach.
+    posts_lost_at: BTreeMap<NodeId, Time>,
+}
+
+impl Replica {
+    /// Before these units become all that are in reach.
+    pub(super) fn note_lost_posts(&mut self, reach: &IdSet) {
+        let lost = self.tree().posts().intersection(&self.reach).minus(reach);
+        self.watermarks.posts_lost_at.extend(lost.iter().map(|post| (NodeId(post), self.reviewed_at)));
+    }
+
+    /// Until when this node has another post's changes to the tree. A post has the other's watermark. Any other node goes by the date of
+    /// the incident's summary, which comes down behind those changes. Either post may have given that, so it says nothing of a lost one.
+    pub fn last_word_of(&self, post: NodeId, caught_up: &IdSet) -> Option<Time> {
+        let top = self.tree().top();
+        let summarised = self.summaries.get(&top).and_then(|summary| summary.at).filter(|_| self.me != top);
+        let by_summary = match self.reach.contains(post.0) && caught_up.contains(post.0) {
+            true => summarised,
+            false => summarised.min(self.watermarks.posts_lost_at.get(&post).map(|at| at - NOTICED_WITHIN)),
+        };
+        by_summary.max(self.watermarks.of(post))
+    }
 }
 
 impl Watermarks {

@@ -39,6 +39,7 @@ impl Routing<'_> {
             for place in exchange.interest.places().filter(|_| is_attached) {
                 view.insert_all(&tree.posts());
                 view.insert_all(&tree.units_in(tree.division_of(place)));
+                view.insert_all(&self.replica.crews_moving_out_of(tree.division_of(place)));
             }
             // Its own word, echoed back, could outlast what it has seen since.
             if let Some(attachment) = exchange.advert().and_then(|advert| advert.attachment.as_ref()) {

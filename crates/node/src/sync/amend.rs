@@ -68,6 +68,9 @@ impl Replicating<'_> {
             if self.replica.amendments.awaited.contains_key(&id.device) { Class::Urgent } else { Class::Roster };
         if let Edit::Revoke(radio) | Edit::RevokeName(radio, _) = amendment.change {
             self.list_released(&IdSet::of(radio.0), self.is_own_revocation(amendment), source);
+            if source.is_none() {
+                self.list_released_outsiders(&IdSet::of(radio.0));
+            }
         }
         // The new radio may be in another crew than the last.
         for &radio in amendment.newcomer().into_iter().flat_map(|newcomer| &newcomer.replaces) {

@@ -4,8 +4,10 @@
 //! A device of which it can't prove that it was in the target while the command stood goes on a second list. It is named all the
 //! same, but as one that may have been a target.
 
+mod carried;
 mod contacts;
 mod latecomers;
+mod left_behind;
 mod possible;
 mod released;
 
@@ -37,7 +39,8 @@ impl Replicating<'_> {
     /// A command has been saved with its first list. Others may have come meanwhile.
     pub(crate) fn list_as_saved(&mut self, id: CommandId, listed: &IdSet) {
         self.merge_receipts(id, Receipts::LISTED, listed, None);
-        if self.replica.commands().contains_key(&id) {
+        if let Some(entry) = self.replica.commands().get(&id) {
+            self.list_left_behind(id, entry.header.target);
             self.list_among(id, &self.progress.heard_for(self.replica, id).members(self.replica));
         }
     }
@@ -64,6 +67,7 @@ impl Replicating<'_> {
     /// once, as a later restart may lose the times that had ruled a device out.
     pub(super) fn list_undated_leavers(&mut self, id: CommandId) {
         if !self.is_kept(id) {
+            self.list_left_behind(id, self.replica.commands()[&id].header.target);
             let undated = self.leavers().all(id, Departure::MayHaveLeft);
             let unnamed = undated.iter().filter(|&radio| self.would_go_unnamed(id, NodeId(radio))).collect();
             self.merge_receipts(id, Receipts::MAYBE, &unnamed, None);

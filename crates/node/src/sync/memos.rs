@@ -89,7 +89,7 @@ impl Replicating<'_> {
         let (tree, me) = (&self.incident.tree, self.me);
         self.is_device
             || [memo.to, self.replica.unit_of(memo.id.from)].iter().any(|&unit| tree.contains(me, unit))
-            || (memo.is_for_devices(tree) && tree.contains(memo.to, me))
+            || (memo.is_for_devices(tree) && tree.may_contain(memo.to, me))
     }
 
     fn show_memos_of_newcomers(&mut self) {
@@ -151,10 +151,20 @@ impl Replicating<'_> {
         saved.into_iter().for_each(|(_, id)| self.confirm_memo(id));
     }
 
+    /// A crew's receipt also says that it has passed on its newcomers, as with an order (`roll_call_crews.rs`).
     fn confirm_memo(&mut self, id: MemoId) {
-        if let Some(node) = self.replica.memos.open.get(&id).and_then(|filed| self.replica.receives_as(&filed.memo)) {
+        let Some(Filed { memo, since, .. }) = self.replica.memos.open.get(&id) else { return };
+        let Some(node) = self.replica.receives_as(memo).filter(|node| !memo.received.contains(node.0)) else { return };
+        let has_placed_all = || self.progress.ready && self.unplaced_since().is_none_or(|at| *since < at);
+        if !self.incident.tree.is_crew(self.me) || has_placed_all() {
             self.merge_memo_receipts(id, &IdSet::of(node.0), None);
         }
+    }
+
+    fn confirm_saved_memos(&mut self) {
+        let memos = &self.replica.memos;
+        let saved = memos.open.values().filter(|it| it.point.count > 0 && !memos.unsaved.contains_key(&it.point.count));
+        Vec::from_iter(saved.map(|filed| filed.memo.id)).into_iter().for_each(|id| self.confirm_memo(id));
     }
 
     pub(super) fn close_memo(&mut self, id: MemoId, source: Source) {
@@ -176,6 +186,7 @@ impl Replicating<'_> {
     /// At every tick.
     pub(super) fn review_memos(&mut self) {
         self.show_memos_of_newcomers();
+        self.confirm_saved_memos();
         if self.now < self.state.memos_review_at {
             return;
         }
@@ -196,8 +207,6 @@ impl Replicating<'_> {
                 && !self.route.interest.wants_memo(self.replica, memo)
             {
                 self.hand_up_stray_memo(id, is_overdue);
-            } else if !self.replica.memos.unsaved.contains_key(&point.count) {
-                self.confirm_memo(id);
             }
         }
     }

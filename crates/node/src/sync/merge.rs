@@ -57,6 +57,7 @@ impl Replicating<'_> {
         self.list_visits(device, &visits);
         if moves {
             self.note_late_arrival(device, from, &visits);
+            self.list_if_left_behind(device);
         }
         // The old crews' divisions must hear that the device has left, and its home division where it is.
         let left = visits.iter().map(|visit| visit.crew);
@@ -255,6 +256,9 @@ impl Replicating<'_> {
             return;
         }
         self.pass_outcome_to_heirs(id, rung, &new);
+        if rung == Receipts::CARRIED_OFF {
+            new.iter().for_each(|device| self.send_after(NodeId(device), id, Part::Body));
+        }
         new.minus(&self.replica.on_roster(&new)).iter().for_each(|device| self.ask_name(NodeId(device), source));
         if source.is_some() && rung < Receipts::LADDER && new.contains(self.me.0) {
             self.changes.push_back(Change::DiskWasOld(Forgotten::Receipt(id)));

@@ -14,12 +14,11 @@ impl Replicating<'_> {
         self.progress.ready && self.incident.tree.is_crew(self.me)
     }
 
-    /// A reassignment can gain no one. A crew answers its own commands too, for the units above it.
+    /// A crew answers its own commands too, for the units above it.
     pub(super) fn answer_as_crew(&mut self, id: CommandId) {
         let Some(entry) = self.replica.commands().get(&id).filter(|_| self.may_answer_as_crew()) else { return };
-        let is_named = self.replica.units_named_by(entry).any(|unit| self.incident.tree.contains(unit, self.me));
         let rung = Receipts::crews_rung(entry);
-        if !is_named || entry.is_reassignment() || self.replica.has_receipt(id, rung, self.me) {
+        if self.replica.has_receipt(id, rung, self.me) || !self.replica.is_crew_of(&self.replica.ground_of(id, entry)) {
             return;
         }
         match self.unplaced_since() {

@@ -83,6 +83,9 @@ impl Replicating<'_> {
         }
         if let Some(retirees) = change.retirees() {
             self.list_released(&retirees.devices, change.by == self.me, source);
+            if retirees.gone && change.by == self.me && source.is_none() {
+                self.list_released_outsiders(&retirees.devices);
+            }
             if source.is_some() && made_since >= Some(self.started_at) {
                 self.list_as_targets(&retirees.devices, true);
             }
@@ -159,12 +162,14 @@ impl Replicating<'_> {
         let movers = IdSet::union(moved.iter().map(|&unit| self.replica.placed_in(unit)));
         self.list_unit_leavers(&movers);
         let outside = self.outside_expired_commands(&movers);
+        let evacuees = self.evacuees_among(&movers, self.replica.tree_changed_at.get(&change.id()).copied());
         if is_new {
             self.replica.retree(after)
         } else {
             self.replica.set_tree(after)
         }
         self.replica.note_outgrown(&before);
+        self.list_carried_off(evacuees);
         self.note_late_units(outside, made_since);
         if self.is_device && movers.contains(self.me.0) {
             self.doubt_after_move(&bound_before);
@@ -187,18 +192,20 @@ impl Replicating<'_> {
         self.replica.tree_changed_at.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
     }
 
-    /// After a batch, and at every tick. Says that this node has saved its retirement, or its own or its team's move.
+    /// After a batch, and at every tick. Says that this node has saved its retirement, or a move of its own, its team's or a new child's.
+    ///
+    /// A unit's word ends its old chain's evacuations, so it follows that of the new parent, whose evacuations take their place.
     pub(super) fn confirm_tree_changes(&mut self) {
         let (tree, me) = (self.replica.tree(), self.me);
-        let is_owed = |change: &&Arc<TreeChange>| {
-            change.takes_along(me)
-                && tree.change(change.id()).is_some_and(|held| held.is_saved() && !held.saved_by.contains(me.0))
+        let is_due = |held @ Held { change, saved_by }: &Held| {
+            let Some(parent) = change.parents().next().filter(|_| change.is_move()) else { return false };
+            let is_our_turn =
+                if change.unit == me { saved_by.contains(parent.0) } else { held.is_saved() && change.takes_along(me) };
+            !saved_by.contains(me.0)
+                && tree.is_placed(parent)
+                && (parent == me || (is_our_turn && (!tree.is_crew(me) || self.has_given_old_orders())))
         };
-        let of_team = tree.parents_ever(me).flat_map(|team| tree.changes_of(team)).filter(is_owed);
-        let of_team = of_team.filter(|_| self.has_given_old_orders());
-        let has_taken_effect =
-            |change: &&Arc<TreeChange>| change.parents().take(1).all(|parent| tree.is_placed(parent));
-        let moves = tree.changes_of(me).chain(of_team).filter(has_taken_effect);
+        let moves = tree.changes().iter().filter(|held| !self.is_device && is_due(held)).map(|held| &held.change);
         let own = moves.chain(tree.retirements_of(me)).map(|change| change.id());
         for id in Vec::from_iter(own.filter(|&id| self.saver.has_saved_row(Row::TreeChange(id)))) {
             self.merge_tree_saved(id, &IdSet::of(me.0), None);

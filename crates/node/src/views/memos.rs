@@ -46,8 +46,7 @@ impl View<'_> {
     }
 
     pub(super) fn message(&self, name: &str) -> Outcome<Message> {
-        let filed = self.parse_memo_id(name).map(|id| self.saver.memo(&self.replica.memos, &self.incident.tree, id));
         let unknown = || ApiError::new(ErrorCode::NotFound, format!("this node holds no message {name:?}"));
-        Ok(self.show_memo(&filed.transpose()?.flatten().filter(|filed| filed.is_shown).ok_or_else(unknown)?.memo))
+        self.find_message(name)?.ok_or_else(unknown)
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use echelon_api::{ApiError, Commands, CommandsQuery, ErrorCode, ReadingSummary, StateFilter, Summary, UnitQuery};
 use echelon_crdt::{Body, CommandId, Entry, Totals};
+use echelon_incident::NodeId;
 
 use super::View;
 use crate::client::Outcome;
@@ -100,7 +101,19 @@ impl View<'_> {
                 None => tree.contains(unit, id.issuer()),
             };
             let is_named = !self.replica.awaits_name(entry.header.target, self.now);
-            (binds && is_named && view.wants_body(replica, id, entry)).then_some(command)
+            let is_moving = entry.is_evacuation() && tree.unsaved_moves().next().is_some();
+            let binds_on_ground = || {
+                let crews = replica.devices_named_by(entry).intersection(&replica.bound_by(id, entry));
+                let crews = crews.iter().map(|device| replica.crew_of(NodeId(device)));
+                crews.chain(replica.ground_of(id, entry)).any(|part| tree.may_contain(unit, part))
+            };
+            let follows = replica
+                .carried_off(id)
+                .iter()
+                .map(NodeId)
+                .any(|radio| self.route.interest.serves(radio) && tree.contains(unit, replica.crew_of(radio)));
+            let is_ours = (binds || (is_moving && binds_on_ground())) && view.wants_body(replica, id, entry);
+            (is_named && (is_ours || follows)).then_some(command)
         };
         let mut commands: Vec<_> = replica.standing().filter_map(listed).collect();
         if query.state == Some(StateFilter::All) {

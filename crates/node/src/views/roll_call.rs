@@ -103,6 +103,7 @@ impl View<'_> {
         let target = replica.amendments.current_radio(entry.header.target);
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
         let mut bound = replica.bound_by(id, entry).intersection(&replica.on_the_ground_in(target));
+        bound.join(&replica.on_roster(&replica.carried_off(id)));
         bound.join(&released.iter().filter(|&radio| replica.binds(id, entry, NodeId(radio))).collect());
         replica.targets_of(entry).for_each(|target| _ = bound.join(&replica.members_of_rivals(target)));
         let listed = rung(Receipts::LISTED);
@@ -138,12 +139,15 @@ impl View<'_> {
             answer.into_iter().for_each(|is_unable| roll.answered(heir, is_unable));
         }
         if entry.area().is_some() {
-            let unshown = bound.minus(&roll.applied).minus(&rung(Receipts::SHOWN)).minus(&released);
+            let unshown = bound.minus(&roll.applied).minus(&rung(Receipts::SHOWN));
             let said = rung(Receipts::OUTSIDE).intersection(&unshown);
+            let gone_home = replica.confirmed_retirees(&said).minus(&replica.staying_on());
+            let stayed = IdSet::union([rung(Receipts::STAYED_OUTSIDE), gone_home]);
             // Until it has a cancellation, it may still go in and be shown the order.
+            let beyond_it = IdSet::union([rung(Receipts::ENDED), stayed.intersection(&released)]);
             roll.outside = match entry.cancel {
-                Some(_) => said.intersection(&rung(Receipts::ENDED)).minus(&replica.amendments.contested()),
-                None => replica.still_outside(entry, &said, &rung(Receipts::STAYED_OUTSIDE)),
+                Some(_) => said.intersection(&beyond_it).minus(&replica.amendments.contested()),
+                None => replica.still_outside(entry, &said, &stayed),
             };
             (bound, named) = (bound.minus(&roll.outside), named.minus(&roll.outside));
         }

@@ -17,78 +17,6 @@ impl Sources<'_> {
 }
 
 impl View<'_> {
-    fn is_out_of_reach(&self, unit: NodeId) -> bool {
-        unit != self.me && (self.is_revoked() || !self.replica.reach().contains(unit.0))
-    }
-
-    /// As the way to those in it, for which either post will do.
-    fn is_cut_off(&self, unit: NodeId) -> bool {
-        self.is_out_of_reach(unit) && self.incident.tree.other_post(unit).is_none_or(|post| self.is_out_of_reach(post))
-    }
-
-    /// Only a crew can take in a radio. But a unit that has ever had one may have given orders.
-    fn may_be_manned(&self, unit: NodeId) -> bool {
-        let tree = &self.incident.tree;
-        let is_open = |crew: u32| self.replica.is_in_picture(NodeId(crew)) || tree.leaving().contains(crew);
-        let is_former_parent =
-            |unit| tree.changes().iter().any(|held| held.change.parents().skip(1).any(|it| it == unit));
-        tree.units_of_tier(unit, Tier::Crew).iter().any(is_open)
-            || !tree.is_retired(unit)
-                && (!tree.began_empty(unit) || tree.units_in(unit).iter().map(NodeId).any(is_former_parent))
-    }
-
-    fn has_gone_home(&self, unit: NodeId) -> bool {
-        let tree = &self.incident.tree;
-        tree.is_retired(unit) && !tree.leaving().contains(unit.0) && !self.may_be_manned(unit)
-    }
-
-    /// The units in which a command would bind a newcomer. Of one that has been moved away from its issuer, or from the rest of
-    /// its list, that leaves the crews that have yet to save the move. No other crew there is sent the command.
-    fn open_targets(&self, id: CommandId, entry: &Entry) -> Vec<NodeId> {
-        let (tree, issuer, target) = (&self.incident.tree, id.issuer(), entry.header.target);
-        let is_under_another =
-            |unit| entry.list().is_some_and(|all| tree.lineage(unit).skip(1).any(|it| all.contains(it.0)));
-        let is_open = |&unit: &NodeId| !entry.is_reassignment() && !is_under_another(unit) && !self.has_gone_home(unit);
-        let is_bound = |&crew: &NodeId| tree.may_contain(target, crew) && tree.may_contain_by(issuer, target, crew);
-        let parts = |unit| match tree.may_command(issuer, target) && tree.contains(target, unit) {
-            true => vec![unit],
-            false => tree.units_of_tier(unit, Tier::Crew).iter().map(NodeId).filter(is_bound).collect(),
-        };
-        self.replica.units_named_by(entry).filter(is_open).flat_map(parts).collect()
-    }
-
-    /// The nearest units within `unit` to which there is no path.
-    fn lost_within(&self, unit: NodeId) -> Vec<NodeId> {
-        let tree = &self.incident.tree;
-        let is_nearest = |&other: &NodeId| {
-            other != unit && other != self.me && tree.parent(other).is_some_and(|parent| !self.is_cut_off(parent))
-        };
-        tree.units_in(unit)
-            .minus(self.replica.reach())
-            .iter()
-            .map(NodeId)
-            .filter(is_nearest)
-            .filter(|&other| self.may_be_manned(other))
-            .collect()
-    }
-
-    /// Those of them that may hide a radio. A unit that began empty, has no one on the roster, and has not been seen to run, can hold only
-    /// those who have walked there. The whole incident has their names anyway, unless the other post has enrolled more.
-    /// So may a disk that this post has lost, and only the unit's division can rule that out.
-    fn hiding_radios_within(&self, unit: NodeId) -> Vec<NodeId> {
-        let (replica, tree, mut lost) = (self.replica, &self.incident.tree, self.lost_within(unit));
-        if tree.is_post(unit) && !tree.posts().iter().any(|post| self.is_out_of_reach(NodeId(post))) {
-            let is_unborn = |unit| tree.began_empty(unit) && replica.watermarks.of(unit).is_none();
-            lost.retain(|&other| {
-                let has_witness = tree.tier(other) != Tier::Division || self.progress.heard.added.contains(other.0);
-                !(has_witness
-                    && tree.units_in(other).iter().map(NodeId).all(is_unborn)
-                    && replica.placed_in(other).is_empty())
-            });
-        }
-        lost
-    }
-
     /// Of `units`, the nearest that are in reach and have more on its way.
     fn behind(&self, units: &IdSet, caught_up: &IdSet) -> Vec<String> {
         let tree = &self.incident.tree;
@@ -172,15 +100,22 @@ impl View<'_> {
         if self.incident.tree.is_device(scope) {
             return None;
         }
-        let lost = if self.is_cut_off(scope) { vec![scope] } else { self.hiding_radios_within(scope) };
-        let mut absent = self.replica.absent_in(scope);
+        let ground = self.replica.ground_of_unit(scope);
+        let (lost, mut absent) = (self.hiding_radios_on(&ground), self.replica.absent_in(scope));
+        let leaving = self.replica.leaving_in(scope);
+        absent.insert_all(&leaving.iter().filter(|&radio| !self.replica.is_present(NodeId(radio))).collect());
         // A neighbour's word on its devices lapses now and then, so it is not asked for where there is a path.
         let own_crew = self.incident.tree.is_crew(self.me).then_some(&self.me);
         for &unit in lost.iter().chain(own_crew).filter(|_| !self.is_device) {
             absent.insert_all(&self.replica.members(unit).minus(self.presence.vouched()));
         }
-        let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
-        let mut behind = self.behind(&self.incident.tree.units_in(scope), &self.progress.caught_up);
+        // The other post may serve radios that it has enrolled, and crews that it has added, unknown to this one.
+        let other_post = self.incident.tree.other_post(self.me).filter(|_| self.incident.tree.is_post(scope));
+        let silent_post = other_post.filter(|&post| self.is_out_of_reach(post));
+        let out_of_reach = silent_post.into_iter().chain(lost).map(|unit| self.name(unit)).collect();
+        let sources =
+            IdSet::union([self.incident.tree.units_in(scope), other_post.iter().map(|post| post.0).collect()]);
+        let mut behind = self.behind(&sources, &self.progress.caught_up);
         for (id, peer) in self.peers.holding_back(&self.incident.tree) {
             let (tree, unit) = (&self.incident.tree, self.replica.unit_of(id));
             let has_scope = peer.exchange.as_ref().is_some_and(|with| with.interest.touches(tree, scope));
@@ -188,7 +123,12 @@ impl View<'_> {
                 behind.push(self.name(unit));
             }
         }
-        Partial { whole_on: self.larger_host(scope), out_of_reach, behind, absent: absent.len() }.if_any()
+        // The maydays of a crew that is moving out go to its new chain.
+        let tree = &self.incident.tree;
+        let has_all = |&unit: &NodeId| ground.iter().all(|&it| tree.contains(unit, it) || self.has_gone_home(it));
+        let above = tree.lineage(scope).find(has_all).filter(|&unit| tree.place(unit) != tree.place(scope));
+        let whole_on = above.map(|unit| self.name(unit)).or_else(|| self.larger_host(scope));
+        Partial { whole_on, out_of_reach, behind, absent: absent.len() }.if_any()
     }
 
     /// A hosted unit goes by the name of its host, so its lists are only a part of that one's.
@@ -202,43 +142,33 @@ impl View<'_> {
         self.peers.unplaced_since(self.now, self.me, self.replica, self.endpoint)
     }
 
-    /// The crews of `target` that seem to be in reach, but have not answered a command, or its cancellation. A unit stands
-    /// for its crews if that is true of them all.
-    fn yet_to_answer(&self, id: CommandId, entry: &Entry, target: NodeId) -> Vec<NodeId> {
-        let (tree, receipts) = (&self.incident.tree, self.replica.receipts_of(id));
-        let crews = |unit| tree.units_of_tier(unit, Tier::Crew);
-        let mut awaited = crews(target).intersection(self.replica.reach());
-        if let Some(answered) = receipts.as_deref().and_then(|all| all.rung(Receipts::crews_rung(entry))) {
-            awaited = awaited.minus(answered);
-        }
-        if self.unplaced_since().is_none() {
-            awaited.remove(self.me.0);
-        }
-        let (mut named, mut next) = (Vec::new(), vec![target]);
-        while let Some(unit) = next.pop() {
-            match crews(unit) {
-                all if !all.meets(&awaited) => {}
-                all if (unit != self.me || tree.is_crew(unit)) && all.minus(&awaited).is_empty() => named.push(unit),
-                _ => next.extend(tree.children(unit)),
-            }
-        }
-        named.sort();
-        named
+    /// The crews that have answered a command, or its cancellation.
+    fn answered(&self, id: CommandId, entry: &Entry) -> IdSet {
+        let receipts = self.replica.receipts_of(id);
+        let others = receipts.as_deref().and_then(|all| all.rung(Receipts::crews_rung(entry))).cloned();
+        IdSet::union(others.into_iter().chain(self.unplaced_since().is_none().then(|| IdSet::of(self.me.0))))
     }
 
     /// A roll call that is neither stale nor partial names everyone whom a crew of the target had heard join by this long ago.
-    /// Each crew's answer is later than the issue, and each watermark follows the cards of its time.
+    /// Each crew's answer is later than the issue, and each watermark follows the cards of its time. Only a post can bring another
+    /// crew into the target, so its last word counts too.
     pub(super) fn targets_age_ms(&self, id: CommandId, entry: &Entry) -> Option<u64> {
-        let (tree, units) = (&self.incident.tree, self.open_targets(id, entry));
+        let (tree, mut units) = (&self.incident.tree, self.replica.ground_of(id, entry));
+        units.retain(|&unit| !self.has_gone_home(unit));
         if units.is_empty() {
             return Some(0);
         }
         if units == [self.me] && tree.is_crew(self.me) {
             return self.unplaced_since().map_or(Some(0), |since| self.age_ms(Some(since)));
         }
-        let crews = IdSet::union(units.into_iter().map(|unit| tree.units_of_tier(unit, Tier::Crew)));
+        let crews = IdSet::union(units.iter().map(|&unit| tree.units_of_tier(unit, Tier::Crew)));
         let watermark = self.replica.watermarks.of_all(crews.intersection(self.replica.reach()));
-        self.age_ms(watermark.max(id.earliest(self.replica.commands(), self.now)))
+        let of_crews = watermark.max(id.earliest(self.replica.commands(), self.now));
+        let posts = if units.iter().all(|&unit| tree.is_crew(unit)) { IdSet::default() } else { tree.posts() };
+        let others = posts.iter().map(NodeId).filter(|&post| post != self.me);
+        self.age_ms(
+            others.map(|post| self.replica.last_word_of(post, &self.progress.caught_up)).fold(of_crews, Option::min),
+        )
     }
 
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.
@@ -261,12 +191,12 @@ impl View<'_> {
             sources.insert(issuer.0);
             lost.extend((self.is_out_of_reach(issuer) && !self.has_gone_home(issuer)).then_some(issuer));
         }
-        for unit in self.open_targets(id, entry) {
-            sources.insert_all(&tree.units_in(unit));
-            lost.extend((unit != issuer && self.is_cut_off(unit)).then_some(unit));
-            lost.extend(self.hiding_radios_within(unit));
-            awaited.extend(self.yet_to_answer(id, entry, unit));
-        }
+        let ground = self.replica.ground_of(id, entry);
+        lost.extend(self.hiding_radios_on(&ground).into_iter().filter(|&unit| unit != issuer));
+        awaited.extend(self.yet_to_answer(&ground, &self.answered(id, entry)));
+        // No one tells this node whether it has caught up with a crew that has gone elsewhere on paper, so its answer must do.
+        let followed = ground.into_iter().filter(|&unit| tree.contains(self.me, unit) && !self.has_gone_home(unit));
+        followed.for_each(|unit| _ = sources.insert_all(&tree.units_in(unit)));
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         let mut behind = self.behind(&sources, self.progress.caught_up_for(self.replica, id));
         awaited.extend(self.doubted_units().contains(issuer.0).then_some(issuer));

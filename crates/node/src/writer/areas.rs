@@ -1,14 +1,17 @@
-//! Whether an order to an area binds this device. It goes by the fixes that this start has saved.
+//! Whether an order to an area binds this device. Only a fix that this start has saved can spare it, and any that it is given can bind it.
 //!
-//! It is bound unless it has a recent fix that is farther from the area than the margin, and than it can have come since. Once
-//! bound it stays so, as a holder who has been told to leave must not lose the order by leaving.
+//! It is bound unless it has a recent fix that is farther from the area than the margin, the fix's error and the way that it
+//! can have come since. Once bound it stays so, as a holder who has been told to leave must not lose the order by leaving.
 
 use std::collections::BTreeMap;
 
+use echelon_api::{ApiError, ErrorCode, Request};
 use echelon_crdt::{Area, CommandId, Entry, Fix, IdSet, Point, Receipts, SECOND, Time};
 use geo::{Distance, Haversine};
 
 use super::{Own, Writing};
+use crate::RequestId;
+use crate::client::Lookup;
 
 /// Fixes that are closer in time give more of the receiver's noise than of the speed.
 const BASELINE_MIN: Time = SECOND / 2;
@@ -17,12 +20,25 @@ const SPEED_MAX: f64 = 70.0;
 /// How long a start that had said that it is outside waits for its first fix. Otherwise every restart would evacuate its holder.
 const FIRST_FIX_WITHIN: Time = 10 * SECOND;
 
+#[derive(Clone, Copy)]
+pub struct Place {
+    point: Point,
+    /// How far out the receiver says that it may be.
+    error_m: f64,
+}
+
 #[derive(Default)]
 struct Course {
+    /// The last that was saved.
+    saved: Option<Fix>,
     /// The newest by its date.
-    last: Option<(Point, Time)>,
+    last: Option<(Place, Time)>,
     /// One that was saved after it, with an earlier date or none. Others see this one, and it may be the truth.
-    doubtful: Option<Point>,
+    doubtful: Option<Place>,
+    /// Those that wait for the disk.
+    unsaved: Vec<(RequestId, Place)>,
+    /// Whether the disk has refused one since.
+    is_lost: bool,
     /// The fix from which the next speed will be worked out.
     mark: Option<(Point, Time)>,
     metres_per_s: f64,
@@ -33,23 +49,32 @@ fn seconds(span: Time) -> f64 {
 }
 
 impl Course {
-    fn follow(&mut self, point: Point, at: Option<Time>) {
+    fn follow(&mut self, fix @ Fix { point, at }: Fix) {
+        if self.saved.replace(fix) == Some(fix) {
+            return;
+        }
+        let errors = self.unsaved.iter().filter(|(_, given)| given.point == point).map(|(_, given)| given.error_m);
+        let place = Place { point, error_m: errors.fold(0.0, f64::max) };
         let at = at.filter(|&at| self.last.is_none_or(|(_, newest)| at >= newest));
-        self.doubtful = at.is_none().then_some(point);
+        self.doubtful = at.is_none().then_some(place);
         let Some(at) = at else { return };
         let (from, since) = *self.mark.get_or_insert((point, at));
         if at - since >= BASELINE_MIN {
             self.metres_per_s = SPEED_MAX.min(Haversine.distance(from.into(), point.into()) / seconds(at - since));
             self.mark = Some((point, at));
         }
-        self.last = Some((point, at));
+        (self.last, self.is_lost) = (Some((place, at)), false);
+    }
+
+    fn recent(&self, now: Time) -> Option<(Place, Time)> {
+        self.last.filter(|&(_, at)| !self.is_lost && now - at <= Area::FIX_LASTS)
     }
 
     fn is_outside(&self, area: &Area, now: Time) -> bool {
-        self.last.is_some_and(|(point, at)| {
+        self.recent(now).is_some_and(|(place, at)| {
             let (ground, reach) = (area.on_ground(), Area::MARGIN_M + self.metres_per_s * seconds(now - at));
-            now - at <= Area::FIX_LASTS
-                && self.doubtful.into_iter().chain([point]).all(|it| ground.distance_m(it) > reach)
+            let mut places = self.unsaved.iter().map(|&(_, given)| given).chain(self.doubtful).chain([place]);
+            places.all(|it| ground.distance_m(it.point) > reach + it.error_m)
         })
     }
 }
@@ -68,14 +93,38 @@ impl Own {
     }
 
     pub fn has_recent_fix(&self, now: Time) -> bool {
-        self.areas.course.last.is_some_and(|(_, at)| now - at <= Area::FIX_LASTS)
+        self.areas.course.recent(now).is_some_and(|(place, _)| place.error_m <= Area::MARGIN_M)
+    }
+}
+
+impl Lookup<'_> {
+    pub fn place_in(&self, request: &Request) -> Option<Place> {
+        let Request::Emit { event, .. } = request else { return None };
+        Some(Place { point: self.parse_measured(event).ok()?.point?, error_m: event.error_m.unwrap_or(0.0).abs() })
     }
 }
 
 impl Writing<'_> {
+    pub fn fix_was_given(&mut self, id: RequestId, place: Place) {
+        self.own.areas.course.unsaved.push((id, place));
+        self.judge_areas();
+    }
+
+    /// For every call that ends. A device that can't keep its fixes no longer knows that it is outside.
+    pub fn call_has_ended(&mut self, id: RequestId, error: Option<&ApiError>) {
+        let course = &mut self.own.areas.course;
+        let had_fix = course.unsaved.extract_if(.., |(given, _)| *given == id).count() > 0;
+        let by_disk =
+            |it: &ApiError| matches!(it.code, ErrorCode::Storage | ErrorCode::OutcomeUnknown | ErrorCode::Busy);
+        if had_fix && error.is_some_and(by_disk) {
+            course.is_lost = true;
+            self.judge_areas();
+        }
+    }
+
     pub(super) fn own_fix_was_saved(&mut self, fix: Option<Fix>) {
-        if let Some(Fix { point, at }) = fix {
-            self.own.areas.course.follow(point, at);
+        if let Some(fix) = fix {
+            self.own.areas.course.follow(fix);
             self.judge_areas();
         }
     }

@@ -162,7 +162,10 @@ impl Drafting<'_> {
             Some(_) => Some(self.recall(request, key)?.ok_or_else(reused_key)?),
             None => self.recall(request, key)?,
         };
-        reply.map(|reply| self.with_secret(reply)).transpose()
+        match reply {
+            Some(Reply::Said(first)) => Ok(Some(Reply::Said(self.message_again(first)?))),
+            reply => reply.map(|reply| self.with_secret(reply)).transpose(),
+        }
     }
 
     fn draft_keyed(&self, draft: &mut Draft, request: &Request, key: Option<KeyHash>) -> Outcome<Reply> {

@@ -56,7 +56,10 @@ impl Drafting<'_> {
         let entries_max = (LOOKED_AT_MAX / (self.replica.commands().len() + 1)).clamp(1, BATCH_WRITES_MAX);
         self.await_hearsay();
         let mut issuers: Vec<NodeId> = self.replica.superiors().collect();
-        for other in self.replica.own_interest().other_chains(&self.incident.tree) {
+        let followers = self.replica.following(self.me).filter(|&id| self.replica.carried_off(id).contains(self.me.0));
+        for other in
+            self.replica.own_interest().other_chains(&self.incident.tree).chain(followers.map(|id| id.issuer()))
+        {
             if !issuers.contains(&other) {
                 issuers.push(other);
             }

@@ -135,7 +135,13 @@ impl Writing<'_> {
             | Change::Gap
             | Change::DateWaitEnded
             | Change::Receipts {
-                rung: Receipts::LISTED | Receipts::MAYBE | Receipts::OVERRULED | Receipts::MOVED | Receipts::SHOWN,
+                rung:
+                    Receipts::LISTED
+                    | Receipts::MAYBE
+                    | Receipts::OVERRULED
+                    | Receipts::MOVED
+                    | Receipts::SHOWN
+                    | Receipts::CARRIED_OFF,
             }
             | Change::DiskRefused { .. } => {}
             Change::OutOfReach { stream, ref numbers, is_lost } => self.own.inbox.give_up(stream, numbers, is_lost),

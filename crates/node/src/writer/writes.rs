@@ -8,8 +8,8 @@ use echelon_api::{
     NewAnswer, NewCommand, NewEvent, Reply, Request, TEXT_BYTES_MAX, is_mayday_kind,
 };
 use echelon_crdt::{
-    Action, Area, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join, Movers,
-    Note, Receipts, Sample, Stamp, Track, fingerprint,
+    Action, Area, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join,
+    MILLISECOND, Movers, Note, Receipts, Sample, Stamp, Time, Track, fingerprint,
 };
 use echelon_incident::NodeId;
 
@@ -124,8 +124,8 @@ impl Drafting<'_> {
             stamp.seal = Some(seal_of(self.me, proof));
         }
         let note = Note { kind: event.kind.clone(), text: event.text.clone(), stamp };
-        let mut sample =
-            Sample { at: Some(self.now), point, readings, note: (note != Note::default()).then(|| Box::new(note)) };
+        let at = Some(self.now - self.uptime_ms().saturating_sub(measured_ms) as Time * MILLISECOND);
+        let mut sample = Sample { at, point, readings, note: (note != Note::default()).then(|| Box::new(note)) };
         let class = if is_mayday(&sample) { EventClass::Critical } else { event.class };
         sample.at.take_if(|_| measured_ms == 0 || measured_ms.abs_diff(self.uptime_ms()) > NEW_WITHIN_MS);
         track.snapshot.observe(&sample);

@@ -346,6 +346,7 @@ fn the_longest_texts_and_fullest_catalogue_cross_the_smallest_packets() {
     let text = "火é".repeat(TEXT_BYTES_MAX / 5);
     let capabilities: Capabilities = names.iter().map(|name| (name.clone(), i32::MAX.into())).collect();
     let fullest = |class, value: f64| NewEvent {
+        error_m: None,
         uptime_ms: None,
         class,
         position: Some(Position { lat: -90.0, lon: 180.0 }),
@@ -367,7 +368,7 @@ fn the_longest_texts_and_fullest_catalogue_cross_the_smallest_packets() {
     for event in events {
         let page = cluster.at("ic").page(event.class, None).events;
         let Event { class, position, readings, kind, text, .. } = page.into_iter().find(|event| event.whole).unwrap();
-        assert_eq!(NewEvent { class, position, uptime_ms: None, readings, kind, text }, event);
+        assert_eq!(NewEvent { class, position, error_m: None, uptime_ms: None, readings, kind, text }, event);
     }
     let [at_ic, on_a_device] = ["ic", MATE].map(|node| cluster.at(node).summary("ic"));
     assert_eq!(at_ic.readings.len(), Catalogue::ENTRIES_MAX);

@@ -1,5 +1,6 @@
 //! Orders to a list, and to an area.
 
+mod fixes;
 mod lists;
 
 use echelon_api::{Area, EntryType, ErrorCode, NewCommand, NewEvent, Reply, Request, RollCall, RollCallQuery};

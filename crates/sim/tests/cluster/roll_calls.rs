@@ -1,7 +1,9 @@
 //! No target vanishes from a roll call, and none is added that was not one.
 
+mod lasting;
 mod new_orders;
 mod newcomers;
+mod on_the_ground;
 mod released;
 mod reshaped;
 mod sight;

@@ -59,6 +59,7 @@ pub enum Message {
 pub struct Report {
     pub uid: String,
     pub position: Result<Position, NoPosition>,
+    pub error_m: Option<f64>,
     pub source: Source,
     pub start: Option<Timestamp>,
     pub stale: Option<Timestamp>,

@@ -203,6 +203,7 @@ impl Event<'_> {
         Report {
             uid,
             position: if self.rough_error_m().is_some() { Err(NoPosition::Rough) } else { self.position() },
+            error_m: self.error_m(),
             source: self.source(),
             start: self.time("start"),
             stale: self.time("stale"),
@@ -242,12 +243,16 @@ impl Event<'_> {
         joined(self.root.all("remarks").map(|remarks| remarks.text.trim().to_owned()))
     }
 
-    /// How far off a measured point says that it may be, if that is too far. Programs write a row of nines for the unknown.
-    fn rough_error_m(&self) -> Option<u32> {
+    /// How far off a measured point says that it may be. Programs write a row of nines for the unknown.
+    fn error_m(&self) -> Option<f64> {
         let error_m = self.attribute("point", "ce").and_then(number)?;
         let is_known = error_m < 99_999.0 && ![999.0, 9_999.0].contains(&error_m);
         let is_measured = self.position().is_ok() && self.source() != Source::Hand;
-        (is_known && is_measured && error_m > ERROR_M_MAX).then_some(error_m as u32)
+        (is_known && is_measured).then_some(error_m)
+    }
+
+    fn rough_error_m(&self) -> Option<u32> {
+        self.error_m().filter(|&error_m| error_m > ERROR_M_MAX).map(|error_m| error_m as u32)
     }
 
     /// In whole kilometres, so that a beacon's words seldom change for it.

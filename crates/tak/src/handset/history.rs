@@ -196,7 +196,16 @@ mod tests {
             tokio::time::advance(Duration::from_secs(pause_s)).await;
             let [time, start] = [late_s, age_s].map(|s| Some(clock.now() - SignedDuration::from_secs(s)));
             let (uid, position) = (String::new(), Ok(Position { lat, lon: 1.0 }));
-            let report = Report { uid, position, source, start, stale: None, battery_pct: None, has_remarks: false };
+            let report = Report {
+                uid,
+                position,
+                error_m: None,
+                source,
+                start,
+                stale: None,
+                battery_pct: None,
+                has_remarks: false,
+            };
             verdicts.push(match history.report(&report, time) {
                 Ok(Some(_)) if history.may_be_held_up() => 'U',
                 Ok(Some(_)) => 'N',

@@ -40,6 +40,7 @@ pub enum Fix {
 
 pub struct Sample {
     pub fix: Option<Fix>,
+    pub error_m: Option<f64>,
     pub is_by_hand: bool,
     /// Whether the fix may have been long on its way.
     pub is_undated: bool,
@@ -59,6 +60,7 @@ pub enum Refusal {
 #[derive(Default)]
 struct Unsaved {
     position: Option<(Position, Moment, Notes)>,
+    error_m: Option<f64>,
     /// Whether the position is saved even if the last one was the same.
     is_new: bool,
     is_undated: bool,
@@ -96,7 +98,7 @@ impl Positions {
     pub fn report(
         &self,
         uid: &str,
-        Sample { fix, is_by_hand, is_undated, battery_pct }: Sample,
+        Sample { fix, error_m, is_by_hand, is_undated, battery_pct }: Sample,
         right: Right,
         notes: &Notes,
     ) -> Result<(), Refusal> {
@@ -120,7 +122,7 @@ impl Positions {
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
                 unsaved.position = Some((at, Moment::now(), notes.clone()));
-                unsaved.is_undated = is_undated;
+                (unsaved.is_undated, unsaved.error_m) = (is_undated, error_m);
                 unsaved.is_callers = right == Right::Sole;
                 unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
             }
@@ -218,7 +220,7 @@ impl Positions {
     pub async fn carry(&self, node: &Node) {
         let (mut changes, mut takes_battery, mut standing) = (self.unsaved.subscribe(), true, Standing::default());
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
-            let Unsaved { mut position, is_new, is_undated, is_callers, battery_pct } =
+            let Unsaved { mut position, error_m, is_new, is_undated, is_callers, battery_pct } =
                 self.unsaved.send_replace(Unsaved::default());
             let giver = self.carrier.borrow().clone();
             if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new) {
@@ -256,6 +258,7 @@ impl Positions {
                 let event = NewEvent {
                     class: EventClass::Telemetry,
                     position: at,
+                    error_m,
                     uptime_ms,
                     readings,
                     kind: None,

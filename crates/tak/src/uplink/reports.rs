@@ -58,8 +58,15 @@ impl Reports {
         // Only the node knows whether it still has the first. If so, the same key saves nothing.
         let key = same.as_ref().map_or(&attempt.waiting.key, |same| &same.key).clone();
         let (class, kind) = (EventClass::Critical, Some(if is_casevac { "casevac" } else { "marker" }.into()));
-        let event =
-            NewEvent { class, position: None, uptime_ms: None, readings: [].into(), kind, text: Some(text.clone()) };
+        let event = NewEvent {
+            class,
+            position: None,
+            error_m: None,
+            uptime_ms: None,
+            readings: [].into(),
+            kind,
+            text: Some(text.clone()),
+        };
         let id = ask!(attempt.gateway.node, Request::Emit { event, key: Some(key.clone()) } => Emitted)?.id;
         let is_news = notes.mention(&text) || attempt.waiting.has_waited();
         if same.is_some_and(|same| same.id == id) {

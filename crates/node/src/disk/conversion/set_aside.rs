@@ -89,6 +89,7 @@ impl Saver {
             }
         }
         let event = |text| NewEvent {
+            error_m: None,
             uptime_ms: None,
             class: EventClass::Critical,
             kind: Some(KIND.to_owned()),

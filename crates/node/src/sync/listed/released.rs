@@ -44,6 +44,19 @@ impl Replicating<'_> {
         }
     }
 
+    /// On the post that is releasing these radios, of which no more will be heard. Their word that they are outside an area holds for
+    /// good, if it holds now.
+    pub(in crate::sync) fn list_released_outsiders(&mut self, radios: &IdSet) {
+        let replica = &*self.replica;
+        let outside = replica.orders_to_areas().filter_map(|(id, entry, _)| {
+            let said = replica.receipts.get(&id)?.rung(Receipts::OUTSIDE)?.intersection(radios);
+            Some((id, replica.still_outside(entry, &said, &IdSet::default())))
+        });
+        for (id, radios) in Vec::from_iter(outside) {
+            self.merge_receipts(id, Receipts::STAYED_OUTSIDE, &radios, None);
+        }
+    }
+
     /// For radios that are leaving the roster. If that `is_news` since the start, it is later than any command that this disk had
     /// lost, even one that has yet to come back.
     pub(in crate::sync) fn list_as_targets(&mut self, radios: &IdSet, is_news: bool) {

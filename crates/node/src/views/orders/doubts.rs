@@ -1,7 +1,7 @@
 //! What a node says when it can't tell whether an order has ended. Each doubt lasts only until it can.
 
 use echelon_api::Doubt;
-use echelon_crdt::{CommandId, Entry};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts};
 use echelon_incident::NodeId;
 
 use super::Listed;
@@ -39,6 +39,7 @@ impl View<'_> {
             self.maybe_expired(id, entry),
             self.expiry_unconfirmed(id),
             self.unconfirmed(id, entry),
+            self.maybe_ended(id, entry),
             self.maybe_late(id),
             self.maybe_outside(id, entry),
             self.not_sent_to_namesake(id, entry),
@@ -109,19 +110,13 @@ impl View<'_> {
 
     /// A reassignment moves only those whom its issuer listed, and news of an earlier move into its target may have come after that.
     fn left_behind(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
-        let (replica, tree, target) = (self.replica, &self.incident.tree, entry.header.target);
-        let to = entry.standing().filter(|_| entry.movers().is_some() && tree.is_unit(target))?.action.destination()?;
-        if self.is_device || !tree.may_command(self.me, id.issuer()) {
-            return None;
-        }
-        let was_there = |&radio: &NodeId| {
-            let moved = replica.last_move(radio);
-            moved.is_exact && moved.by < replica.issued_by(id, self.now) && replica.crew_of(radio) != to
-        };
-        let unlisted = replica.members(target).minus(&replica.movers_of(entry));
-        let names = self.sorted_names(&unlisted.iter().map(NodeId).filter(was_there).map(|radio| radio.0).collect());
+        let (replica, target) = (self.replica, entry.header.target);
+        let radios =
+            replica.receipts.get(&id).filter(|_| !entry.is_dead() && !self.is_device)?.rung(Receipts::LEFT_BEHIND)?;
+        let radios = IdSet::union([&replica.amendments.successors_of(radios), radios]);
+        let names = self.sorted_names(&replica.members(target).intersection(&radios));
         let text = format!(
-            "This order does not move {}. They had joined {} before it was given, but {} had not heard of that. Reassign them too \
+            "This order does not move {}. They are in {}, and may have been there before it was given, unknown to {}. Reassign them too \
              if they should go.",
             names.join(", "),
             self.name(target),
@@ -137,7 +132,7 @@ impl View<'_> {
     }
 
     fn maybe_outside(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
-        let text = "This order is for an area, and this radio has no fix from the last minute, so it can't tell where you are. \
+        let text = "This order is for an area, and this radio has no good fix from the last minute, so it can't tell where you are. \
                     Act on it unless you are sure that you are outside.";
         let is_blind = entry.area().is_some() && !entry.is_dead() && !self.own.has_recent_fix(self.now);
         (is_blind && self.own.inbox.has(id)).then(|| Doubt::new("maybe_outside", text))
@@ -152,6 +147,18 @@ impl View<'_> {
     /// Where a device would still be, had it not obeyed such an order.
     pub(in crate::views) fn crew_before_late_move(&self) -> Option<NodeId> {
         self.own.late.crew_left(&self.replica.cards().get(&self.me)?)
+    }
+
+    /// A move leaves copies behind to which no cancellation is sent.
+    fn maybe_ended(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
+        let is_told = self.own.inbox.has(id) || self.route.interest.wants_cancel(self.replica, id, entry);
+        (!entry.is_dead() && !is_told).then(|| {
+            let text = format!(
+                "This order may have been cancelled. It is no longer for anyone here, so this node would not be told. Ask {}.",
+                self.name(id.issuer())
+            );
+            Doubt::new("maybe_ended", text)
+        })
     }
 
     fn unconfirmed(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {

@@ -1,0 +1,37 @@
+//! A move on paper takes no one off the ground. So a radio that its unit's move takes out of an evacuation, before it has had that, is
+//! recorded as *carried off*. The order then binds it wherever it is, and the roll call awaits it.
+//!
+//! Its crew records that as it gives its word on the move. The issuer does so too, for an order that may not have reached that crew.
+
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time};
+use echelon_incident::NodeId;
+
+use crate::sync::Replicating;
+
+impl Replicating<'_> {
+    /// Before the tree takes word of a move, which was made no earlier than `made_since`. For each evacuation that this node
+    /// answers for, those of the `movers` that it binds.
+    pub(in crate::sync) fn evacuees_among(&self, movers: &IdSet, made_since: Option<Time>) -> Vec<(CommandId, IdSet)> {
+        let (replica, is_crew) = (&*self.replica, self.incident.tree.is_crew(self.me));
+        let movers = if is_crew { movers.intersection(&replica.placed_in(self.me)) } else { movers.clone() };
+        // A later order may be from after the unit had left, which its issuer had yet to hear.
+        let is_earlier =
+            |id: CommandId| id.issuer() == self.me && id.earliest(replica.commands(), self.now) < made_since;
+        let bound = |(id, entry): (CommandId, &Entry)| {
+            let all = replica.addressed_by(id, entry).intersection(&movers);
+            let is_sure = |radio| is_crew || replica.has_receipt(id, Receipts::LISTED, radio);
+            let all = all.iter().map(NodeId).filter(|&radio| is_sure(radio) && !replica.has_outgrown(id, entry, radio));
+            (id, all.map(|radio| radio.0).collect())
+        };
+        let ids = replica.standing().filter(|&id| !movers.is_empty() && (is_crew || is_earlier(id)));
+        ids.map(|id| (id, &replica.commands()[&id])).filter(|(_, entry)| entry.is_evacuation()).map(bound).collect()
+    }
+
+    /// After that.
+    pub(in crate::sync) fn list_carried_off(&mut self, evacuees: Vec<(CommandId, IdSet)>) {
+        for (id, radios) in evacuees {
+            let gone = radios.minus(&self.replica.addressed_by(id, &self.replica.commands()[&id]));
+            self.merge_receipts(id, Receipts::CARRIED_OFF, &self.replica.yet_to_have(id, gone), None);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! A reassignment moves only those whom its issuer listed, and news of an earlier move into its target may come after that. The times
+//! that show it are in memory alone, so such a device is recorded with the receipts as soon as both are known.
+
+use echelon_crdt::{CommandId, Receipts};
+use echelon_incident::NodeId;
+
+use crate::sync::Replicating;
+
+impl Replicating<'_> {
+    /// A card has moved the device.
+    pub(in crate::sync) fn list_if_left_behind(&mut self, device: NodeId) {
+        let (replica, units) = (&*self.replica, self.incident.tree.lineage(self.replica.crew_of(device)));
+        for id in Vec::from_iter(units.flat_map(|unit| replica.standing_for(unit))) {
+            self.list_left_behind(id, device);
+        }
+    }
+
+    /// Of the devices in `node`.
+    pub(super) fn list_left_behind(&mut self, id: CommandId, node: NodeId) {
+        let (replica, tree, entry) = (&*self.replica, &self.incident.tree, &self.replica.commands()[&id]);
+        let Some(to) = entry.standing().and_then(|body| body.action.destination()) else { return };
+        if entry.movers().is_none() || !tree.is_unit(entry.header.target) || !tree.may_command(self.me, id.issuer()) {
+            return;
+        }
+        let is_of_earlier_start = id.issuer() == self.me && !self.saver.is_this_start(id.stream.incarnation);
+        let issued_by =
+            replica.issued_by(id, self.now).min(if is_of_earlier_start { self.started_at } else { self.now });
+        // An issuer that has kept the order knows that it had not heard of the move, so it needs proof that the order came first.
+        let may_have_been_there = |&radio: &NodeId| match replica.last_move(radio) {
+            _ if replica.crew_of(radio) == to || !replica.travelled().contains(radio.0) => false,
+            moved if moved.is_exact => moved.by < issued_by,
+            moved => self.is_kept(id) || Some(moved.by) < id.earliest(replica.commands(), self.now),
+        };
+        let unlisted = replica.members(node).minus(&replica.movers_of(entry));
+        let radios = unlisted.iter().map(NodeId).filter(may_have_been_there).map(|radio| radio.0).collect();
+        self.merge_receipts(id, Receipts::LEFT_BEHIND, &radios, None);
+    }
+}

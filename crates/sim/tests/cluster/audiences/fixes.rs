@@ -1,0 +1,77 @@
+//! An area spares a radio only if all that the radio knows puts it outside.
+
+use echelon_api::NewEvent;
+use echelon_sim::SECOND;
+
+use super::{EDGE, FAR, INSIDE, drainage, outside, spared, stay};
+use crate::support::*;
+
+fn north(metres: f64) -> NewEvent {
+    fix(EDGE + metres / 111_035.0)
+}
+
+#[test]
+fn a_radio_that_has_had_to_refuse_a_fix_is_bound() {
+    let (mut cluster, id) = spared(drainage("ic"));
+    cluster.set_disk_full(DEVICE, true);
+    cluster.call(DEVICE, emit(north(FAR))).unwrap_err();
+    cluster.run_for(5 * SECOND);
+    let doubts = cluster.at(DEVICE).inbox().into_iter().flat_map(|entry| entry.doubts);
+    assert_eq!(Vec::from_iter(doubts.map(|doubt| doubt.code)), ["maybe_outside"]);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
+}
+
+#[test]
+fn a_fix_that_waits_for_a_stalled_disk_binds_its_radio() {
+    let (mut cluster, id) = spared(drainage("ic"));
+    cluster.set_disk_stalled(DEVICE, true);
+    for metres in [FAR, INSIDE] {
+        cluster.begin_call(DEVICE, emit(north(metres)));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.at(DEVICE).entries_for(&id).len(), usize::from(metres == INSIDE));
+    }
+}
+
+#[test]
+fn a_late_fix_is_as_old_as_it_says() {
+    let (mut cluster, id) = spared(drainage("ic"));
+    cluster.run_for(10 * SECOND);
+    let uptime_ms = Some(cluster.at(DEVICE).status().uptime_ms - 9_000);
+    cluster.at(DEVICE).emit(NewEvent { uptime_ms, ..north(FAR) });
+    cluster.run_for(48 * SECOND);
+    let ages = cluster.at("ic").roll_call(&id).outside_age_ms.unwrap();
+    assert!(matches!(ages[..], [Some(57_000..62_000)]), "{ages:?}");
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id).len(), 1);
+}
+
+#[test]
+fn a_fix_spares_a_radio_only_beyond_its_stated_error() {
+    let (mut cluster, id) = spared(drainage("ic"));
+    for (error_m, entries) in [(FAR - 200.0, 0), (FAR - 50.0, 1)] {
+        cluster.at(DEVICE).emit(NewEvent { error_m: Some(error_m), ..north(FAR) });
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.at(DEVICE).entries_for(&id).len(), entries);
+    }
+}
+
+#[test]
+fn an_outsider_that_is_released_stays_outside_only_if_it_was_in_contact() {
+    for (release, is_in_contact) in [retirement(CREW, false), retirement(CREW, true), revocation(DEVICE)]
+        .into_iter()
+        .flat_map(|release| [(release.clone(), true), (release, false)])
+    {
+        let (mut cluster, id) = spared(drainage("ic"));
+        if !is_in_contact {
+            cluster.cut(DEVICE);
+        }
+        stay(&mut cluster, DEVICE, FAR, 2 * MINUTE);
+        cluster.call("ic", release.clone()).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.kill(DEVICE);
+        cluster.run_for(2 * MINUTE);
+        let roll = cluster.at("ic").roll_call(&id);
+        let expected = if is_in_contact { (1, 1) } else { (2, 0) };
+        assert_eq!((roll.targets, outside(&roll).len()), expected, "{release:?}");
+    }
+}
