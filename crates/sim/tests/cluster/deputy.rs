@@ -117,7 +117,8 @@ fn either_post_carries_on_alone_and_the_dead_one_keeps_nothing_stale() {
         assert!(cluster.at(DEVICE).status().chain.iter().all(|above| above.in_reach));
         assert_eq!(cluster.at(alive).status().doubts[0].names, [dead]);
         let list = maydays(&mut cluster, alive);
-        assert_eq!((list.maydays.len(), list.stale, list.partial), (1, false, None));
+        let partial = echelon_api::Partial { out_of_reach: vec![dead.to_owned()], ..Default::default() };
+        assert_eq!((list.maydays.len(), list.stale, list.partial), (1, false, Some(partial)));
 
         let clearing = Clearing { text: "safe".to_owned() };
         cluster.call(alive, Request::ClearMayday { id: mayday, clearing, key: None }).unwrap();
