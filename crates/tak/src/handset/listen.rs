@@ -258,8 +258,10 @@ impl<'a> Listener<'a> {
         if is_undated && notes.mention(words::BEHIND) {
             notes.say(words::BEHIND);
         }
-        let (uplink, sample) =
-            (&self.gateway.uplink, Sample { fix, is_by_hand, is_undated, battery_pct: report.battery_pct });
+        let (uplink, sample) = (
+            &self.gateway.uplink,
+            Sample { fix, error_m: report.error_m, is_by_hand, is_undated, battery_pct: report.battery_pct },
+        );
         let refusal =
             uplink.positions.report(&report.uid, sample, uplink.right_of(self.gateway, &report.uid), notes).err();
         if let (Some(Refusal::Taken), Ok(_), Ok(point)) = (&refusal, outcome, report.position)
