@@ -54,7 +54,9 @@ fn a_crew_that_is_moved_in_and_out_before_it_is_heard_stays_on_the_roll_call() {
     cluster.start(STRIKE, StartDisk::Kept);
     cluster.mend(ridge);
     cluster.run_for(MINUTE);
-    assert_eq!(cluster.at("d2").roll_call(&id).maybe_left, [DEVICE]);
+    assert_eq!(cluster.at("d2").roll_call(&id).pending, [DEVICE]);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &id);
 }
 
 #[test]
