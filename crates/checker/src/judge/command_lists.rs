@@ -142,9 +142,14 @@ fn judge_final(truth: &Truth, list: &List, standing: &[Id], listed: &HashSet<Id>
         findings.check_settled(promise, order.end != End::Gone, || {
             format!("{}, which no longer stands", what("had", order))
         });
-        findings.check_settled(Promise::Converged, truth.binds(order, unit) != Some(false), || {
-            format!("{}, which doesn't bind it", what("had", order))
-        });
+        // An evacuation binds by both chains of a move that is unsaved, and follows a radio that it has missed.
+        let binds_on_ground = |device| {
+            let is_there = truth.placements.maybe_in(device, unit).contains(list.read.at);
+            is_there && truth.may_follow_from(order, device) <= list.read.at
+        };
+        let may_bind = truth.binds(order, unit) != Some(false) || truth.devices().any(binds_on_ground);
+        findings
+            .check_settled(Promise::Converged, may_bind, || format!("{}, which doesn't bind it", what("had", order)));
     }
     for order in truth.orders_about(unit).filter(|order| order.end == End::Standing) {
         if truth.binds(order, unit) == Some(true)

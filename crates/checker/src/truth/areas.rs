@@ -45,8 +45,7 @@ impl Truth<'_> {
         let next_start = |at| faults.starts.iter().copied().find(|&start| start > at).unwrap_or(NEVER);
         let is_recent =
             |sent: Micros, done: Micros| done.min(next_start(sent)).saturating_add(FIX_LASTS + SLACK) >= order.sent;
-        let samples =
-            self.facts.events.of(device).all().filter(|it| it.fate != Fate::Refused && is_recent(it.sent, it.done()));
+        let samples = self.facts.events.of(device).all().filter(|it| is_recent(it.sent, it.done()));
 
         // When some fix that may be the latest could show it to be outside, or could fail to. Then when it surely had a fix.
         let (mut may_be_out, mut may_be_in, mut has_fix) = (Vec::new(), Vec::new(), Vec::new());
@@ -56,10 +55,12 @@ impl Truth<'_> {
             let (sent, done, stopped) = (sample.sent, sample.done(), next_start(sample.sent));
             let until = later.iter().rfind(|next| next.0 >= done).map_or(NEVER, |next| next.1).min(stopped);
             let metres = distance_m(area, spot.degrees());
-            if metres > MARGIN_M[0] {
+            if metres > MARGIN_M[0] && sample.fate != Fate::Refused {
                 may_be_out.push((sent, until.min(done.saturating_add(FIX_LASTS + SLACK))));
             }
             let clear_for = ((metres - MARGIN_M[1]) / SPEED_MAX * 0.98 * SECOND as f64) as Micros;
+            // A device that has had to refuse a fix no longer knows that it is outside.
+            let clear_for = if sample.fate == Fate::Saved { clear_for } else { 0 };
             may_be_in.push((sent + clear_for.min(FIX_LASTS - SLACK), until));
             if sample.fate == Fate::Saved {
                 has_fix.push((done, stopped));
