@@ -257,8 +257,15 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
             void.push(deed.clone());
         }
     }
+    let kept = Vec::from_iter(void.iter().filter(|deed| deed.kept).map(|deed| format!("{} ({})", deed.id, deed.what)));
+    ensure!(
+        kept.is_empty(),
+        "an earlier revocation has kept these, so they stay valid for good: {}. Nothing was changed. Name each with --keep, and undo it by an ordinary verb",
+        kept.join(", ")
+    );
     // Only a move that is signed before the warrant comes after the thief's, and after all that the thief's took the place of.
-    let moves = move_back(&session, ways_back(&list.deeds, &void)).context("nothing is revoked yet; run this again")?;
+    let moves =
+        move_back(&session, ways_back(&list.deeds, &void)).context("the revocation is not complete; run this again")?;
     for warrant in dir.authority().revoke_post(post, list.serial, &valid) {
         hand_in(&session, warrant)
             .with_context(|| format!("the revocation is not complete; run this again{}", then_move(&moves)))?;

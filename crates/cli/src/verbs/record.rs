@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{self, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use echelon_api::{Archiving, RecordFormat, RecordQuery, Request};
 
 use crate::output::{file_text, line};
@@ -56,13 +56,16 @@ pub fn archive(ArchiveArgs { file: path, to, session }: ArchiveArgs) -> Result<(
     let (session, name) = (session.open()?, path.display());
     let format = session.json.then_some(RecordFormat::Jsonl);
     let query = RecordQuery { to: Some(to.clone()), format, ..RecordQuery::default() };
-    let mut file = File::create_new(&path).with_context(|| format!("can't make the new file {name}"))?;
+    ensure!(!path.exists(), "can't make the new file {name}, as it exists");
+    let draft = path.with_added_extension("unfinished");
+    let mut file = File::create(&draft).with_context(|| format!("can't make the new file {name}"))?;
     let mut copy = || {
         session.download_record(&query, |text| Ok(file.write_all(text.as_bytes())?))?;
         file.sync_all()?;
+        fs::rename(&draft, &path)?;
         anyhow::Ok(File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()?)
     };
-    copy().inspect_err(|_| _ = fs::remove_file(&path)).context("nothing has been archived")?;
+    copy().inspect_err(|_| _ = fs::remove_file(&draft)).context("nothing has been archived")?;
     let archived = call!(session, Request::Archive(Archiving { to }) => Archived);
     let archived = archived.with_context(|| format!("{name} has the lines, but the node may still have them too"))?;
     session.show(&archived, |archived| match &archived.through {

@@ -75,6 +75,7 @@ fn the_authority_shuts_a_stolen_post_out_and_all_that_it_retired_or_revoked_come
     ground.refused(&format!("post revoke ic --after {last} --node ic2"), "(revoked a1)");
     let void = ground.json(&format!("post revoke ic --after {last} --unsure void --node ic2"));
     assert_eq!(names(&void["deeds"], "what"), "enrolled spy moved Ash under T2 retired Birch revoked a1");
+    ground.refused(&format!("post revoke ic --after none --void {last} --stale --node ic2"), "stay valid for good");
 
     // A revoked radio asks again at each start, and otherwise only every five minutes.
     ground.until("summary Ash --node Ash", |summary| summary["devices"] == 3);

@@ -1,6 +1,7 @@
 //! The folder of a device that is enrolled in a running incident, or of the relay of a unit that is added to it.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -16,6 +17,9 @@ use super::{Endpoints, NodeFolder, SharedFiles};
 
 /// In a folder whose enrolment had an idempotency key, the request and its reply.
 const RECEIPT: &str = "enrolment.json";
+
+/// Where a folder is made, beside its place. Its parent is locked meanwhile, so one that is found there is a killed verb's.
+const DRAFT: &str = ".echelon-draft";
 
 /// Made before the device is enrolled, so that what can go wrong does so before any key has been killed.
 pub struct SpareFolder {
@@ -45,7 +49,15 @@ impl SpareFolder {
                         stop it or name another folder with --out";
             spare.predecessor = Some(spare.folder.claim().map_err(|_| busy).at(path)?);
         } else {
-            fs::create_dir(path).and_then(|()| fs::remove_dir(path)).at(path)?;
+            // Each step leaves nothing behind if the verb is killed.
+            if out.is_none() {
+                _ = fs::remove_dir(path);
+            }
+            match path.symlink_metadata() {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                found => return found.and(Err(ErrorKind::AlreadyExists.into())).at(path),
+            }
+            tempfile::tempfile_in(path.with_file_name(".")).at(path)?;
         }
         Ok(spare)
     }
@@ -72,7 +84,7 @@ impl SpareFolder {
         Credentials::from_text(key).map(|credentials| self.shared.incident.tree.code(credentials.node))
     }
 
-    /// A folder that takes another's place keeps its addresses. It appears whole or
+    /// A folder that takes that of another of its kind keeps its addresses. It appears whole or
     /// not at all.
     pub fn fill(&self, enrolled: &Enrolled, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {
         self.fill_with(&enrolled.key, enrolled, listen)
@@ -101,18 +113,23 @@ impl SpareFolder {
         let credentials = credentials.ok_or("the node that was called is of another incident").at(&self.dir)?;
         let path = self.folder.path();
         // The enrolment was a repeat, and its folder may have a disk by now.
-        if files::read_key(&path.join(files::KEY)).is_ok_and(|held| held.certificate == credentials.certificate) {
+        let held = files::read_key(&path.join(files::KEY)).ok();
+        if held.as_ref().is_some_and(|held| held.certificate == credentials.certificate) {
             return files::sync_folder(path).map(|()| &self.folder);
         }
         let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
         let mut endpoints =
             Config::from(Endpoints { listen: self.shared.book.roaming_address().unwrap_or(any), api: any });
-        if self.predecessor.is_some() {
+        let is_device = |key: &Credentials| self.shared.incident.tree.is_device(key.node);
+        if self.predecessor.is_some() && held.is_none_or(|held| is_device(&held) == is_device(&credentials)) {
             endpoints = self.folder.config().unwrap_or(endpoints);
         }
         endpoints.listen = listen.unwrap_or(endpoints.listen);
 
-        let staging = tempfile::tempdir_in(path.with_file_name(".")).at(path)?;
+        let parent = path.with_file_name(".");
+        let _lock = File::open(&parent).and_then(|lock| lock.lock().map(|()| lock)).at(path)?;
+        _ = fs::remove_dir_all(parent.join(DRAFT));
+        let staging = tempfile::Builder::new().prefix(DRAFT).rand_bytes(0).tempdir_in(parent).at(path)?;
         let draft = NodeFolder(staging.path().join("node"));
         draft.create(&credentials.name(&self.shared.incident.founding), &credentials, endpoints)?;
         for name in files::SHARED {

@@ -112,6 +112,8 @@ pub struct Recorder {
     echoes: Vec<Noted>,
     /// For each order, those whom this start has given a line with its words.
     targeted: BTreeMap<CommandId, IdSet>,
+    /// The radios that have been enrolled since the last tick.
+    newcomers: IdSet,
     in_contact: IdSet,
     /// The time of the last entry that the disk had at the start.
     resumed_from: WallMs,
@@ -142,6 +144,7 @@ impl Recorder {
             drafted: 0..0,
             echoes: Vec::new(),
             targeted: BTreeMap::new(),
+            newcomers: IdSet::default(),
             in_contact: IdSet::default(),
             resumed_from: WallMs::MIN,
             is_disk_known_old: false,

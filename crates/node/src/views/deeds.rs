@@ -77,8 +77,19 @@ impl View<'_> {
             deed.age_ms = deed.age_ms.map(|age| age.saturating_sub(since_ms));
             deed.min_age_ms = deed.min_age_ms.saturating_sub(since_ms);
         }
-        let ((stale, unheard), next) = (self.staleness(self.me), end.map(|end| format!("{prefix}{end}.{began}")));
+        let ((stale, unheard), next) = (self.staleness_of_deeds(), end.map(|end| format!("{prefix}{end}.{began}")));
         Ok(Deeds { post: self.name(post), serial: *serial, deeds, stale, unheard, next }.sorted())
+    }
+
+    /// Whatever has left a post has gone to the other one, or to a relay right below them.
+    fn staleness_of_deeds(&self) -> (bool, Vec<String>) {
+        let (tree, (stale, mut unheard)) = (&self.incident.tree, self.staleness(self.me));
+        let lost = tree.units_in(tree.top()).minus(tree.retired()).minus(self.replica.reach()).minus(&tree.posts());
+        let is_next = |&unit: &NodeId| !tree.is_hosted(unit) && tree.named_parent(unit) == Some(tree.top());
+        unheard.extend(lost.iter().map(NodeId).filter(is_next).map(|unit| self.name(unit)));
+        unheard.sort();
+        unheard.dedup();
+        (stale || !unheard.is_empty(), unheard)
     }
 
     /// A page is for a range of nodes, so none is missed as records come and go. `None` for the last page.
@@ -95,7 +106,19 @@ impl View<'_> {
     fn deed(&self, signature: &Signature, what: String, made: Made, record: Deed) -> Row {
         let id = hex::encode(&signature_digest(signature)[..6]);
         let min_age_ms = self.age_ms(made.latest.map(|at| at.min(self.now))).unwrap_or(0);
-        Row { id, what, age_ms: self.age_ms(made.earliest), min_age_ms, record: record.to_text(), ..Row::default() }
+        let (tree, digest) = (&self.incident.tree, signature_digest(signature));
+        let mut warrants = tree.chain_of_command(tree.top()).flat_map(|post| tree.changes_of(post));
+        let kept =
+            warrants.any(|it| matches!(&it.act, Act::Distrust { kept, .. } if kept.binary_search(&digest).is_ok()));
+        Row {
+            id,
+            what,
+            kept,
+            age_ms: self.age_ms(made.earliest),
+            min_age_ms,
+            record: record.to_text(),
+            ..Row::default()
+        }
     }
 
     fn changes_under(&self, post: NodeId, key: &Key, nodes: &Range<u32>) -> impl Iterator<Item = (&TreeChange, Row)> {

@@ -206,7 +206,14 @@ impl Drafting<'_> {
         let ids = tree.share_of(self.me, &tree.spares_in(crew));
         let first = fingerprint(&self.incarnation) as usize % ids.len() as usize;
         let mut candidates = ids.iter().skip(first).chain(ids.iter().take(first));
-        let free = candidates.find(|&id| !amendments.enrolled().contains(id) && !amendments.retired().contains(id));
+        // A voided radio's receipts and events stay.
+        let voided = IdSet::union(self.own_record()?.voided()?.into_iter().map(|entry| entry.nodes));
+        let has_traces = |id| {
+            self.replica.cards().get(&NodeId(id)).is_some()
+                || self.replica.receipts.values().flat_map(|all| all.rungs()).any(|(_, nodes)| nodes.contains(id))
+        };
+        let taken = [amendments.enrolled(), amendments.retired(), &voided];
+        let free = candidates.find(|&id| taken.iter().all(|ids| !ids.contains(id)) && !has_traces(id));
         free.map(NodeId).ok_or_else(|| {
             let (crew, most) = (self.name(crew), ids.len());
             conflict(format!("{crew} has had its {most} enrolments; enrol the device in another crew, and move it"))

@@ -30,6 +30,16 @@ impl Recorder {
         Some((Fact::Listed(order, Receipts::LISTED), new))
     }
 
+    /// An order to everyone has no list that would name them.
+    fn target_newcomers(&mut self, now: Time, replica: &Replica) {
+        let newcomers = std::mem::take(&mut self.newcomers);
+        for id in replica.standing().take_while(|_| !newcomers.is_empty()) {
+            let Some(entry) = replica.commands().get(&id).filter(|entry| entry.area().is_none()) else { continue };
+            let bound = bound_here(replica, id, entry).intersection(&newcomers);
+            self.target(id, Some(entry), &bound).into_iter().for_each(|(fact, devices)| self.note(now, fact, &devices));
+        }
+    }
+
     /// What `after` has that `before` lacked.
     fn news_of_command(&mut self, replica: &Replica, id: CommandId, before: Option<&Entry>, after: &Entry) -> Facts {
         let (named, mut facts) = (|| after.targets().map(|target| target.0).collect(), Facts::new());
@@ -155,6 +165,7 @@ impl Recorder {
         match change {
             Change::Amendment(amendment) if !self.is_of_device => {
                 Fact::of_amendment(amendment).for_each(|(fact, nodes)| self.note(now, fact, &nodes));
+                amendment.newcomer().into_iter().for_each(|it| _ = self.newcomers.insert(it.device.0));
             }
             Change::Tree(news) if !self.is_of_device && news.before.change(news.change.id()).is_none() => {
                 Fact::of_tree_change(&news.change).into_iter().for_each(|(fact, nodes)| self.note(now, fact, &nodes));
@@ -172,6 +183,7 @@ impl Saving<'_> {
         if recorder.targeted.len() > self.replica.commands().len() {
             recorder.targeted.retain(|id, _| self.replica.commands().contains_key(id));
         }
+        recorder.target_newcomers(self.now, self.replica);
         let now_in_contact = self.replica.in_contact();
         if now_in_contact != recorder.in_contact {
             let before = std::mem::take(&mut recorder.in_contact);

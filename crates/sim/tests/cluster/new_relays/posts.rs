@@ -200,3 +200,36 @@ fn a_long_list_of_deeds_comes_in_pages_that_have_each_once_with_its_age_at_the_f
     cluster.run_for(30 * SECOND);
     assert_eq!(cluster.at("ic").refusal(last.unwrap()), ErrorCode::Conflict);
 }
+
+/// Bug 2213.
+#[test]
+fn a_list_of_deeds_is_stale_while_a_division_that_may_hold_more_is_out_of_reach() {
+    let mut cluster = Cluster::changing("2x1x1x1", true, &[], 1);
+    cluster.run_for(MINUTE);
+    cluster.sever(|one, other| [one, other].contains(&"ic2"));
+    revoke(&mut cluster, DEVICE);
+    cluster.kill("ic");
+    cluster.sever(|_, _| false);
+    cluster.cut("d1");
+    cluster.run_for(2 * MINUTE);
+    let list = deeds(&mut cluster, "ic2", "ic", 0);
+    assert_eq!((list.stale, list.unheard), (true, vec!["d1".to_owned()]));
+    cluster.heal();
+    cluster.expect("it is whole", |cluster| !deeds(cluster, "ic2", "ic", 0).stale);
+    assert_eq!(deeds(&mut cluster, "ic2", "ic", 0).deeds.len(), 1);
+}
+
+/// Bug 2214.
+#[test]
+fn the_id_of_a_voided_radio_is_not_given_out_again() {
+    let mut cluster = Cluster::changing("1x1x1x1", false, &[], 1);
+    let spy = enrol(&mut cluster, newcomer("Spy", CREW)).node;
+    cluster.run_for(20 * SECOND);
+    cluster.start_new("ic", &cluster.authority().replace_post(NodeId::IC, 7, None).to_text());
+    cluster.run_for(MINUTE);
+    let list = deeds(&mut cluster, "ic", "ic", 1);
+    revoke_post(&mut cluster, "ic", &list, |_| false);
+    let mut next = |number| cluster.call("ic", enrolment(newcomer(&format!("Hand {number}"), CREW))).ok();
+    let keys = Vec::from_iter((0..300).map_while(&mut next).map(|reply| body_of!(Enrolled)(reply).key));
+    assert!(keys.len() > 100 && keys.iter().all(|key| Credentials::from_text(key).unwrap().node != spy));
+}

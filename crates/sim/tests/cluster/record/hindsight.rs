@@ -60,3 +60,16 @@ fn those_whom_a_revoked_post_had_added_keep_their_names() {
         cluster.restart("ic2", StartDisk::Kept);
     }
 }
+
+/// Bug 2243.
+#[test]
+fn a_radio_that_is_enrolled_under_a_standing_order_and_never_heard_is_its_target() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.at("ic").evacuate("ic");
+    cluster.run_for(20 * SECOND);
+    enrol(&mut cluster, newcomer("Engine 9", CREW));
+    cluster.run_for(20 * SECOND);
+    for node in ["ic", "d1"] {
+        assert_eq!(whats(&read(&mut cluster, node, json!({"device": "Engine 9"}))), [Gap, Enrolled, Targeted]);
+    }
+}
