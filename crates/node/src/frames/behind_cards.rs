@@ -1,5 +1,6 @@
-//! Receipts outrank cards, but a crew's own receipt says that its newcomers' cards have come. So on each link it waits until
-//! the peer has acknowledged the card of everyone who is in that crew, or has been.
+//! A crew's word says that the cards of its people have come: its own receipt of an order or a message, and its word that it has saved
+//! its move. So on each link such a word waits until the peer has acknowledged the card of everyone who is in that crew, or has been.
+//! Watermarks and presence are made afresh for each link, and go by [`Outbox::owed_cards`] too. No order or mayday waits.
 
 use std::collections::BTreeMap;
 
@@ -14,18 +15,37 @@ pub struct BehindCards(BTreeMap<(Class, CommandId, u8), IdSet>);
 
 pub fn crews_of_owed_cards(replica: &Replica, outbox: &Outbox) -> IdSet {
     let mut crews = IdSet::default();
-    for key in outbox.owed(Class::Roster) {
-        if let Key::Card(device) = key {
-            let visited = replica.card(device).past.visits.0.into_iter().map(|visit| visit.crew);
-            visited.chain([replica.crew_of(device)]).for_each(|crew| _ = crews.insert(crew.0));
-        }
+    for device in outbox.owed_cards() {
+        let visited = replica.card(device).past.visits.0.into_iter().map(|visit| visit.crew);
+        visited.chain([replica.crew_of(device)]).for_each(|crew| _ = crews.insert(crew.0));
     }
     crews
 }
 
+/// Those whose word a record gives, unless it is a command's receipts.
+fn speakers(replica: &Replica, key: Key) -> Option<&IdSet> {
+    match key {
+        Key::TreeSaved(id) => replica.tree().change(id).filter(|held| held.change.is_move()).map(|held| &held.saved_by),
+        Key::MemoReceipts(id) => replica.memos.open.get(&id).map(|open| &open.memo.received),
+        _ => None,
+    }
+}
+
 impl BehindCards {
+    /// For a key that is about to go. Returns whether all of it must wait.
+    pub fn hold(&mut self, class: Class, key: Key, replica: &Replica, outbox: &mut Outbox) -> bool {
+        if let Key::Receipts(id, rung) = key {
+            self.hold_receipts(class, id, rung, replica, outbox);
+        }
+        let waits = speakers(replica, key).is_some_and(|nodes| nodes.meets(&crews_of_owed_cards(replica, outbox)));
+        if waits {
+            outbox.hold(class, key);
+        }
+        waits
+    }
+
     /// Takes out of the outbox those of a command's that may not go yet.
-    pub fn hold(&mut self, class: Class, id: CommandId, rung: u8, replica: &Replica, outbox: &mut Outbox) {
+    fn hold_receipts(&mut self, class: Class, id: CommandId, rung: u8, replica: &Replica, outbox: &mut Outbox) {
         let Some(owed) = outbox.owed_receipts(id, rung).filter(|_| Receipts::is_of_crews(rung)) else { return };
         let crews = owed.intersection(&crews_of_owed_cards(replica, outbox));
         if !crews.is_empty() {
@@ -36,10 +56,11 @@ impl BehindCards {
 
     /// Puts back those whose cards have crossed.
     pub fn release(&mut self, replica: &Replica, outbox: &mut Outbox) {
-        if self.0.is_empty() {
+        if self.0.is_empty() && outbox.held().next().is_none() {
             return;
         }
         let waiting = crews_of_owed_cards(replica, outbox);
+        outbox.release(|key| speakers(replica, key).is_none_or(|nodes| !nodes.meets(&waiting)));
         self.0.retain(|&(class, id, rung), crews| {
             outbox.owe_receipts(class, id, rung, &crews.minus(&waiting));
             *crews = crews.intersection(&waiting);

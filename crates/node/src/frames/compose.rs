@@ -433,8 +433,8 @@ impl<'a> Composer<'a> {
             let has_many = self.records.replica.maydays.is_in_flood(id, self.records.now);
             self.exchange.outbox.set_has_many_maydays(id.device(), has_many);
         }
-        if let Key::Receipts(id, rung) = key {
-            self.exchange.scheduler.behind_cards.hold(class, id, rung, self.records.replica, &mut self.exchange.outbox);
+        if self.exchange.scheduler.behind_cards.hold(class, key, self.records.replica, &mut self.exchange.outbox) {
+            return true;
         }
         let item = match if is_needless { Ok(None) } else { self.records.read(self.exchange, key) } {
             Ok(Some(item)) => item,

@@ -117,12 +117,11 @@ impl Framing<'_> {
                 }
             }
         }
-        if is_in_use {
-            exchange.scheduler.behind_cards.release(self.replica, &mut exchange.outbox);
-        } else {
+        if !is_in_use {
             // Their cards go by another link, whose comparison brings them too.
             exchange.scheduler.behind_cards = Default::default();
         }
+        exchange.scheduler.behind_cards.release(self.replica, &mut exchange.outbox);
         if !exchange.readings_in_pieces.is_empty() && exchange.outbox.queued(Class::Readings).next().is_none() {
             exchange.readings_in_pieces.drain(..).for_each(|device| exchange.telemetry.settle(self.now, device, true));
         }

@@ -40,6 +40,8 @@ pub struct Outbox {
     cut: Vec<(Class, Key, Range<u32>)>,
     /// What the disk failed to give, until the next tick.
     unread: Vec<(Class, Key)>,
+    /// Words of crews that wait for those crews' cards.
+    held: Vec<(Class, Key)>,
     /// With when each was queued.
     messages: BTreeMap<u32, (Box<Message>, Time)>,
     next_serial: u32,
@@ -138,7 +140,7 @@ impl Outbox {
 
     /// What is owed, and is neither a key nor in a backlog.
     fn set_apart(&self) -> impl Iterator<Item = (Class, Key)> + '_ {
-        self.cut.iter().map(|&(class, key, _)| (class, key)).chain(self.unread.iter().copied())
+        self.cut.iter().map(|&(class, key, _)| (class, key)).chain(self.unread.iter().chain(&self.held).copied())
     }
 
     /// Drops every record. Adverts and messages belong to the session, and stay.
@@ -150,6 +152,7 @@ impl Outbox {
         self.gathered.clear();
         self.backlogs.clear();
         self.unread.clear();
+        self.held.clear();
         self.known_callers = IdSet::default();
     }
 
@@ -282,6 +285,29 @@ impl Outbox {
     pub fn put_off(&mut self, class: Class, key: Key) {
         self.forget(key);
         self.unread.push((class, key));
+    }
+
+    /// It stays owed, and does not go until it is released.
+    pub fn hold(&mut self, class: Class, key: Key) {
+        self.forget(key);
+        self.held.retain(|&(_, other)| other != key);
+        self.held.push((class, key));
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = Key> + '_ {
+        self.held.iter().map(|&(_, key)| key)
+    }
+
+    pub fn release(&mut self, may_go: impl Fn(Key) -> bool) {
+        for (class, key) in Vec::from_iter(self.held.extract_if(.., |(_, key)| may_go(*key))) {
+            self.mark(class, key);
+        }
+        self.held.shrink_to_fit();
+    }
+
+    /// The devices whose cards the peer has yet to acknowledge.
+    pub fn owed_cards(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.owed(Class::Roster).filter_map(|key| if let Key::Card(device) = key { Some(device) } else { None })
     }
 
     /// Returns how many there were.

@@ -27,6 +27,8 @@ pub struct PresenceOnLink {
     pub(super) last_heard_at: Time,
     /// Whether this node is a hop of a long detour.
     pub(super) is_in_chain: bool,
+    /// Whether the last report left out a device for the sake of its card.
+    pub(super) holds_back: bool,
     /// Whether the peer has said who is present on its side.
     pub has_reported: bool,
 }
@@ -55,7 +57,8 @@ impl PresenceOnLink {
             (false, true) => PERIODS_UP,
             (false, false) => PERIODS_DOWN,
         };
-        (self.rides_at, self.due_at) = (now + ride, now + if report.has_news() { ride } else { own });
+        (self.rides_at, self.due_at) =
+            (now + ride, now + if report.has_news() || self.holds_back { ride } else { own });
         self.rested_at = now + REST_PER_RUN * report.sets().map(|set| set.runs().len() as Time).sum::<Time>();
         is_device || report.has_news()
     }

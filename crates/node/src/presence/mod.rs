@@ -1,5 +1,6 @@
 //! A device is present while the latest proof that it answered is recent. A crew has such proof whenever the device
 //! acknowledges a frame. It is passed on with its age, so no run of faults on the way can make it last longer.
+//! No proof overtakes news of a move, so one that is present is where its card says, or has only just left.
 
 mod dating;
 mod link;
@@ -21,11 +22,13 @@ use crate::replica::Replica;
 use echelon_incident::Incident;
 
 /// The promise allows 60 s. The rest is for the wait until the next tick, and for clocks that drift.
-const PRESENT_FOR: Time = 58 * SECOND;
+pub const PRESENT_FOR: Time = 58 * SECOND;
 /// A device is no one's ancestor, and its news of others has come the longest way.
 const PRESENT_ON_DEVICE_FOR: Time = 75 * SECOND;
 /// A neighbour's list vouches for its devices for this long after each report.
 const VOUCHES_FOR: Timer = Timer::new(12 * SECOND, 8);
+/// Most cards have crossed by this long after their moves, and to take a device off a link's list and put it back costs air.
+const CARD_DUE_AFTER: Time = 5 * SECOND;
 /// A unit that carries this many of its own tier is a hop of a long detour.
 const CHAIN_MIN: usize = 3;
 
@@ -63,8 +66,14 @@ impl Presence {
         if now < link.presence.rides_at && !is_lossy {
             return None;
         }
+        let overdue = behind_their_cards(replica, now, link);
+        link.presence.holds_back = !overdue.is_empty();
         if matches!(audience, Audience::Above) {
-            return Some(link.presence.teller.report(now, replica.path_period, &self.below, &self.vouched_below));
+            // A link that is only watched takes no cards.
+            let untold = if link.ours.1.attachment.is_some() { &overdue } else { replica.travelled() };
+            let rest = (!untold.is_empty()).then(|| self.below.filtered(|devices| devices.minus(untold)));
+            let seen = rest.as_ref().unwrap_or(&self.below);
+            return Some(link.presence.teller.report(now, replica.path_period, seen, &self.vouched_below));
         }
         let tree = replica.tree();
         // Below a division, a node knows little but its own division.
@@ -75,10 +84,19 @@ impl Presence {
         });
         let visiting: IdSet = link.interest.guests().keys().map(|&crew| tree.division_of(crew).0).collect();
         let view = IdSet::union(of_tops.chain(visiting.iter().map(|division| replica.members(NodeId(division)))));
-        let view = view.minus(&link.presence.listener.list().intersection(link.interest.members()));
+        let view = view.minus(&link.presence.listener.list().intersection(link.interest.members())).minus(&overdue);
         let seen = self.all.filtered(|devices| devices.intersection(&view));
         Some(link.presence.teller.report(now, replica.path_period, &seen, &self.vouched))
     }
+}
+
+/// The devices whose moves are overdue at a unit. Were it told of them, it would show them as present in the crews that they have left.
+fn behind_their_cards(replica: &Replica, now: Time, link: &Exchange) -> IdSet {
+    let cards = link.outbox.owed_cards().take_while(|_| !link.interest.is_device());
+    let is_overdue = |&device: &NodeId| {
+        replica.travelled().contains(device.0) && replica.last_move(device).by < now - CARD_DUE_AFTER
+    };
+    cards.filter(is_overdue).map(|device| device.0).collect()
 }
 
 /// Presence at work, with all that it may touch. Of the replica it changes only who is present.
@@ -99,7 +117,8 @@ impl Watching<'_> {
         self.review_vouched();
         let is_in_chain = self.is_in_chain();
         self.peers.exchanges_mut().for_each(|with| with.presence.is_in_chain = is_in_chain);
-        let ours = self.peers.iter().filter(|&(&id, peer)| self.is_our_device(id, peer));
+        let is_elsewhere = |id, peer: &Peer| peer.advert().is_some_and(|it| it.crew != Some(self.replica.crew_of(id)));
+        let ours = self.peers.iter().filter(|&(&id, peer)| self.is_our_device(id, peer) && !is_elsewhere(id, peer));
         let proofs = ours.filter_map(|(&id, _)| Some((self.endpoint.session(id)?.confirmed_at(), IdSet::of(id.0))));
         self.sight(proofs.collect(), false);
 

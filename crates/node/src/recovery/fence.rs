@@ -68,7 +68,8 @@ impl Exchange {
             let owed = classes.flat_map(|class| self.outbox.queued(class)).chain(self.outbox.owed(Class::Maydays));
             // No comparison covers strays.
             let are_all_queued = self.strays.are_offered(self.resync.is_level());
-            are_all_queued.then(|| owed.chain(self.outbox.in_pieces()).filter(is_of_picture).collect())
+            are_all_queued
+                .then(|| owed.chain(self.outbox.in_pieces()).chain(self.outbox.held()).filter(is_of_picture).collect())
         };
         let common = |held: &CaughtUp, new: &CaughtUp| CaughtUp { units: held.units.intersection(&new.units), ..*held };
         self.fence.caught_up.offer(caught_up, common, owed);

@@ -35,6 +35,8 @@ const ENDED_MAX: usize = 8;
 pub struct MaydayWatch {
     follow_at: Time,
     strays_at: Time,
+    /// Since when this start has known of a move of its own unit that is not yet saved.
+    pub(super) moving_since: Option<Time>,
     /// Whether this start has signed the clearings of release 0.2 that it had.
     has_signed: bool,
     /// The last of this device's own maydays that a clearing has closed, each with when.
@@ -341,7 +343,11 @@ impl Replicating<'_> {
         for id in self.stray_maydays() {
             if !self.is_device {
                 upstreams.iter().for_each(|&upstream| self.repair(upstream, Key::Mayday(id)));
-            } else if has_offered && !self.is_in_doubt(id.device()) && !self.peers.is_pending(Key::Mayday(id)) {
+            } else if has_offered
+                && !self.is_in_doubt(id.device())
+                && !self.is_being_moved(id.device())
+                && !self.peers.is_pending(Key::Mayday(id))
+            {
                 self.replica.maydays.remove(id);
                 self.saver.mark(self.now, Row::Mayday(id));
             }
@@ -351,6 +357,7 @@ impl Replicating<'_> {
     /// At every tick.
     pub(crate) fn review_maydays(&mut self) {
         self.review_clearings();
+        self.note_own_move();
         if self.now < self.state.mayday_watch.follow_at {
             return;
         }
@@ -359,6 +366,7 @@ impl Replicating<'_> {
         if self.saver.has_saved(Row::is_of_mayday) {
             self.replica.maydays.page_out();
         }
+        self.ask_after_moving_callers();
         if self.is_device {
             self.ask_after_lost_moves();
         } else {

@@ -42,7 +42,7 @@ impl Replicating<'_> {
                 || exchange.outbox.has_any(Class::Archive, |key| matches!(key, Key::Start(_)));
             // It dates who is in each crew too. Only a comparison finds the cards that an earlier session left behind.
             let is_level = (way == Way::Up && exchange.resync.is_level()) || Some(peer) == level_deputy;
-            let owes_cards = || exchange.outbox.owed(Class::Roster).any(|key| matches!(key, Key::Card(_)));
+            let owes_cards = || exchange.outbox.owed_cards().next().is_some();
             let may_rise = is_level && !owes_starts && !owes_cards();
             let has_risen = may_rise && exchange.telemetry.raise_watermark(now, || ours.clone());
             if has_risen {

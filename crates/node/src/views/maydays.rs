@@ -60,7 +60,7 @@ impl View<'_> {
             is_team_unknown
                 || [device, heir].contains(&scope)
                 || (heir == self.me && self.incident.tree.contains(scope, self.replica.crew_of(heir)))
-                || crews.any(|crew| self.incident.tree.contains(scope, crew))
+                || crews.any(|crew| self.incident.tree.may_contain(scope, crew))
         };
         let open = open.filter(|(id, _)| is_in_scope(id.device()) && !noticed.contains(id));
         // Of the tries of one call, the first to come here is listed.
@@ -79,8 +79,11 @@ impl View<'_> {
         let is_in_doubt = |&(id, _): &(EventId, u64)| {
             let is_by_roster =
                 id.device() == scope || self.incident.tree.contains(scope, self.replica.crew_of(id.device()));
-            let may_be_here =
-                |device| self.replica.lost_move(device).is_some() || self.last_known_crew(device).is_some();
+            let may_be_here = |device| {
+                self.replica.lost_move(device).is_some()
+                    || self.last_known_crew(device).is_some()
+                    || self.incident.tree.may_contain(scope, self.replica.crew_of(device))
+            };
             self.is_undecided(id) || (!is_by_roster && may_be_here(id.device()))
         };
         let is_cut_short =

@@ -4,6 +4,7 @@ mod callers_moves;
 mod flaky;
 mod floods;
 mod lists;
+mod moved_crews;
 
 use std::collections::BTreeSet;
 

@@ -67,8 +67,7 @@ fn a_radio_that_passes_a_crew_and_is_gone_leaves_no_roll_call_partial() {
 
 /// A whole crew walks behind a ridge. On its return, one report can say that all are present, and their cards take many frames.
 #[test]
-#[should_panic(expected = "bug 1580")]
-fn open_a_roll_call_doubts_each_radio_that_had_long_left_until_its_card_has_come() {
+fn a_roll_call_doubts_each_radio_that_had_long_left_until_its_card_has_come() {
     for (issuer, slow) in [("ic", "d1"), ("d1-s2", "d1-s2"), ("d1", CREW)] {
         let mut cluster = Cluster::ready("1x2x1x40", 1);
         cluster.cut(CREW);

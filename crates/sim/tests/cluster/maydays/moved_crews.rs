@@ -1,0 +1,54 @@
+//! A caller who is out of contact may have left a crew before that was moved.
+
+use echelon_sim::{Cluster, SECOND};
+
+use super::{clear, critical, list};
+use crate::support::*;
+
+/// The caller's crew, or its team, is moved to the other division just after the caller has gone behind a ridge.
+fn moved_without_the_caller(unit: &str, parent: &str, joins: Option<&str>) -> (Cluster, String) {
+    let mut cluster = Cluster::changing("2x2x2x2", false, &[], 1);
+    cluster.run_until_ready();
+    let id = cluster.at(DEVICE).emit(critical("mayday", "Broken leg"));
+    cluster.expect("it is listed", |cluster| list(cluster, "ic").total == 1);
+    joins.into_iter().for_each(|crew| cluster.walk(DEVICE, crew));
+    cluster.cut(DEVICE);
+    joins.into_iter().for_each(|crew| _ = cluster.at(DEVICE).call(place(crew)).unwrap());
+    cluster.run_for(2 * SECOND);
+    cluster.relink(unit, parent);
+    cluster.call("ic", transfer(unit, parent)).unwrap();
+    cluster.expect("d1 has the move", |cluster| parent_at(cluster, "d1", unit).as_deref() == Some(parent));
+    for _ in 0..90 {
+        let list = list(&mut cluster, "d1");
+        assert!(list.total == 1 && list.stale, "bug 1748, when {unit} is moved: {list:?}");
+        cluster.run_for(SECOND);
+    }
+    (cluster, id)
+}
+
+fn expect_lists(cluster: &mut Cluster, totals: [u64; 2]) {
+    cluster.expect("the lists are settled", |cluster| {
+        ["d1", "d2"].map(|node| list(cluster, node)).map(|it| (it.total, it.stale)) == totals.map(|it| (it, false))
+    });
+}
+
+#[test]
+fn a_division_keeps_a_silent_callers_mayday_until_it_knows_where_the_caller_is() {
+    for (unit, parent) in [(CREW, "d2-s1"), (STRIKE, "d2")] {
+        for (joins, totals) in [(Some("d1-s2-c1"), [1, 0]), (None, [0, 1])] {
+            let (mut cluster, _) = moved_without_the_caller(unit, parent, joins);
+            cluster.heal();
+            let is_dropped = cluster.run_until(30 * SECOND, |cluster| list(cluster, "d1").total == 0);
+            assert!(joins.is_none() || !is_dropped, "the word of {unit} overtook the caller's card");
+            expect_lists(&mut cluster, totals);
+        }
+    }
+}
+
+#[test]
+fn a_clearing_ends_the_doubt_though_the_moved_crew_is_cut_off() {
+    let (mut cluster, id) = moved_without_the_caller(CREW, "d2-s1", None);
+    cluster.cut(CREW);
+    clear(&mut cluster, "ic", &id);
+    expect_lists(&mut cluster, [0, 0]);
+}
