@@ -102,11 +102,11 @@ impl Driver {
             if self.monitor.wants_status(now()) {
                 node.handle_request(now(), MONITORS_REQUEST, Request::Status);
             }
+            self.review_addresses_if_due(&node);
             if self.switch.retry(now()) {
                 self.switch.address().into_iter().for_each(&self.announce);
             }
             self.carry_out(&mut node, &storage);
-            self.knock_if_due(&node);
             self.modems.flush(now());
             if let Some(hosting) = &mut self.hosting {
                 hosting.follow(node.tree(), &self.switch, &self.addresses)?;
@@ -235,12 +235,13 @@ impl Driver {
     }
 
     /// It has no timer of its own, as the node wakes every second anyway.
-    fn knock_if_due(&mut self, node: &Node) {
+    fn review_addresses_if_due(&mut self, node: &Node) {
         if self.knock_at <= now() {
             self.knock_at = now() + KNOCK_EVERY;
             for unit in node.silent_callers() {
                 self.switch.knock(unit, self.addresses.to_dial(node.tree(), unit));
             }
+            self.switch.follow(node.tree());
         }
     }
 

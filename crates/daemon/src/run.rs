@@ -104,7 +104,8 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     let modems = Modems::open(&settings, tier, config.radio)?;
     drop((settings, tree));
     let address = overrides.listen.unwrap_or(config.listen);
-    let radio = Radio::open(address).map_err(|cause| RunError::Bind { name: "listen", address, cause })?;
+    let mut radio = Radio::open(address).map_err(|cause| RunError::Bind { name: "listen", address, cause })?;
+    radio.follows_unit = overrides.listen.is_none() && addresses.get(credentials.node) == Some(address);
     let address = overrides.api.unwrap_or(config.api);
     let (listener, awaited) =
         bind_api(address).await.map_err(|cause| RunError::Bind { name: "api", address, cause })?;
@@ -120,7 +121,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
             warn!(%error, "commands on this machine will need --api to find this node");
         }
     };
-    let switch = Switch::new(&boot.incident, boot.credentials.node, radio);
+    let switch = Switch::new(&boot.incident, boot.credentials.node, radio, &boot.data);
     let mut driver =
         Driver::new(switch, modems, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
     driver.room = Room::on(folder.data());

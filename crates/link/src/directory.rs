@@ -38,7 +38,7 @@ pub trait Directory: Send + Sync {
     /// For an added unit, what tells a dialler its first key.
     fn proof_of_addition(&self, unit: NodeId) -> Option<Vec<u8>>;
 
-    fn enquiry_after(&self, unit: NodeId) -> Enquiry;
+    fn enquiry_after(&self, unit: NodeId, salt: u8) -> Enquiry;
 
     /// The signed changes that whoever has asked this may lack.
     fn answers_to(&self, enquiry: Enquiry) -> Vec<Vec<u8>>;
@@ -96,8 +96,8 @@ impl Directory for Incident {
         postcard::to_stdvec(&**addition?).ok()
     }
 
-    fn enquiry_after(&self, unit: NodeId) -> Enquiry {
-        Enquiry::after(self, unit)
+    fn enquiry_after(&self, unit: NodeId, salt: u8) -> Enquiry {
+        Enquiry::after(self, unit, salt)
     }
 
     fn answers_to(&self, enquiry: Enquiry) -> Vec<Vec<u8>> {

@@ -305,10 +305,10 @@ impl<T> Endpoint<T> {
         self.hails = Hails::new(now, crews, &Packet::Hail(reach));
     }
 
-    /// Likewise asks these units whether they know of a later key or address for that one. It is padded to the `bytes` of a [`Tip`].
+    /// Likewise asks these units whether they know of a later key or address for that one, or of another way. It is padded to the `bytes` of a [`Tip`].
     pub fn enquire(&mut self, now: Time, asked: &[NodeId], unit: NodeId, bytes: u16) {
         let padding = usize::from(bytes).saturating_sub(1 + Enquiry::BYTES);
-        let enquiry = self.identity.directory.enquiry_after(unit);
+        let enquiry = self.identity.directory.enquiry_after(unit, digest(&now.to_be_bytes())[0]);
         self.enquiries = Hails::new(now, asked, &Packet::Enquiry(enquiry, padding));
     }
 

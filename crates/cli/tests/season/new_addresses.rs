@@ -60,3 +60,42 @@ fn a_crew_and_its_device_each_find_a_parent_that_can_not_dial_them() {
     ground.ok(&format!("unit address Ash {}:24138", host()));
     ground.assert_evacuates("Alpha", "a1");
 }
+
+/// The team's relay is where no one dials it, as behind NAT.
+#[test]
+fn a_team_whose_division_has_burnt_learns_of_its_move_to_a_new_one() {
+    let mut ground = Ground::made(24_140, &[",,", "Alpha,,", "Alpha,T1,", "Alpha,T1,Ash"], "Alpha,T1,Ash,a1,-,", "");
+    ground.start("ic Alpha Ash a1");
+    let elsewhere = ground.command(&format!("node incident/nodes/T1 --api 127.0.0.1:0 --listen {}:24148", host()));
+    ground.start_with("T1", elsewhere);
+    ground.roll_call(&ground.evacuate("Alpha"), "a1", "");
+    ground.stop("Alpha", Signal::KILL);
+    ground.ok(&format!("unit add Bravo --under ic --address {}:24149", host()));
+    ground.start("Bravo");
+    ground.ok("unit move T1 --under Bravo");
+    ground.assert_evacuates("Bravo", "a1");
+}
+
+#[test]
+fn a_radio_whose_crew_has_burnt_finds_one_that_was_added_since() {
+    let mut ground = Ground::made(24_150, &[",,", "Alpha,,", "Alpha,T1,", "Alpha,T1,Ash"], "Alpha,T1,Ash,a1,-,", "");
+    ground.start("ic Alpha T1 Ash a1");
+    ground.roll_call(&ground.evacuate("Alpha"), "a1", "");
+    ground.stop("Ash", Signal::KILL);
+    ground.ok(&format!("unit add Birch --under T1 --address {}:24159", host()));
+    ground.start("Birch");
+    ground.ok("order reassign a1 --to Birch");
+    ground.until("status a1", |status| status["parent"] == "Birch");
+    ground.assert_evacuates("a1", "a1");
+}
+
+#[test]
+fn a_relay_listens_at_the_address_that_it_has_been_given() {
+    let mut ground = with_a_dozer(24_160, "");
+    ground.stop("dozer", Signal::KILL);
+    let new = std::net::Ipv4Addr::from_bits(host().to_bits() | 0x80_0000);
+    ground.ok(&format!("unit address Alpha {new}:24161"));
+    ground.until("status", |_| ground.folder("Alpha").bound().is_some_and(|bound| bound.listen.ip() == new));
+    ground.start("dozer");
+    ground.assert_evacuates("dozer", "dozer");
+}

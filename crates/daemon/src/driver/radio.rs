@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::task::{Context, Poll};
 
+use echelon_incident::address::Addresses;
 use echelon_node::Micros;
 use rustix::io::Errno;
 use tokio::io::Interest;
@@ -25,6 +26,8 @@ pub struct Radio {
     /// Dials the units whose addresses are of the other family. They answer to wherever a dial came from.
     dialling: Option<Watched>,
     retry_at: Micros,
+    /// Whether it listens at its address only because the roster has the unit dialled there.
+    pub follows_unit: bool,
 }
 
 /// Whether binding failed for want of the address or its interface, which may yet come up.
@@ -54,7 +57,7 @@ impl Radio {
             }
             socket => Some(socket?),
         };
-        let mut radio = Self { address, listening: None, dialling: None, retry_at: 0 };
+        let mut radio = Self { address, listening: None, dialling: None, retry_at: 0, follows_unit: false };
         listening.into_iter().for_each(|socket| radio.listen_on(socket));
         Ok(radio)
     }
@@ -79,6 +82,25 @@ impl Radio {
         self.listen_on(socket);
         info!(listen = %self.address, "the radio's address is up");
         true
+    }
+
+    /// A post has said where the unit is dialled. From the next [`Self::retry`], it listens as a new relay there would, on its own port.
+    pub fn follow(&mut self, dialled_at: &Addresses) {
+        let ip = dialled_at.listening().ip();
+        if self.follows_unit
+            && ip != self.address.ip()
+            && dialled_at.as_ip().is_none_or(|at| at.ip() != self.address.ip())
+        {
+            let address = (ip, self.address.port()).into();
+            (self.listening, self.retry_at) = (None, 0);
+            match bind(address) {
+                Ok(_) => self.address = address,
+                Err(error) => {
+                    warn!(%address, %error, "this unit has a new address, and can't listen there; give another with --listen");
+                    self.follows_unit = false;
+                }
+            }
+        }
     }
 
     /// Sends to a configured address.
@@ -159,7 +181,8 @@ mod tests {
     #[tokio::test]
     async fn it_listens_once_its_address_can_be_had() {
         let mut holder = Radio::open("127.0.0.1:0".parse().unwrap()).unwrap();
-        let mut radio = Radio { address: holder.address(), listening: None, dialling: None, retry_at: 0 };
+        let mut radio =
+            Radio { address: holder.address(), listening: None, dialling: None, retry_at: 0, follows_unit: false };
         assert!(!radio.retry(0) && radio.dial(holder.address(), b"lost").is_err());
         holder = Radio::open("127.0.0.1:0".parse().unwrap()).unwrap();
         assert!(radio.retry(RETRY_EVERY));

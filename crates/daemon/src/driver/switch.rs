@@ -5,9 +5,10 @@
 mod knocks;
 mod names;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
@@ -21,6 +22,7 @@ use self::knocks::{Leads, knock, knocker};
 use self::names::Names;
 use super::Radio;
 use crate::clock::now;
+use crate::folder::random_bytes;
 
 const QUEUED_MAX: usize = 1_024;
 /// How many are taken before the node may send again.
@@ -74,6 +76,14 @@ fn inner_node(address: SocketAddr) -> Option<NodeId> {
     (address.port() == 0).then(|| NodeId(address.ip().to_bits()))
 }
 
+/// A unit answers by the way of the first copy to reach it, and that way may not lead back. So one datagram in three goes to a
+/// single place.
+fn for_one_datagram(places: &[SocketAddr]) -> &[SocketAddr] {
+    let [lot, place, ..] = random_bytes();
+    let alone = places.iter().cycle().nth(place.into()).filter(|_| lot % 3 == 0);
+    alone.map_or(places, std::slice::from_ref)
+}
+
 pub struct Switch {
     me: NodeId,
     host: NodeId,
@@ -87,13 +97,14 @@ pub struct Switch {
 }
 
 impl Switch {
-    pub fn new(incident: &Incident, host: NodeId, radio: Radio) -> Self {
+    /// It keeps the addresses of names in `data`.
+    pub fn new(incident: &Incident, host: NodeId, radio: Radio, data: &Path) -> Self {
         let queues = Queues::default();
         Self {
             me: host,
             host,
             radio: Some(radio),
-            names: Names::default(),
+            names: Names::kept_in(data),
             leads: Leads::default(),
             fingerprint: incident.fingerprint(),
             queue: queues.add(host),
@@ -124,6 +135,13 @@ impl Switch {
         self.radio.as_mut().is_some_and(|radio| radio.retry(now))
     }
 
+    /// As [`Radio::follow`].
+    pub fn follow(&mut self, tree: &Topology) {
+        if let Some((radio, Ok(dialled_at))) = self.radio.as_mut().zip(tree.address(self.me).map(str::parse)) {
+            radio.follow(&dialled_at);
+        }
+    }
+
     /// Asks a unit to dial this process where the knock comes from. Many can't be reached, so a failure is no news.
     pub fn knock(&mut self, host: NodeId, listed: Option<Addresses>) {
         let bytes = knock(&self.fingerprint, self.host, host);
@@ -147,17 +165,20 @@ impl Switch {
         match (&mut self.radio, to) {
             (Some(radio), To::Answer(address)) => radio.answer(address, &bytes)?,
             (Some(radio), To::Dial(Sought { host, listed, last_heard_at })) => {
-                let mut tried = self.leads.spend(host, bytes.len());
-                let mut outcomes = Vec::from_iter(tried.iter().map(|&address| radio.answer(address, &bytes)));
-                for dialled in listed.iter().flat_map(Addresses::each).cloned() {
-                    outcomes.push(self.names.resolve(now(), dialled).and_then(|found| {
-                        let found = found.filter(|address| !tried.contains(address));
-                        tried.extend(found);
-                        found.map_or(Ok(()), |address| radio.dial(address, &bytes))
-                    }));
+                let leads = self.leads.spend(host, bytes.len());
+                let mut outcomes = Vec::from_iter(leads.iter().map(|&address| radio.answer(address, &bytes)));
+                let mut dialled = Vec::new();
+                for name in listed.iter().flat_map(Addresses::each).cloned() {
+                    match self.names.resolve(now(), name) {
+                        Ok(Some(address)) => dialled.push(address),
+                        other => outcomes.push(other.map(drop)),
+                    }
                 }
-                let last = last_heard_at.filter(|address| !tried.contains(address));
-                outcomes.extend(last.map(|address| radio.answer(address, &bytes)));
+                let places = dialled.iter().copied().chain(last_heard_at).filter(|address| !leads.contains(address));
+                for &address in for_one_datagram(&Vec::from_iter(BTreeSet::from_iter(places))) {
+                    let is_listed = dialled.contains(&address);
+                    outcomes.push(if is_listed { radio.dial(address, &bytes) } else { radio.answer(address, &bytes) });
+                }
                 let unknown = "no command post has said where it is, and it has no address in addresses.txt";
                 outcomes.into_iter().reduce(Result::or).unwrap_or_else(|| Err(io::Error::other(unknown)))?;
             }
@@ -191,5 +212,40 @@ impl Switch {
             outcome = Poll::Ready(());
         }
         outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::time::Duration;
+
+    use echelon_incident::{Authority, Settings, Tree};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn each_address_of_a_silent_unit_gets_some_datagrams_that_no_other_does() {
+        let tree = Tree::from_shape("1x1x1x1".parse().unwrap());
+        let incident = Incident::new(tree, Settings::default(), &Authority::from_seed([1; 32])).unwrap();
+        let (radio, data) = (Radio::open("127.0.0.1:0".parse().unwrap()).unwrap(), tempfile::tempdir().unwrap());
+        let mut switch = Switch::new(&incident, NodeId(1), radio, data.path());
+        let terminals = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [one, other] = terminals.each_ref().map(|socket| socket.local_addr().unwrap());
+        for number in 1..=150 {
+            let sought = Sought { host: NodeId(0), listed: format!("{one} {other}").parse().ok(), last_heard_at: None };
+            switch.put_out(To::Dial(sought), vec![number]).unwrap();
+        }
+        let [first, second] = terminals.map(|socket| {
+            switch.put_out(To::Answer(socket.local_addr().unwrap()), vec![0]).unwrap();
+            socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            BTreeSet::from_iter(std::iter::from_fn(|| {
+                let mut number = [0];
+                socket.recv(&mut number).unwrap();
+                Some(number[0]).filter(|&number| number > 0)
+            }))
+        });
+        assert_eq!(first.union(&second).count(), 150);
+        assert!(!first.is_subset(&second) && !second.is_subset(&first), "bug 2025");
     }
 }

@@ -12,7 +12,8 @@ use crate::peer::Peer;
 use crate::peer::{Class, Key};
 use std::sync::Arc;
 
-/// After this much silence, a unit is sought where it was dialled. Its last packet may have been passed on by a stranger.
+/// A unit that has acknowledged nothing for this long is sought wherever it may be. Its last packet may have been passed on by a
+/// stranger, or have come from an address that takes nothing in.
 const ADDRESS_KEPT_FOR: Time = 5 * SECOND;
 /// Enough that one will nearly always cross a link that loses 95%, and 40 s of a very slow radio.
 const HURRIED_HELLOS: u32 = 64;
@@ -138,7 +139,7 @@ impl Framing<'_> {
             return Some(now + MILLISECOND);
         };
         let mut frame = self.endpoint.seal(now, id, &payload, ask, token)?;
-        let is_lost = now - self.endpoint.session(id)?.heard_at() > ADDRESS_KEPT_FOR;
+        let is_lost = self.endpoint.session(id)?.unconfirmed_for(now) > ADDRESS_KEPT_FOR;
         frame.heard_at.take_if(|_| is_lost && self.peers.get(&id).is_some_and(|peer| peer.is_dialled));
         self.counters.frames_sent += 1;
         self.transmit(frame);

@@ -22,7 +22,10 @@ impl Node {
     pub fn silent_callers(&self) -> Vec<NodeId> {
         let is_up = |id: NodeId| {
             let session = self.endpoint.session(id).filter(|session| session.has_heard());
-            self.peers.get(&id).is_some_and(|peer| peer.is_up(self.now, session.map(|it| it.confirmed_at())))
+            self.peers.get(&id).zip(session).is_some_and(|(peer, session)| {
+                peer.is_up(self.now, Some(session.confirmed_at()))
+                    && !peer.has_missed_probe(self.now - session.heard_at())
+            })
         };
         self.incident.callers_of(self.me).into_iter().filter(|&id| !is_up(id)).collect()
     }

@@ -214,6 +214,11 @@ impl Peer {
         confirmed_at.is_some_and(|at| self.is_alive || (self.is_spare() && is_recent(at)))
     }
 
+    /// Whether a unit that dials us has missed the probe that even a spare link gets.
+    pub fn has_missed_probe(&self, silence: Time) -> bool {
+        silence > SPARE_QUIET.at(self.period()) + DEAD_AFTER.at(self.period())
+    }
+
     pub fn watch(&mut self, now: Time) {
         (self.is_watched, self.watched_until) = (true, now + WATCHED_FOR.at(self.period()));
         self.wake();

@@ -2,14 +2,19 @@
 //!
 //! A unit that answers is sent to where it was last heard. So a name is asked for only while its unit is silent, and is then looked
 //! up again and again. A lookup that fails leaves the last answer in place, as the name server may be what is out of reach.
+//! That answer is also kept on the disk, for the next start.
 
 use std::collections::HashMap;
-use std::io;
+use std::fs;
+use std::io::{self, Write};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
 use echelon_incident::address::{self, Dialled};
 use echelon_node::Micros;
+use tempfile::NamedTempFile;
+use tracing::debug;
 
 const LOOK_UP_EVERY: Micros = 5_000_000;
 /// A lost device hails every crew.
@@ -25,40 +30,71 @@ struct Entry {
     lookup: Option<JoinHandle<Found>>,
 }
 
-impl Entry {
-    fn take(&mut self, found: Found) {
-        let can_work = |at: &SocketAddr| !at.ip().is_unspecified() && address::check(*at).is_ok();
-        match found.map(|all| Vec::from_iter(all.into_iter().filter(can_work))) {
-            Ok(addresses) if addresses.is_empty() => {
-                self.problem = Some("it has no address that can be dialled".into())
-            }
-            Ok(addresses) => self.addresses = addresses,
-            Err(error) => self.problem = Some(error.to_string()),
+fn usable(all: Vec<SocketAddr>) -> Found {
+    let can_work = |at: &SocketAddr| !at.ip().is_unspecified() && address::check(*at).is_ok();
+    let mut addresses = Vec::from_iter(all.into_iter().filter(can_work));
+    addresses.sort_unstable();
+    Some(addresses).filter(|it| !it.is_empty()).ok_or_else(|| io::Error::other("it has no address that can be dialled"))
+}
+
+/// A folder with a file for each name, which has an address on each line.
+#[derive(Clone)]
+struct Kept(PathBuf);
+
+impl Kept {
+    fn path(&self, (name, port): &(String, u16)) -> PathBuf {
+        self.0.join(format!("{port}@{name}"))
+    }
+
+    /// A file that is missing or damaged only leaves the name to be looked up.
+    fn read(&self, name: &(String, u16)) -> Vec<SocketAddr> {
+        fs::read_to_string(self.path(name)).unwrap_or_default().lines().flat_map(str::parse).collect()
+    }
+
+    fn write(&self, name: &(String, u16), addresses: &[SocketAddr]) -> io::Result<()> {
+        if self.read(name) != addresses {
+            fs::create_dir_all(&self.0)?;
+            let mut draft = NamedTempFile::new_in(&self.0)?;
+            addresses.iter().try_for_each(|address| writeln!(draft, "{address}"))?;
+            draft.as_file().sync_all()?;
+            draft.persist(self.path(name))?;
         }
+        Ok(())
     }
 }
 
 pub struct Names {
     entries: HashMap<(String, u16), Entry>,
     look_up: fn((String, u16)) -> Found,
+    kept: Option<Kept>,
 }
 
 impl Default for Names {
     fn default() -> Self {
-        Self { entries: HashMap::new(), look_up: |name| name.to_socket_addrs().map(Vec::from_iter) }
+        Self { entries: HashMap::new(), look_up: |name| name.to_socket_addrs().map(Vec::from_iter), kept: None }
     }
 }
 
 impl Names {
+    pub fn kept_in(data: &Path) -> Self {
+        Self { kept: Some(Kept(data.join("names"))), ..Self::default() }
+    }
+
     /// `None` until a name's first lookup has ended. One with several addresses gives any, so that each is soon tried.
     pub fn resolve(&mut self, now: Micros, dialled: Dialled) -> io::Result<Option<SocketAddr>> {
         let name = match dialled {
             Dialled::Ip(address) => return Ok(Some(address)),
             Dialled::Name(name, port) => (name, port),
         };
-        let entry = self.entries.entry(name.clone()).or_default();
+        let entry = self.entries.entry(name.clone()).or_insert_with(|| Entry {
+            addresses: self.kept.iter().flat_map(|kept| kept.read(&name)).collect(),
+            ..Entry::default()
+        });
         if let Some(Ok(found)) = entry.lookup.take_if(|lookup| lookup.is_finished()).map(JoinHandle::join) {
-            entry.take(found);
+            match found {
+                Ok(addresses) => entry.addresses = addresses,
+                Err(error) => entry.problem = Some(error.to_string()),
+            }
         }
         let outcome = match (&entry.addresses[..], &entry.problem) {
             ([], Some(problem)) => Err(io::Error::other(format!("the name {} can't be used: {problem}", name.0))),
@@ -75,7 +111,15 @@ impl Names {
         let under_way = self.entries.values().flat_map(|entry| &entry.lookup).filter(|lookup| !lookup.is_finished());
         let (has_room, look_up) = (under_way.count() < AT_ONCE_MAX, self.look_up);
         if let Some(entry) = self.entries.get_mut(&name).filter(|_| has_room) {
-            entry.lookup = thread::Builder::new().name("lookup".to_owned()).spawn(move || look_up(name)).ok();
+            let kept = self.kept.clone();
+            let work = move || {
+                let addresses = look_up(name.clone()).and_then(usable)?;
+                if let Some(Err(error)) = kept.map(|kept| kept.write(&name, &addresses)) {
+                    debug!(%error, name = name.0, "this name's addresses could not be saved");
+                }
+                Ok(addresses)
+            };
+            entry.lookup = thread::Builder::new().name("lookup".to_owned()).spawn(work).ok();
             entry.due = now + LOOK_UP_EVERY;
         }
     }
@@ -107,5 +151,16 @@ mod tests {
         assert!(resolve(0).contains("d1.example can't be used"));
         assert_eq!([1, 2, 3].map(|round| resolve(round * LOOK_UP_EVERY)), ["192.0.2.1:1"; 3]);
         assert_eq!([0, 1].map(|later| resolve(4 * LOOK_UP_EVERY + later)), ANSWERS[4]);
+    }
+
+    #[test]
+    fn a_start_with_no_name_server_has_the_last_answer_of_the_start_before() {
+        let (data, name) = (tempfile::tempdir().unwrap(), Dialled::Name("ash.example".into(), 1));
+        let mut first = Names { look_up: |_| Ok(vec![([192, 0, 2, 1], 1).into()]), ..Names::kept_in(data.path()) };
+        while first.resolve(0, name.clone()).unwrap().is_none() {
+            thread::yield_now();
+        }
+        let mut second = Names { look_up: |_| Err(io::Error::other("no server")), ..Names::kept_in(data.path()) };
+        assert_eq!(second.resolve(0, name).unwrap(), Some(([192, 0, 2, 1], 1).into()), "bug 2028");
     }
 }
