@@ -367,18 +367,20 @@ impl<T> Endpoint<T> {
         incoming
     }
 
-    /// An answer to someone unknown. `None` if it is longer than what they sent.
+    /// An answer to someone unknown. `None` if it is longer than what they sent, except on a net, where no one else can be made to receive it.
     fn hint(&self, to: Address, packet: Packet, sent: &[u8]) -> Option<Transmit> {
         let bytes = packet.to_bytes();
-        (bytes.len() <= sent.len()).then_some(Transmit { peer: self.identity.node, heard_at: Some(to), bytes })
+        (bytes.len() <= sent.len() || to.station().is_some()).then_some(Transmit {
+            peer: self.identity.node,
+            heard_at: Some(to),
+            bytes,
+        })
     }
 
-    /// On a net no one else can be made to receive the answer, so it may be of any length.
     fn answer_with_key(&self, to: Address, sent: &[u8]) -> Option<Transmit> {
         let me = self.identity.node;
         let proof = self.proof_of_new_key().or_else(|| self.identity.directory.proof_of_addition(me))?;
-        let answer = self.summon_at(me, to, &proof);
-        (answer.bytes.len() <= sent.len() || to.station().is_some()).then_some(answer)
+        self.hint(to, Packet::NewKey(&proof), sent)
     }
 
     /// Frames carry no session id. The address nearly always tells; if not, every key is tried.

@@ -61,6 +61,8 @@ impl Exchange {
 
     /// As much of the word as may be said now.
     pub fn vouch(&mut self, mut word: Word) -> Word {
+        // A word that is on its way out would keep this one from being offered, and nothing would offer it again.
+        self.advance_fence();
         let (challenge, caught_up) = (word.challenge.take(), std::mem::take(&mut word.caught_up));
         let (late_copies, muster) = (std::mem::take(&mut word.late_copies), word.muster.take());
         let owed = || {
