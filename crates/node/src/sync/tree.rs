@@ -203,7 +203,9 @@ impl Replicating<'_> {
                 if change.unit == me { saved_by.contains(parent.0) } else { held.is_saved() && change.takes_along(me) };
             !saved_by.contains(me.0)
                 && tree.is_placed(parent)
-                && (parent == me || (is_our_turn && (!tree.is_crew(me) || self.has_given_old_orders())))
+                && (parent == me
+                    || (is_our_turn
+                        && (!tree.is_crew(me) || (self.has_given_old_orders() && self.has_heard_own_callers()))))
         };
         let moves = tree.changes().iter().filter(|held| !self.is_device && is_due(held)).map(|held| &held.change);
         let own = moves.chain(tree.retirements_of(me)).map(|change| change.id());
