@@ -15,14 +15,14 @@ The radio's card had not got through. To the issuer, that is the same as a radio
 The roll call of an order to a unit has the doubt `maybe_moved`, which names the pending radios that are absent. An order to everyone, or to a radio by name, has none, as no move changes its targets.
 In seed 39, the doubt covers 341 of 415 findings on roll calls. The checker briefly counted those as late. A second reader found that too loose, so they are wrong again.
 
-A radio can also be present while its card is held up, and is then awaited with no doubt. **That part is open.** `cdcfdaa6` mended it, and was taken out again:
-with it, the pinned scenarios 33312 and 81305 are late, and without it both pass. Whether it costs them time or only redraws them was not traced. It kept presence from overtaking a move:
+A radio can also be present while its card is held up, and was then awaited with no doubt. `cdcfdaa6` mended that, and was taken out because the pinned scenarios 33312 and 81305 were late with it.
+They were late in [about one redraw in fifteen](../copies-while-catching-up.md) without it too, so it is back, as part of [one gate](../one-gate.md). It keeps presence from overtaking a move:
 
 - A crew takes no proof from a radio that names another crew than its card does.
 - A link between units leaves a radio out of its reports while it owes that radio's card, and the move is over 5 s old.
 - A link that is only watched takes no cards, so it leaves out every radio that has moved.
 
-It left two gaps, by reading. A radio's last proof can be 5 s later than its move, so the doubt can begin 63 s after that, and not 60. And on a new session downward, or from a division, cards that the last
+It leaves two gaps, by reading. A radio's last proof can be 5 s later than its move, so the doubt can begin 63 s after that, and not 60. And on a new session downward, or from a division, cards that the last
 session left behind come with the comparison, which a report can overtake.
 
 ## What failed
@@ -34,7 +34,7 @@ These were weighed, and not built.
 - Doubting every pending radio. Each order would then start with a doubt, and people would learn to ignore it.
 
 ## Cost
-A reply names each such radio twice, and a held read is looked at again when presence changes.
+A reply names each such radio twice, and a held read is looked at again when presence changes. A mover whose card is overdue can show as absent until that has crossed.
 
 ## Test
-`roll_calls::sight::a_roll_call_says_that_a_silent_radio_may_have_left_before_the_order`, and `roll_calls::newcomers::open_a_roll_call_doubts_each_radio_that_had_long_left_until_its_card_has_come` for the open part, and the checker's `to_await_one_that_had_long_left_is_wrong_whatever_the_roll_call_doubts`.
+`roll_calls::sight::a_roll_call_says_that_a_silent_radio_may_have_left_before_the_order`, and `roll_calls::newcomers::a_roll_call_doubts_each_radio_that_had_long_left_until_its_card_has_come`, which failed without the gate, and the checker's `to_await_one_that_had_long_left_is_wrong_whatever_the_roll_call_doubts`.

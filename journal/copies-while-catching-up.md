@@ -1,0 +1,38 @@
+# Few copies while a link catches up
+
+Three pinned scenarios [passed only by luck](slack.md), so about half of all harmless changes of timing failed the gate. The `slack` example used to try other seeds, which also changes the load and the faults.
+It now redraws only the losses, as a change of timing does. In 40 redraws, 33312 was late 2 times, 8529 was late 9 times and 81305 was late 3 times. Nearly all were a restarted unit that took over 60 s to catch up on half-duplex links.
+
+## Where the air went
+
+We logged every frame of one late draw of each, and counted records and their copies on the slowest link. At these losses a record needs 1.4 to 1.7 tries.
+
+| scenario | record | distinct | sent |
+| --- | --- | ---: | ---: |
+| 8529 | a muster's cards, each way | 17 and 16 | 128 and 149 |
+| 8529 | urgent receipts | 87 | 566 |
+| 8529 | orders, mostly routine | 53 | 197 |
+| 33312 | verdicts | 56 | 298 |
+| 33312 | receipts going down | 186 | 710 |
+| 81305 | callers' positions | 7 | 140 |
+| 81305 | confirmations | 13 | 102 |
+
+Copies are right on an idle link, where a loss is found only by a timeout and the air is free. On a link that is catching up neither holds. In 81305 and 33312 the upper end had nothing new to say, and took the link for idle.
+But the radio was half duplex, so its copies took the air from the lower end's probes. One probe of 81305 had five tries in 19 s.
+
+## The rule
+
+While the lower end has yet to be level, and either end has first copies to send, each class sends one frame of copies in a second or a round trip. A long frame on a half-duplex radio shows that the peer has some.
+Evacuations and maydays under 5 s old are exempt, and so is a link that loses most frames. What is known to be lost goes at once, as before.
+
+The figures are the seconds until the slowest restarted unit was current: the mean and the worst of 12 redraws.
+
+| | 8529 | 33312 | 81305 |
+| --- | --- | --- | --- |
+| before | 47.8, 70.5 | 48.8, 57.8 | 42.6, 50.7 |
+| all awaited orders and all maydays exempt | 43.2, 60.9 | 38.7, 59.4 | 42.0, 51.3 |
+| only evacuations exempt, and an old backlog is not pressed after a fade | 37.9, 44.8 | 31.5, 48.1 | 40.3, 47.9 |
+
+The cost is that a routine order, a cancellation or an old mayday that is lost on such a link waits until that is known, or for a second.
+
+We expected to restore the limit on asking again for confirmations, and found it already back.
