@@ -206,11 +206,11 @@ fn a_long_list_of_deeds_comes_in_pages_that_have_each_once_with_its_age_at_the_f
 fn a_list_of_deeds_is_stale_while_a_division_that_may_hold_more_is_out_of_reach() {
     let mut cluster = Cluster::changing("2x1x1x1", true, &[], 1);
     cluster.run_for(MINUTE);
-    cluster.sever(|one, other| [one, other].contains(&"ic2"));
+    cluster.pause("ic2");
     revoke(&mut cluster, DEVICE);
     cluster.kill("ic");
-    cluster.sever(|_, _| false);
     cluster.cut("d1");
+    cluster.resume("ic2");
     cluster.run_for(2 * MINUTE);
     let list = deeds(&mut cluster, "ic2", "ic", 0);
     assert_eq!((list.stale, list.unheard), (true, vec!["d1".to_owned()]));
