@@ -62,7 +62,7 @@ pub struct Bound {
     pub formers: u32,
     /// For a team, each of its crews with each such division.
     pub crews: Vec<(NodeId, NodeId)>,
-    /// And each crew that had left it, with the version of its last move. A later move may have brought it back.
+    /// And each crew that had left it, if only on paper, with the version of its last move. A later move may have brought it back.
     pub left: Vec<(NodeId, Version)>,
 }
 

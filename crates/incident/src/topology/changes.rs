@@ -107,7 +107,7 @@ impl Topology {
         const FOR_GOOD: Version = Version { generation: u32::MAX, tag: [0; 4] };
         let moves = self.changes().iter().map(|held| &held.change).filter(|it| it.is_move() && !self.is_spent(it));
         let movers = moves.filter(|change| change.parents().any(|parent| parent == team)).map(|change| change.unit);
-        let is_gone = |&crew: &NodeId| self.is_crew(crew) && taken.iter().all(|&(one, _)| one != crew);
+        let is_gone = |&crew: &NodeId| self.is_crew(crew) && (self.parent(crew) != Some(team) || taken.iter().all(|&(one, _)| one != crew));
         let gone = BTreeSet::from_iter(movers.chain(self.children(team)).filter(is_gone));
         let last = |crew| if self.is_retired(crew) { Some(FOR_GOOD) } else { self.last_move_of(crew) };
         gone.into_iter().filter_map(|crew| Some((crew, last(crew)?))).collect()
@@ -158,7 +158,7 @@ impl Topology {
     /// The crews that seem to have come into a division with their team, though its move says that they had left it.
     /// Their own move, or word that they have saved it, has yet to come.
     pub fn crews_not_brought_into(&self, division: NodeId) -> impl Iterator<Item = NodeId> + '_ {
-        let has_come = move |&team: &NodeId| self.has_moved(team);
+        let has_come = move |&team: &NodeId| self.has_moved(team) && !self.may_name_void_changes();
         let had_left = move |team, crew| {
             self.changes_of(team).any(|change| change.leaves_behind(crew, self.last_move_of(crew)))
                 && (self.parent(crew) == Some(team) || !self.contains(division, crew))
@@ -167,6 +167,24 @@ impl Topology {
         let crews = |team| self.children(team).chain(self.moving_out_of(team));
         let teams = self.children(division).filter(|&child| self.tier(child) == Tier::Strike).filter(has_come);
         teams.flat_map(move |team| crews(team).filter(move |&crew| had_left(team, crew)))
+    }
+
+    /// Whether a team's move says that a crew had left it by a change which has yet to come. That crew is then counted in the team's
+    /// new division, and may belong in any team of a former one.
+    pub fn lacks_a_move_in(&self, unit: NodeId) -> bool {
+        let is_lacking = |&(crew, version): &(NodeId, Version)| {
+            self.is_placed(crew) && !self.is_retired(crew) && self.last_move_of(crew) < Some(version)
+        };
+        let is_ahead = |change: &TreeChange| {
+            matches!(&change.act, Act::Move { bound, .. } if bound.left.iter().any(is_lacking))
+                && (self.is_post(unit) || change.parents().any(|division| division == self.division_of(unit)))
+        };
+        !self.is_crew(unit) && self.changes().iter().any(|held| is_ahead(&held.change)) && !self.may_name_void_changes()
+    }
+
+    /// What a revoked post has signed may never come, though an honest change names it.
+    fn may_name_void_changes(&self) -> bool {
+        self.posts().iter().any(|post| self.was_robbed(NodeId(post)))
     }
 
     /// Whether any unit in a node's lineage has ever been moved.

@@ -38,7 +38,12 @@ impl Lookup<'_> {
     /// A reply's `stale` and `unheard`.
     pub fn staleness(&self, unit: NodeId) -> (bool, Vec<String>) {
         let unheard = self.unheard(unit);
-        (!self.progress.ready || !unheard.is_empty() || self.saver.unread.is_some(), unheard)
+        (!self.progress.ready || !unheard.is_empty() || self.lacks_records_of(self.replica.unit_of(unit)), unheard)
+    }
+
+    /// Whether this node knows that it lacks something which bears on the unit.
+    fn lacks_records_of(&self, unit: NodeId) -> bool {
+        self.saver.unread.is_some() || self.incident.tree.lacks_a_move_in(unit)
     }
 
     fn units_of_order(&self, id: CommandId, entry: &Entry) -> IdSet {
@@ -62,7 +67,8 @@ impl Lookup<'_> {
             units.retain(|unit| !unheard.contains(unit));
             unheard.extend(units);
         }
-        let is_current = self.is_ready_for(id, entry) && unheard.is_empty() && self.saver.unread.is_none();
+        let lacks_any = self.units_of_order(id, entry).iter().any(|unit| self.lacks_records_of(NodeId(unit)));
+        let is_current = self.is_ready_for(id, entry) && unheard.is_empty() && !lacks_any;
         (!is_current, unheard.into_iter().map(|unit| self.name(unit)).collect())
     }
 

@@ -8,6 +8,7 @@ mod moves;
 mod namesakes;
 mod open;
 mod overtaking;
+mod prerequisites;
 mod rates;
 mod retirements;
 
