@@ -36,3 +36,10 @@ which made nearly every reply right with no change. The rest were lists of units
 ## Slips that the new spellings allow
 A missing column could be a mistitled one, so an unknown column that groups the rows, before the crew's, is still refused. A `-` could be a ditto, so a row is doubted if it repeats the unit above under no parent.
 An empty cell is still refused, and an empty unit needs `-` for its device, so that a misspelt relay row makes no unit. A move to the wrong tier is still refused unless it says `direct`.
+
+## A hosted unit is not a machine
+"Replication does not change at all" was the gain of this design, and also its flaw. Wherever the protocol said *another unit* and meant *another disk*, a hosted unit passed for one
+([2050](bugs/2050-one-disk-holds-a-dozers-mayday.md), [2051](bugs/2051-host-takes-its-own-disks-word.md)). And a unit that no person has asked for was still treated as someone's deed
+([2023](bugs/2023-cut-off-host-ignores-its-dozer.md), [2030](bugs/2030-two-posts-add-two-hosted-teams.md), [2054](bugs/2054-revocation-takes-an-honest-dozers-place.md)).
+
+None of these could show in virtual time, as only the daemon ran hosted units. The simulator now runs the added ones too, and each bug then took a test of about ten lines.
