@@ -143,6 +143,10 @@ impl Lookup<'_> {
     fn under_command(&self, name: &str, kind: CommandKind) -> Outcome<Vec<NodeId>> {
         let named = self.find_target(name)?;
         let mut nodes = Vec::from_iter(self.replica.rivals(named).iter().map(NodeId).chain([named]));
+        if kind == CommandKind::Evacuate && !self.incident.tree.retired().is_empty() {
+            let namesakes = self.units_on_the_ground(name).into_iter().filter(|&unit| unit != named);
+            nodes.splice(..0, namesakes.filter(|&unit| self.incident.tree.is_retired(unit)));
+        }
         let is_under = if kind == CommandKind::Evacuate { Topology::may_contain } else { Topology::may_command };
         nodes.retain(|&node| is_under(&self.incident.tree, self.me, self.replica.unit_of(node)));
         if nodes.is_empty() { Err(self.outside_authority(named)) } else { Ok(nodes) }

@@ -26,9 +26,7 @@ impl Lookup<'_> {
         }
         let namesakes = Vec::from_iter(self.replica.rival_units(unit).chain([unit]));
         if namesakes.len() > 1 && tree.find_code(name) != Some(unit) {
-            let message =
-                format!("{name:?} is the name of {}; give the code of the one that you mean", self.places(&namesakes));
-            return Err(ApiError::new(ErrorCode::Conflict, message));
+            return Err(self.shared_name(name, &namesakes));
         }
         Ok(unit)
     }
@@ -49,12 +47,6 @@ impl Lookup<'_> {
         let message =
             || format!("{} has been retired; name another unit, or add a new one of that name", self.name(unit));
         if self.incident.tree.is_retired(unit) { Err(ApiError::new(ErrorCode::NotFound, message())) } else { Ok(unit) }
-    }
-
-    fn places(&self, units: &[NodeId]) -> String {
-        let tree = &self.incident.tree;
-        let place = |&unit| Some(format!("{} under {}", tree.code(unit), self.name(tree.parent(unit)?)));
-        Vec::from_iter(units.iter().filter_map(place)).join(" and ")
     }
 
     pub fn unit_row(&self, tree: &Topology, unit: NodeId) -> Unit {
@@ -113,6 +105,13 @@ impl Lookup<'_> {
         let lost = tree.losers().filter(|lost| is_ours(&lost.unit)).filter_map(|lost| self.doubt_of_loser(lost));
         let ours = self.replica.placed_in(self.me);
         let staying = self.replica.staying_on().intersection(&ours);
+        let untold = self.replica.leaving().intersection(&ours).minus(&staying).minus(&IdSet::of(self.me.0));
+        let crews = IdSet::from_iter(untold.iter().map(|radio| self.replica.crew_of(NodeId(radio)).0));
+        let to_retire_again = format!(
+            "They may still be on the ground, so evacuations wait for them. If their radios are off, retire their unit again as \
+             gone: {}.",
+            first_few(&self.names_to_act_on(&crews))
+        );
         let lists = [
             (
                 "needs_crew",
@@ -130,7 +129,7 @@ impl Lookup<'_> {
                 "retired_in_serving_crew",
                 staying.clone(),
                 "These were retired, but have joined crews that are serving",
-                "They are off the roster, but evacuations reach them and wait for them. Enrol each again, or revoke it.",
+                "They are off the roster, but evacuations reach them and wait for them. Replace the radio of each, or revoke it.",
             ),
             (
                 "retired",
@@ -138,12 +137,7 @@ impl Lookup<'_> {
                 "This node has been retired from the incident",
                 "No new evacuation waits for a retired radio, or is shown on one. If you are still on the line, tell command by voice.",
             ),
-            (
-                "may_not_know_retired",
-                self.replica.leaving().intersection(&ours).minus(&staying).minus(&IdSet::of(self.me.0)),
-                "These have not confirmed their retirement",
-                "They may still be on the ground, so evacuations wait for them. If their radios are off, retire their unit again as gone.",
-            ),
+            ("may_not_know_retired", untold, "These have not confirmed their retirement", &to_retire_again),
             (
                 "relay_may_not_know_retired",
                 self.silent_retired_relays(),
@@ -152,10 +146,17 @@ impl Lookup<'_> {
             ),
         ];
         let lists = lists.into_iter().filter(|(_, nodes, ..)| !nodes.is_empty()).map(|(code, nodes, what, advice)| {
-            let names = Vec::from_iter(nodes.iter().map(|node| self.name(NodeId(node))));
+            let names = self.names_to_act_on(&nodes);
             Doubt::new(code, format!("{what}: {}. {advice}", first_few(&names))).about(names)
         });
         lost.chain(self.doubts_of_clashing_units(is_ours)).chain(lists).collect()
+    }
+
+    /// A retired unit whose name has been given again has its code.
+    fn names_to_act_on(&self, nodes: &IdSet) -> Vec<String> {
+        let is_retired_unit = |node| self.incident.tree.is_unit(node) && self.incident.tree.is_retired(node);
+        let name = |node| if is_retired_unit(node) { self.sole_name(node) } else { self.name(node) };
+        nodes.iter().map(NodeId).map(name).collect()
     }
 
     fn doubt_of_loser(&self, lost: &TreeChange) -> Option<Doubt> {
@@ -223,7 +224,7 @@ impl Lookup<'_> {
             let text = format!(
                 "The name {name} was given to more than one unit: {}. Each gets an order of its own when you give one to that \
                  name. Use their codes to move everyone into one of them, and retire the other.",
-                self.places(&units)
+                self.codes_and_places(&units)
             );
             doubts.push(Doubt::new("one_name_two_units", text).about([name]));
         }

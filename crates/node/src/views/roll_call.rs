@@ -77,7 +77,8 @@ impl View<'_> {
         let receipts = receipts.as_deref();
         let mut roll = Roll { released: receipts.map(|all| self.released(all)).unwrap_or_default(), ..Roll::default() };
         roll.released.join(&self.shut_out_with_another(id));
-        roll.released.join(&replica.leaving_under(id, entry));
+        let under_twins = IdSet::union(replica.twins(id).map(|(id, twin)| replica.leaving_under(id, twin)));
+        roll.released.join(&IdSet::union([&replica.leaving_under(id, entry), &under_twins]));
         // A retirement can overtake an enrolment, and no radio is named before that has come.
         let unnamed = roll.released.intersection(tree.retired());
         roll.released =
@@ -105,6 +106,7 @@ impl View<'_> {
         let mut bound = replica.bound_by(id, entry).intersection(&replica.on_the_ground_in(target));
         bound.join(&replica.on_roster(&replica.carried_off(id)));
         bound.join(&released.iter().filter(|&radio| replica.binds(id, entry, NodeId(radio))).collect());
+        bound.join(&under_twins);
         replica.targets_of(entry).for_each(|target| _ = bound.join(&replica.members_of_rivals(target)));
         let listed = rung(Receipts::LISTED);
         let mut named = match tree.is_device(target) {

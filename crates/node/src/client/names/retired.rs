@@ -2,7 +2,7 @@
 //! undone then takes no guess at which is meant.
 
 use echelon_api::{ApiError, ErrorCode};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, name};
 
 use crate::client::{Lookup, Outcome};
 use crate::replica::Replica;
@@ -10,7 +10,10 @@ use crate::replica::Replica;
 impl Lookup<'_> {
     /// The units of this name that are serving, or may still be on the ground.
     pub fn units_on_the_ground(&self, name: &str) -> Vec<NodeId> {
-        let (tree, mut units) = (&self.incident.tree, self.replica.namesakes(name));
+        let tree = &self.incident.tree;
+        let founder = tree.find(&name::lower(name)).map(|unit| (unit, self.name(unit)));
+        let founder = founder.iter().map(|(unit, name)| (*unit, name.as_str()));
+        let mut units = name::matching(name, founder.chain(tree.added_names()));
         units.retain(|&unit| tree.is_unit(unit) && (!tree.is_retired(unit) || self.replica.lingers(unit)));
         units
     }

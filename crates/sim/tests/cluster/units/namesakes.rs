@@ -1,7 +1,7 @@
 //! A retired unit or radio may still be on the ground when its name is given again.
 
 use echelon_api::{ErrorCode, NewDevice, Request, body_of};
-use echelon_sim::Cluster;
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::support::*;
 
@@ -33,6 +33,7 @@ fn a_retirement_that_could_mean_either_unit_does_nothing_and_each_can_be_named()
         let message = conflict(&mut cluster, retirement(CREW, gone));
         assert!(message.contains(OLD_CREW) && message.contains(&code), "{message}");
     }
+    assert!(cluster.at("ic").status().doubts.iter().any(|doubt| doubt.text.contains(OLD_CREW)));
     for (name, device) in [(OLD_CREW, DEVICE), (&code, "b3")] {
         assert_eq!(cluster.call("ic", retirement(name, true)).map(body_of!(UnitRetired)).unwrap().devices, [device]);
         assert_eq!(cluster.at("ic").status().doubts, []);
@@ -48,6 +49,19 @@ fn the_name_means_the_unit_that_is_still_awaited_once_its_namesake_has_gone() {
     let code = units_at(&mut cluster, "ic").units.pop().unwrap().code.unwrap();
     cluster.call("ic", retirement(&code, true)).unwrap();
     assert_eq!(cluster.call("ic", retirement(CREW, true)).map(body_of!(UnitRetired)).unwrap().devices, [DEVICE]);
+}
+
+#[test]
+fn an_evacuation_of_the_name_goes_to_both() {
+    let mut cluster = after_an_unheard_retirement();
+    cluster.call("ic", addition(CREW, STRIKE)).unwrap();
+    enrol(&mut cluster, newcomer("b3", CREW));
+    let order = cluster.at("ic").evacuate(CREW);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.at("ic").roll_call(&order).pending, ["b3", DEVICE]);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect("it is told", |cluster| cluster.at(DEVICE).inbox().len() == 1);
+    cluster.expect("it confirms", |cluster| cluster.at("ic").roll_call(&order).pending == ["b3"]);
 }
 
 /// Bug 2022.
