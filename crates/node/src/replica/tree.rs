@@ -80,9 +80,16 @@ impl Surroundings<'_> {
     /// `None` for the history of units elsewhere, which a side that has never heard of them does not need.
     pub fn nearness(&self, change: &TreeChange) -> Option<Nearness> {
         let takes_ours = change.retirees().is_some_and(|retirees| retirees.devices.meets(&self.devices));
+        // Without it, the crew would still seem to be in that team.
+        let takes_a_crew_out = || {
+            change.is_move()
+                && self.tree.is_crew(change.unit)
+                && !self.tree.is_spent(change)
+                && change.parents().any(|team| self.divisions.contains(team.0))
+        };
         if change.changes_any(&self.chain) {
             Some(Nearness::Chain)
-        } else if takes_ours || change.changes_any(&self.divisions) {
+        } else if takes_ours || change.changes_any(&self.divisions) || takes_a_crew_out() {
             Some(Nearness::Division)
         } else {
             let is_named = change.retirees().is_some_and(|retirees| retirees.devices.meets(&self.named));
