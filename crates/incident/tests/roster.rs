@@ -360,3 +360,14 @@ fn a_dash_or_a_missing_column_skips_a_tier_and_a_dash_for_the_device_lists_an_em
     assert!(read("Sector,Crew,Device\nN,C,E1\nN,D,E2").unwrap_err().contains("if \"Sector\" is that"));
     assert_eq!(read("Name,Crew,Device\nAnn,C,E1\nBo,C,E2").unwrap().unused_columns, ["Name"]);
 }
+
+/// Bugs 2061 and 2212. Exporters put an apostrophe before a cell that a spreadsheet could take for a formula.
+#[test]
+fn a_dash_that_is_not_plain_is_neither_a_ditto_nor_a_name() {
+    for cell in ["'-", "'-'", "’-", "'–", "–", "—", "--", "N/A", "TBD", "none"] {
+        for row in [format!("A,{cell},{cell},Dozer"), format!("A,S,Empty,{cell}")] {
+            let refusal = read(format!("{HEADER}\nA,S,C,E1\n{row}\n")).map(drop).expect_err(&row);
+            assert!(refusal.starts_with("row 3") && refusal.contains("a plain -"), "{refusal}");
+        }
+    }
+}

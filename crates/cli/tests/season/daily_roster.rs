@@ -145,3 +145,54 @@ fn a_crew_that_left_with_its_radios_off_returns_and_leaves_again() {
     assert_eq!(changes(&ground, "--apply --remove-missing"), "missing_unit");
     assert_eq!(names(&ground.json("unit retire d1-s2-c1 --gone")["devices"], ""), "b1");
 }
+
+/// Bug 2061.
+#[test]
+fn the_later_of_two_issuers_reassignments_is_the_one_under_way() {
+    let mut ground = Ground::new(21_270);
+    ground.stop("a2", Signal::KILL);
+    ground.ok("order reassign a2 --to Birch --node Alpha");
+    ground.until("orders", |list| list.to_string().contains("Birch"));
+    ground.ok("order reassign a2 --to T1");
+    ground.write_roster(&FOUNDERS.replace("T1,Ash,a2", "T2,Birch,a2"));
+    assert_eq!(changes(&ground, "--apply"), "reassign");
+    ground.start("a2");
+    ground.until("roster", |roster| names(&roster["members"], "crew") == "Ash Birch Birch");
+}
+
+#[test]
+fn a_crew_is_known_by_its_devices_when_it_takes_the_place_of_a_namesake() {
+    let units = [",,", "A,,", "A,T1,", "A,T2,", "A,T1,Crew", "A,T2,Crew"];
+    let mut ground = Ground::made(21_280, &units, "A,T1,Crew,a1,-,\nA,T2,Crew,b1,-,", "");
+    ground.start("ic A T1 T2 T1-Crew T2-Crew");
+    ground.until("status", |status| status["state"] == "ready");
+    ground.write_roster("A,T1,Crew,b1,-,\nA,T2,-,-,,");
+    assert_eq!(changes(&ground, ""), "missing_unit move_unit");
+}
+
+#[test]
+fn no_radio_is_sent_to_a_relay_that_only_has_a_running_team_under_it() {
+    let mut ground = Ground::new(21_290);
+    ground.write_roster("Alpha,T1,Ash,a1,-,\nZulu,-,-,a2,-,\nZulu,T2,Birch,b1,-,");
+    assert_eq!(changes(&ground, "--apply --confirm-rows"), "add_unit awaits_crew move_unit");
+    ground.until("summary Zulu --stale", |summary| summary["present"] == 1);
+    assert_eq!(changes(&ground, "--confirm-rows"), "awaits_crew");
+    ground.start("Zulu");
+    eventually(|| (changes(&ground, "--confirm-rows") == "reassign").then_some(()));
+}
+
+/// Bug 2209.
+#[test]
+fn a_radio_that_is_left_in_a_retired_crew_is_not_in_that_crews_namesake() {
+    let mut ground = Ground::new(21_250);
+    ground.stop("Alpha", Signal::KILL);
+    ground.ok("move Birch --node a2");
+    ground.ok("unit retire Birch --gone");
+    ground.start("Alpha");
+    ground.until("units", |list| list.to_string().contains("needs_crew"));
+    ground.stop("Birch", Signal::KILL);
+    ground.write_roster("Alpha,T1,Ash,a1,-,\nAlpha,T2,Birch,a2,-,");
+    assert_eq!(changes(&ground, "--apply"), "add_unit awaits_crew");
+    ground.write_roster("Alpha,T1,Ash,a1,-,\nAlpha,T2,Birch,-,,");
+    assert_eq!(changes(&ground, ""), "missing_device");
+}

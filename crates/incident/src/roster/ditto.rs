@@ -11,9 +11,21 @@ const WORDS: [&str; 10] = ["ditto", "dito", "idem", "ibid", "sameasabove", "asab
 const DOUBTFUL: [&str; 7] = ["do", "dto", "id", "same", "above", "s/a", "saa"];
 /// What people and programs write in place of a name that they lack.
 const BLANKS: [&str; 10] = ["n/a", "na", "none", "nil", "null", "nan", "blank", "empty", "tbd", "tba"];
+/// Those of them that people are called.
+const PEOPLE: [&str; 5] = ["na", "nil", "null", "nan", "blank"];
+
+fn is_dash(c: char) -> bool {
+    matches!(c, '-' | '\u{2010}'..='\u{2015}')
+}
 
 fn is_padding(c: char) -> bool {
-    matches!(c, ' ' | '.' | '-' | '(' | ')' | '\u{2010}'..='\u{2015}')
+    is_dash(c) || matches!(c, ' ' | '.' | '(' | ')')
+}
+
+/// A dash may be in quotation marks, or behind the apostrophe with which an exporter guards against formulas.
+fn is_only_dashes(cell: &str) -> bool {
+    let within = cell.trim_matches(|c| MARKS.contains(c) || c == ' ');
+    !within.is_empty() && within.chars().all(is_dash)
 }
 
 fn bare(cell: &str) -> String {
@@ -22,7 +34,7 @@ fn bare(cell: &str) -> String {
 
 pub fn is_ditto(cell: &str) -> bool {
     let bare = bare(cell);
-    let is_mark = !bare.is_empty() && bare.chars().all(|c| MARKS.contains(c));
+    let is_mark = !bare.is_empty() && bare.chars().all(|c| MARKS.contains(c)) && !is_only_dashes(cell);
     is_mark || WORDS.contains(&bare.as_str()) || (bare == "do" && cell.starts_with(is_padding))
 }
 
@@ -31,6 +43,13 @@ pub fn is_ditto(cell: &str) -> bool {
 pub fn is_doubtful_name(cell: &str) -> bool {
     DOUBTFUL.iter().chain(&BLANKS).any(|&word| word == bare(cell))
         || name::fold(cell).chars().all(|c| c.is_ascii_punctuation() || c == ' ')
+        || is_only_dashes(cell)
+}
+
+/// Whether a device's name more likely says that its unit has none. Every roll call would wait for such a radio.
+pub fn is_doubtful_device(cell: &str) -> bool {
+    let bare = bare(cell);
+    is_only_dashes(cell) || (BLANKS.contains(&bare.as_str()) && !PEOPLE.contains(&bare.as_str()))
 }
 
 /// Whether a spreadsheet has written an error, or a formula, in place of a value. Each language has its own words for

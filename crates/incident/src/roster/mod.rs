@@ -185,6 +185,10 @@ impl Reader<'_> {
                 "that may mean the one above, or none, so write out the unit's name, or a plain - for none".to_owned(),
             ));
         }
+        if row.cell(columns.tiers[3]) != NONE && ditto::is_doubtful_device(row.cell(columns.tiers[3])) {
+            let advice = "that may mean no device, so give its call sign, or a plain - for none";
+            return Err(about(columns.tiers[3], advice.to_owned()));
+        }
         let kind = columns.kind.map_or("", |index| row.cell(index));
         name::check(kind).map_err(|problem| format!("the kind {problem}"))?;
         let is_of_unit = kind.eq_ignore_ascii_case(RELAY) && ["", NONE].contains(&row.cell(columns.tiers[3]));

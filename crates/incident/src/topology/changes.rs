@@ -107,7 +107,9 @@ impl Topology {
         const FOR_GOOD: Version = Version { generation: u32::MAX, tag: [0; 4] };
         let moves = self.changes().iter().map(|held| &held.change).filter(|it| it.is_move() && !self.is_spent(it));
         let movers = moves.filter(|change| change.parents().any(|parent| parent == team)).map(|change| change.unit);
-        let is_gone = |&crew: &NodeId| self.is_crew(crew) && (self.parent(crew) != Some(team) || taken.iter().all(|&(one, _)| one != crew));
+        let is_gone = |&crew: &NodeId| {
+            self.is_crew(crew) && (self.parent(crew) != Some(team) || taken.iter().all(|&(one, _)| one != crew))
+        };
         let gone = BTreeSet::from_iter(movers.chain(self.children(team)).filter(is_gone));
         let last = |crew| if self.is_retired(crew) { Some(FOR_GOOD) } else { self.last_move_of(crew) };
         gone.into_iter().filter_map(|crew| Some((crew, last(crew)?))).collect()

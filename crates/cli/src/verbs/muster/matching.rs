@@ -72,21 +72,23 @@ impl<'a> Matches<'a> {
         };
         matches.units.extend(present.unit("ic").map(|ic| (NodeId::IC, ic)));
         for tier in [Tier::Division, Tier::Strike, Tier::Crew] {
-            for evidence in [Evidence::Parent, Evidence::Devices, Evidence::NameAlone] {
+            for evidence in [Evidence::Both, Evidence::Devices, Evidence::Parent, Evidence::NameAlone] {
                 for node in tree.below(NodeId::IC, tier) {
                     if matches.units.contains_key(&node) || tree.is_hosted(node) {
                         continue;
                     }
                     let (name, written) = (tree.name(node), as_written(node));
                     let candidates: Vec<&Unit> = match evidence {
-                        Evidence::Parent => {
+                        Evidence::Both | Evidence::Parent => {
                             let Some(parent) = tree.named_parent(node).and_then(|parent| matches.units.get(&parent))
                             else {
                                 continue;
                             };
                             let spellings = [&name, &format!("{}-{written}", parent.name), &written];
                             let alike = spellings.into_iter().flat_map(|name| present.sounding_like(name));
-                            alike.filter(|unit| unit.parent.as_ref() == Some(&parent.name)).collect()
+                            let homes = (evidence == Evidence::Both).then(|| homes(node));
+                            let fits = |unit: &&Unit| homes.as_ref().is_none_or(|homes| homes.contains(&*unit.name));
+                            alike.filter(|unit| unit.parent.as_ref() == Some(&parent.name)).filter(fits).collect()
                         }
                         Evidence::Devices => {
                             let homes = homes(node).into_iter().filter(|home| ends_as(home, &written));
@@ -120,8 +122,9 @@ impl<'a> Matches<'a> {
 /// What two units have in common beside a name, strongest first.
 #[derive(Clone, Copy, PartialEq)]
 enum Evidence {
-    Parent,
+    Both,
     Devices,
+    Parent,
     NameAlone,
 }
 

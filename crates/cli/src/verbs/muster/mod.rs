@@ -4,30 +4,30 @@ mod matching;
 mod pending;
 mod plan;
 mod show;
+mod under_way;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use echelon_api::{
-    CommandKind, CommandsQuery, Doubt, ErrorCode, NewCommand, NodeState, Request, Retirement, Revocation, Stale,
-    UnitChange, UnitQuery,
+    CommandKind, CommandsQuery, Doubt, ErrorCode, MaydaysQuery, NewCommand, NodeState, Request, Retirement, Revocation,
+    Stale, UnitChange, UnitQuery,
 };
 use echelon_daemon::CallError;
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, NodeFolder, SharedFiles, SpareFolder};
-use echelon_incident::name;
+use echelon_incident::{Tier, name};
 use serde::Serialize;
 
 use self::matching::Present;
 use self::pending::Pending;
 use self::plan::{Planner, Step};
+use self::under_way::moves_under_way;
 use super::enrol::{FolderPlace, enrol_with_folder, require_same_incident};
 use super::{roll_call, units};
 use crate::roster_file;
 use crate::session::{Session, SessionArgs, call};
 
-/// How long a move may take to reach the roster, once there is a path.
-const NEWS_MS: u64 = 60_000;
 /// The doubts that name retired radios which may still be on the ground.
 const LINGERING: [&str; 2] = ["may_not_know_retired", "retired_in_serving_crew"];
 
@@ -107,9 +107,15 @@ impl Muster<'_> {
             "this node is catching up, and may not know the whole roster yet; nothing was changed. Try again shortly"
         );
         let units = call!(session, Request::Units => Units)?;
-        let roster = call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
+        let mut roster = call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
+        // Their crews' names may have been given again.
+        let left_behind = units.doubts.iter().filter(|doubt| doubt.code == "needs_crew").flat_map(|doubt| &doubt.names);
+        let left_behind = HashSet::<&String>::from_iter(left_behind);
+        for member in roster.members.iter_mut().filter(|member| left_behind.contains(&member.device)) {
+            member.crew += " (retired)";
+        }
         let present = Present::new(&units.units, &roster.members);
-        let planner = Planner::run(&file, &present, &shared, &status.node, &self.moves_under_way(&present)?);
+        let planner = Planner::run(&file, &present, &shared, &status.node, &moves_under_way(session, &present)?);
 
         let respelled = Vec::from_iter(planner.respelled().map(|(written, known)| format!("{written} is {known}")));
         let left_out = [&file.unused_columns, &file.catalogue.capabilities[catalogue.capabilities.len()..]].concat();
@@ -121,7 +127,7 @@ impl Muster<'_> {
         ]));
 
         let Planner { mut steps, mut problems, .. } = planner;
-        self.hold_moves_to_unheard_crews(&mut steps)?;
+        self.hold_moves_to_unheard_crews(&mut steps, &present)?;
         let is_in = |name: &str| present.unit(name).is_some() || present.device(name).is_some();
         for name in steps.iter().filter_map(Step::newcomer) {
             let refusal =
@@ -148,47 +154,30 @@ impl Muster<'_> {
         Ok(Report { applied: self.args.apply, changes: steps, notes, doubts: [units.doubts, roster.doubts].concat() })
     }
 
-    /// For each device that has yet to obey a reassignment, the crew that the latest is to.
-    fn moves_under_way(&self, present: &Present) -> Result<HashMap<String, String>> {
-        let query = CommandsQuery { stale: Some(Stale::Ok), ..CommandsQuery::default() };
-        let tallies = call!(self.session, Request::Tallies(query.clone()) => Tallies)?.tallies;
-        let is_recent = |id: &str| {
-            tallies.iter().any(|tally| tally.command.id == id && tally.age_ms.is_some_and(|age| age < NEWS_MS))
-        };
-        let mut bound_for = HashMap::new();
-        for order in call!(self.session, Request::Commands(query) => Commands)?.commands {
-            let Some(to) = order.to else { continue };
-            // Its receipt travels faster than its move, so the roll call may be ahead of the roster.
-            if let Some(member) = present.device(&order.target).filter(|_| is_recent(&order.id)) {
-                bound_for.insert(member.device.clone(), to);
-                continue;
-            }
-            // Most of a season's have been obeyed, and need no roll call.
-            if bound_for.contains_key(&order.target)
-                || present.device(&order.target).is_none_or(|member| member.crew != to)
-            {
-                let pending = roll_call::read(&self.session, &order.id, Some(Stale::Ok))?.pending;
-                bound_for.extend(pending.into_iter().map(|device| (device, to.clone())));
-            }
-        }
-        Ok(bound_for)
-    }
-
-    fn hold_moves_to_unheard_crews(&self, steps: &mut [Step]) -> Result<()> {
+    fn hold_moves_to_unheard_crews(&self, steps: &mut [Step], present: &Present) -> Result<()> {
         let mut is_heard: HashMap<_, _> =
             steps.iter().filter_map(|step| Some((step.newcomer()?.to_owned(), false))).collect();
         for step in steps {
             let Step::Reassign { device, from, to } = step.clone() else { continue };
             if !is_heard.contains_key(&to) {
-                let query = UnitQuery { unit: Some(to.clone()), stale: Some(Stale::Ok) };
-                let summary = call!(self.session, Request::Summary(query) => Summary)?;
-                is_heard.insert(to.clone(), summary.present > 0 || summary.age_ms.is_some());
+                is_heard.insert(to.clone(), self.has_heard_relay_of(&to, present)?);
             }
             if from != to && !is_heard[&to] {
                 *step = Step::AwaitsCrew { device, from, to };
             }
         }
         Ok(())
+    }
+
+    fn has_heard_relay_of(&self, name: &str, present: &Present) -> Result<bool> {
+        let unit = Some(name.to_owned());
+        if present.unit(name).is_none_or(|unit| unit.tier == Tier::Crew.name()) {
+            let summary = call!(self.session, Request::Summary(UnitQuery { unit, stale: Some(Stale::Ok) }) => Summary)?;
+            return Ok(summary.present > 0 || summary.age_ms.is_some());
+        }
+        // A higher unit has a summary even if its children go round it.
+        let list = call!(self.session, Request::Maydays(MaydaysQuery { unit, ..MaydaysQuery::default() }) => Maydays)?;
+        Ok(list.partial.is_none_or(|partial| partial.out_of_reach.iter().all(|lost| lost != name)))
     }
 
     fn make(&self, step: &Step, pending: &mut Pending) -> Result<Vec<Doubt>> {

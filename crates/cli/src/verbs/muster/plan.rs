@@ -1,6 +1,6 @@
 //! The changes that take an incident to a roster file.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 
 use echelon_api::{Member, NewDevice, NewUnit, Unit};
@@ -10,6 +10,7 @@ use echelon_incident::{DEPUTY_NAME, NodeId, Roster, Tier, name};
 use serde::{Deserialize, Serialize};
 
 use super::matching::{Matches, Present};
+use super::under_way::BoundFor;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "change", rename_all = "snake_case")]
@@ -90,13 +91,12 @@ pub struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    /// `bound_for` has the crew of each device's latest reassignment, if it has yet to obey that.
     pub fn run(
         file: &'a Roster,
         present: &'a Present<'a>,
         shared: &'a SharedFiles,
         post: &str,
-        bound_for: &HashMap<String, String>,
+        bound_for: &BoundFor,
     ) -> Self {
         let Matches { units: matched, problems } = Matches::find(file, present);
         let mut planner = Self { file, present, shared, matched, steps: Vec::new(), problems };
@@ -197,14 +197,14 @@ impl<'a> Planner<'a> {
         self.problems.push(format!("{name:?} is the name of {holder} already; check its column, or choose another"));
     }
 
-    fn plan_devices(&mut self, bound_for: &HashMap<String, String>) {
+    fn plan_devices(&mut self, bound_for: &BoundFor) {
         let (tree, catalogue) = (&self.file.tree, &self.shared.incident().settings.catalogue);
         for node in tree.below(NodeId::IC, Tier::Device) {
             let listing = tree.listing(node).expect("a roster lists every node");
             let to = self.parent_name(node).expect("a device has a crew");
             if let Some(member) = self.present.device(listing.name) {
                 let (device, from) = (member.device.clone(), member.crew.clone());
-                if *bound_for.get(&device).unwrap_or(&from) != to {
+                if bound_for.get(&device).map_or(from != to, |crews| crews.iter().any(|crew| *crew != to)) {
                     self.steps.push(Step::Reassign { device, from, to });
                 } else if from != to {
                     self.steps.push(Step::Moving { device, from, to });
@@ -247,7 +247,9 @@ impl<'a> Planner<'a> {
             let (device, crew) = (member.device.clone(), member.crew.clone());
             match missing_above(member).find(|unit| leaving.contains_key(&unit.name)) {
                 Some(unit) => leaving.entry(&unit.name).or_default().push(device),
-                None if kept.contains(&crew) => self.steps.push(Step::MissingDevice { device, crew }),
+                None if kept.contains(&crew) || present.unit(&crew).is_none() => {
+                    self.steps.push(Step::MissingDevice { device, crew })
+                }
                 // It goes with its crew, once that no longer waits.
                 None => {}
             }
