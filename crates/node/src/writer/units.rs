@@ -227,7 +227,12 @@ impl Drafting<'_> {
         let all = IdSet::union([&units, &devices]);
         let reply =
             self.retired(unit, &Retirees { units: units.clone(), devices: devices.clone(), ..Retirees::default() });
+        // What another relay has signed may yet be voided as a thief's.
+        let is_own = |change: &Arc<TreeChange>| {
+            change.retirees().is_some_and(|it| it.gone || !gone) && change.is_under(&self.credentials.public_key())
+        };
         if !all.minus(tree.retired()).is_empty()
+            || !tree.retirements_of(unit).any(is_own)
             || (gone && all.meets(tree.leaving()))
             || tree.losers().any(|lost| units.contains(lost.unit.0))
         {
