@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Stale};
+use crate::{Partial, Position, Stale};
 
 /// The most devices that may be asked for, and how many are given otherwise.
 pub const NEAREST_MAX: u32 = 1_000;
@@ -53,4 +53,7 @@ pub struct Nearest {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
+    /// On a device that works directly for a higher unit, which searches only the others who do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
 }

@@ -106,7 +106,16 @@ impl Boot {
         }
     }
 
+    /// A hosted unit may be added when the disk is already full, so it has had no chance of a reserve of its own.
     fn open(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {
+        let gets_room = || self.hosts_data().is_some_and(|data| Store::share_reserve(data, self.load()));
+        match self.try_open(patience) {
+            Err(BootError::Store(StoreError::Full)) if gets_room() => self.try_open(patience),
+            opened => opened,
+        }
+    }
+
+    fn try_open(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {
         make_data_folder(&self.data).map_err(StoreError::from)?;
         let (mut store, reader) = Store::open_within(&self.data, self.load(), patience)?;
         self.convert(&reader, |batch| store.commit(batch))?;

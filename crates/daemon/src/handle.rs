@@ -11,6 +11,13 @@ use tokio::sync::{mpsc, oneshot};
 /// A hosted unit that takes longer is still opening its store, and so has no links.
 const HOSTED_WAIT: Duration = Duration::from_millis(250);
 
+/// Whether a counter is of the disk, or of what was refused. The rest count records, which pass through the host too.
+fn counts_for_the_machine(name: &str) -> bool {
+    const KINDS: [&str; 9] =
+        ["store_", "disk_", "packets_", "items_", "handshakes_", "signatures_", "identity_", "keys_", "records_over_"];
+    KINDS.iter().any(|kind| name.starts_with(kind))
+}
+
 pub type Responder = oneshot::Sender<Result<Reply, ApiError>>;
 
 pub enum Message {
@@ -34,7 +41,7 @@ impl Handle {
         (Self { messages, next_id: Arc::default(), turned_away: Arc::default(), hosted: Arc::default() }, receiver)
     }
 
-    /// For a unit that this node hosts. Its links and the state of its disk are shown as this node's.
+    /// For a unit that this node hosts. Its links, its faults and the state of its disk are shown as this node's.
     pub fn add_hosted(&self) -> mpsc::UnboundedReceiver<Message> {
         let (handle, receiver) = Self::new();
         self.hosted.lock().expect("nothing panics under this lock").push(handle);
@@ -62,6 +69,11 @@ impl Handle {
             if let Ok(Ok(Reply::Status(part))) = tokio::time::timeout(HOSTED_WAIT, unit.ask(Request::Status)).await {
                 status.links.extend(part.links);
                 status.cannot_save |= part.cannot_save;
+                for (name, count) in part.counters.into_iter().filter(|(name, _)| counts_for_the_machine(name)) {
+                    *status.counters.entry(name).or_default() += count;
+                }
+                let clashes = Vec::from_iter(part.clashes.into_iter().filter(|it| !status.clashes.contains(it)));
+                status.clashes.extend(clashes);
                 let is_new = |doubt: &_| !status.doubts.contains(doubt);
                 let of_store = part.doubts.into_iter().find(|doubt| doubt.code == "store_unread").filter(is_new);
                 status.doubts.extend(of_store);

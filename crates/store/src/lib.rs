@@ -97,6 +97,11 @@ impl Store {
         Ok((store, reader))
     }
 
+    /// Frees a part of the reserve in `data`, for another store on that disk. The store there may be open.
+    pub fn share_reserve(data: &Path, load: Load) -> bool {
+        Reserve::open(data, load).is_ok_and(Reserve::give_a_share)
+    }
+
     /// Whether the disk fails to read some part of the closed store in `data`.
     pub fn has_unreadable_part(data: &Path) -> bool {
         let path = data.join(FOLDER).join(FILE);

@@ -33,10 +33,21 @@ impl Reserve {
         let disk = fstatvfs(&file)?;
         let most = if disk.f_blocks == 0 { u64::MAX } else { disk.f_blocks * disk.f_frsize / DISK_SHARE };
         let whole_bytes = load.reserve_bytes().min(most);
-        let held = file.metadata()?;
-        // A copy of the file may be sparse.
-        let held_bytes = held.len().min(held.blocks() * 512).min(whole_bytes);
-        Ok(Self { file, whole_bytes, held_bytes })
+        let mut reserve = Self { file, whole_bytes, held_bytes: 0 };
+        reserve.measure()?;
+        Ok(reserve)
+    }
+
+    /// A copy of the file may be sparse, and another store may have been given a part of it.
+    fn measure(&mut self) -> io::Result<()> {
+        let held = self.file.metadata()?;
+        self.held_bytes = held.len().min(held.blocks() * 512).min(self.whole_bytes);
+        Ok(())
+    }
+
+    /// Half is kept for its own store.
+    pub fn give_a_share(mut self) -> bool {
+        self.held_bytes > self.whole_bytes / 2 && self.give(self.whole_bytes / 8)
     }
 
     pub fn remove(data: &Path) {
@@ -46,6 +57,7 @@ impl Reserve {
 
     /// Takes back as much as it can. Returns false if the disk has no room for all of it.
     pub fn refill(&mut self) -> bool {
+        let _ = self.measure();
         let mut step = self.whole_bytes;
         while self.held_bytes < self.whole_bytes {
             step = step.min(self.whole_bytes - self.held_bytes);
@@ -76,7 +88,7 @@ impl Reserve {
 
     /// Gives up to this many bytes. Returns false if it had nothing to give.
     pub fn give(&mut self, bytes: u64) -> bool {
-        if self.held_bytes == 0 {
+        if self.measure().is_err() || self.held_bytes == 0 {
             return false;
         }
         self.held_bytes = self.held_bytes.saturating_sub(bytes);

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use echelon_api::{NEAREST_DEFAULT, Nearby, NearestQuery, Position, Request, Stale, UnitQuery};
 
 use super::StaleArg;
-use super::caveats::warn_if_stale;
+use super::caveats::{warn_if_partial, warn_if_stale};
 use crate::output::{age, line, table};
 use crate::parse;
 use crate::session::{Session, SessionArgs, call};
@@ -64,7 +64,9 @@ pub fn nearest(args: NearestArgs) -> Result<()> {
     session.show(&call!(session, Request::Nearest(query) => Nearest)?, |found| {
         let head = ["DEVICE", "CREW", "DISTANCE", "BEARING", "POSITION'S AGE", "PRESENT", "AMOUNT"];
         table(head, found.devices.iter().map(row))?;
-        line(format_args!("That is within {}, where {} more have no known position.", found.unit, found.unlocated))?;
+        let among = if found.partial.is_some() { "among those who work directly for" } else { "within" };
+        line(format_args!("That is {among} {}, where {} more have no known position.", found.unit, found.unlocated))?;
+        warn_if_partial(found.partial.as_ref(), "devices", None)?;
         warn_if_stale(found.stale, &found.unheard)
     })
 }

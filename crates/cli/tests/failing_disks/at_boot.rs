@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use super::{Device, assert_lists_the_mayday, data, may_mount, mount_small_disk, take_all_room, with_a_mayday};
-use crate::common::{DEVICE, Incident};
+use crate::common::{DEVICE, Incident, eventually};
 
 const CREW: &str = "d1-s1-c1";
 
@@ -214,4 +214,24 @@ fn a_store_of_another_tier_is_refused_on_any_disk_and_is_not_taken_for_damaged()
     make_writable(&card(&incident));
     incident.refused(&line, "another node");
     assert!(!card(&incident).join("data/damaged-1").exists());
+}
+
+/// Bug 2062.
+#[test]
+fn a_hosts_reserve_makes_room_for_the_stores_of_its_first_single_resource() {
+    if !super::may_mount() {
+        return;
+    }
+    let mut incident = Incident::new();
+    let data = incident.folder("ic").data();
+    fs::create_dir(&data).unwrap();
+    let mount = Command::new("mount").args(["-t", "tmpfs", "-o", "size=64m", "tmpfs"]).arg(&data).status();
+    assert!(mount.unwrap().success());
+    incident.start("ic");
+    incident.until("status", |status| status["state"] == "ready");
+    super::take_all_room(&incident, "ic");
+    incident.ok("enrol dozer --crew ic");
+    let stores = || fs::read_dir(data.join("hosted")).into_iter().flatten().flatten();
+    eventually(|| (stores().filter(|unit| unit.path().join("reserve").exists()).count() == 3).then_some(()));
+    incident.until("status", |status| !status.to_string().contains("store_unread"));
 }

@@ -91,3 +91,33 @@ fn a_post_that_loses_its_disk_still_awaits_a_silent_dozer_of_its_own() {
     ground.start("ic");
     ground.roll_call(&ground.evacuate("ic"), "a1 a2 a3 b1", "dozer");
 }
+
+fn with_two_under_a_division(port: u16) -> Ground {
+    let mut ground = Ground::new(port);
+    ["lookout", "dozer"].into_iter().for_each(|name| _ = ground.ok(&format!("enrol {name} --crew Alpha")));
+    ground.start("lookout dozer");
+    ground.until("summary --node lookout", |summary| summary["present"] == 5);
+    ground
+}
+
+/// Bug 2031.
+#[test]
+fn a_lookouts_warning_to_its_division_reaches_those_who_work_directly_for_that() {
+    let ground = with_two_under_a_division(23_920);
+    ground.ok("say Alpha Embers --node lookout --wait --timeout 60");
+    assert!(ground.ok("messages --node dozer").contains("Embers"));
+    for unit in ["Alpha", "ic"] {
+        ground.until(&format!("messages --node {unit}"), |all| all.to_string().contains("Embers"));
+    }
+    assert!(!ground.ok("messages --node a1").contains("Embers"));
+    ground.refused("say Ash Embers --node lookout", "name Alpha or ic");
+}
+
+/// Bug 2032.
+#[test]
+fn a_dozer_does_not_claim_to_have_searched_its_division() {
+    let ground = with_two_under_a_division(23_940);
+    let found = |node| ground.until(&format!("nearest --position 39,-120 --node {node}"), |_| true);
+    assert_eq!(found("dozer")["partial"]["whole_on"], "Alpha");
+    assert!(found("Alpha")["partial"].is_null() && found("a1")["partial"].is_null());
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 
 use echelon_incident::{NodeId, Topology};
 use tracing::error;
@@ -22,6 +23,14 @@ pub struct Hosting {
     /// The tree as it was last looked at.
     tree: Option<Topology>,
     started: BTreeSet<NodeId>,
+}
+
+impl Boot {
+    /// `None` unless it is a hosted unit's.
+    pub(crate) fn hosts_data(&self) -> Option<&Path> {
+        let is_hosted = self.incident.as_known_to(&self.credentials)?.tree.is_hosted(self.credentials.node);
+        self.data.parent()?.parent().filter(|_| is_hosted)
+    }
 }
 
 impl Hosting {

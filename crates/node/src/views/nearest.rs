@@ -2,7 +2,7 @@
 
 use std::collections::BinaryHeap;
 
-use echelon_api::{NEAREST_DEFAULT, NEAREST_MAX, Nearby, Nearest, NearestQuery, Position};
+use echelon_api::{NEAREST_DEFAULT, NEAREST_MAX, Nearby, Nearest, NearestQuery, Partial, Position};
 use echelon_crdt::Fix;
 use echelon_incident::NodeId;
 use geo::{Bearing, Distance, Haversine};
@@ -54,6 +54,7 @@ impl View<'_> {
             amount: amount(device).map(i64::from),
         });
         let (stale, unheard) = self.staleness(unit);
-        Ok(Nearest { unit: self.name(unit), devices: devices.collect(), unlocated, stale, unheard })
+        let partial = Partial { whole_on: self.larger_host(unit), ..Partial::default() }.if_any();
+        Ok(Nearest { unit: self.name(unit), devices: devices.collect(), unlocated, stale, unheard, partial })
     }
 }

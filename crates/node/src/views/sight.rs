@@ -132,7 +132,7 @@ impl View<'_> {
     }
 
     /// A hosted unit goes by the name of its host, so its lists are only a part of that one's.
-    fn larger_host(&self, unit: NodeId) -> Option<String> {
+    pub(super) fn larger_host(&self, unit: NodeId) -> Option<String> {
         let tree = &self.incident.tree;
         let (host, crews) = (tree.host_of(unit), |unit| tree.units_of_tier(unit, Tier::Crew));
         (host != unit && crews(host) != crews(unit)).then(|| self.name(host))

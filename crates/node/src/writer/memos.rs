@@ -2,6 +2,7 @@
 
 use echelon_api::{ApiError, ErrorCode, MESSAGE_BYTES_MAX, Message, NewMessage};
 use echelon_crdt::{IdSet, Memo, MemoId};
+use echelon_incident::Tier;
 
 use super::{Draft, Drafting};
 use crate::client::{Outcome, bad_request, check_length};
@@ -14,13 +15,20 @@ impl Drafting<'_> {
         if message.text.trim().is_empty() {
             return Err(bad_request("the message has no text"));
         }
-        let to = self.incident.tree.place(self.find(&message.to)?);
+        let tree = &self.incident.tree;
+        let mut to = tree.place(self.find(&message.to)?);
         if !self.replica.units_above().any(|unit| unit == to) {
-            let above = Vec::from_iter(self.replica.units_above().map(|unit| self.name(unit)));
+            let named = self.replica.units_above().filter(|&unit| !tree.is_hosted(unit));
+            let above = Vec::from_iter(named.map(|unit| self.name(unit)));
             let advice =
                 if above.is_empty() { "give a notice".to_owned() } else { format!("name {}", above.join(" or ")) };
             let refusal = format!("{} is not a unit above {}; {advice}", message.to, self.name(self.me));
             return Err(ApiError::new(ErrorCode::Forbidden, refusal));
+        }
+        // Rosters give that unit as this device's crew, so its crew-mates must have it too.
+        let crew = self.replica.unit_of(self.me);
+        if tree.host_of(crew) == to && tree.tier(to) < Tier::Strike {
+            to = crew;
         }
         let drafted = draft.own.effects.iter().filter(|effect| matches!(effect, Effect::Memo(_))).count();
         if self.replica.memos.open_of(self.me).count() + drafted >= OPEN_MEMOS_MAX {
