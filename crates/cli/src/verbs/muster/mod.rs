@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use echelon_api::{
-    CommandKind, CommandsQuery, Doubt, ErrorCode, MaydaysQuery, NewCommand, NodeState, Request, Retirement, Revocation,
-    Stale, UnitChange, UnitQuery,
+    CommandKind, Doubt, ErrorCode, MaydaysQuery, NewCommand, NodeState, Request, Retirement, Revocation, Stale,
+    UnitChange, UnitQuery,
 };
 use echelon_daemon::CallError;
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, NodeFolder, SharedFiles, SpareFolder};
@@ -24,7 +24,7 @@ use self::pending::Pending;
 use self::plan::{Planner, Step};
 use self::under_way::moves_under_way;
 use super::enrol::{FolderPlace, enrol_with_folder, require_same_incident};
-use super::{roll_call, units};
+use super::units;
 use crate::roster_file;
 use crate::session::{Session, SessionArgs, call};
 
