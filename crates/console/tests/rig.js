@@ -60,6 +60,11 @@ export class Rig {
     return new Rig(await chromium.launch({ executablePath }));
   }
 
+  /** Of the programs that `start` has started. */
+  get pids() {
+    return this.#children.map(({ pid }) => pid);
+  }
+
   /** @param {string[]} args */
   run(...args) {
     return execFileSync(ECHELON, args, { cwd: this.dir, encoding: "utf8", maxBuffer: Infinity }).trim();

@@ -71,7 +71,7 @@ export const get = (path, query = {}) => call(`${path}?${new URLSearchParams(que
  */
 export async function getImage(path, query) {
   const response = await send(`${path}?${new URLSearchParams(query)}`, { priority: "low" }).catch((error) => {
-    if (!(error instanceof Refusal && error.code === "not_found")) throw error;
+    if (!isNotFound(error)) throw error;
   });
   return response ? createImageBitmap(await response.blob()).catch(() => undefined) : undefined;
 }
@@ -124,6 +124,9 @@ export const post = (path, fields, key) =>
 
 /** @param {unknown} error */
 export const isConflict = (error) => error instanceof Refusal && error.code === "conflict";
+
+/** @param {unknown} error */
+export const isNotFound = (error) => error instanceof Refusal && error.code === "not_found";
 
 /** A write was changed and tried again, and its earlier form turns out to have been saved. */
 export class AlreadySaved extends Error {}

@@ -37,6 +37,19 @@ export class Contact {
     return this.status.doubts?.filter(isOfEvacuation) ?? [];
   }
 
+  /** The name that orders and messages to this node have. That is the whole incident's on either command post. */
+  get unit() {
+    return this.status.tier === "ic" ? "ic" : this.status.node;
+  }
+
+  get #retirement() {
+    return this.status.doubts?.find(({ code }) => code === "retired");
+  }
+
+  get getsNoOrders() {
+    return Boolean(this.status.revoked || this.#retirement);
+  }
+
   get isLost() {
     return this.#feed.at.elapsed > LOST_AFTER_MS;
   }
@@ -70,7 +83,10 @@ export class Contact {
       const meaning = "No one hears it. It can't send a mayday or get an order. Use voice, and get another radio.";
       return [banner("grave", "This radio has been revoked or replaced", meaning)];
     }
+    const retirement = this.#retirement;
+    const what = this.status.tier === "device" ? "radio" : "unit";
     return [
+      retirement && banner("grave", `This ${what} is retired, and gets no orders`, ...doubtWords(retirement)),
       trouble instanceof Error && banner("grave", "Part of this page is not updating", trouble.message),
       this.status.cannot_save &&
         banner(
@@ -102,15 +118,15 @@ export class Contact {
           )
         : null,
       ...doubts
-        .filter((doubt) => !isOfEvacuation(doubt))
+        .filter((doubt) => !isOfEvacuation(doubt) && doubt !== retirement)
         .map((doubt) => keyedBanner(doubtKey(doubt), "warn", "In doubt", doubtWords(doubt))),
     ];
   }
 
   /** The quiet sign that all is well. */
   badge() {
-    const { parent, links, revoked } = this.status;
-    if (this.isLost || this.isCutOff || this.isStale || revoked || this.status.cannot_save) return null;
+    const { parent, links } = this.status;
+    if (this.isLost || this.isCutOff || this.isStale || this.getsNoOrders || this.status.cannot_save) return null;
     const silences = links.flatMap(({ role, silent_ms }) => (role === "child" ? [] : (silent_ms ?? [])));
     const last = parent && silences.length > 0 && `radio heard ${ago(this.#feed.at.aged(Math.min(...silences)))}`;
     return h(
@@ -144,7 +160,7 @@ export const banner = (tone, title, ...words) => keyedBanner(title, tone, title,
  * @param {string} title
  * @param {Child[]} words
  */
-function keyedBanner(key, tone, title, words) {
+export function keyedBanner(key, tone, title, words) {
   const story = headline({ key, title, isGrave: tone === "grave", mayRecur: true });
   // Only the title is an alert, or a screen reader would repeat the words each time that an age in them grows.
   return h(

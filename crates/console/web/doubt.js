@@ -10,9 +10,9 @@ const NAMES_MAX = 8;
 const ID = /\.[0-9a-f]{8}\./;
 
 /** @param {string[]} all */
-export function names(all) {
-  const shown = all.slice(0, NAMES_MAX).flatMap((name, place) => [place > 0 && ", ", quoted(name)]);
-  return [...shown, all.length > NAMES_MAX && ` and ${number(all.length - NAMES_MAX)} more`];
+export function names(all, most = NAMES_MAX) {
+  const shown = all.slice(0, most).flatMap((name, place) => [place > 0 && ", ", quoted(name)]);
+  return [...shown, all.length > most && ` and ${number(all.length - most)} more`];
 }
 
 /** @param {Caveats} reply */

@@ -16,6 +16,7 @@ import { number } from "./words.js";
  * @property {string} title
  * @property {string} [words]
  * @property {boolean} [isGrave]
+ * @property {boolean} [isAside] Whether it was meant for others, and so comes after all else.
  * @property {boolean} [mayRecur] Whether it is new again each time that it comes back, as a warning is.
  *
  * @typedef {Story & {open: () => void}} Item A story, and how to bring it into view.
@@ -103,7 +104,7 @@ export class News {
     this.#arrivals = new Map(all.map(({ key }) => [key, this.#arrivals.get(key) ?? now]));
     const arrival = (/** @type {Item} */ { key }) => this.#arrivals.get(key) ?? now;
     const unread = [...this.#outOfView, ...elsewhere].filter((item) => this.isUnread(item));
-    const waiting = unread.sort((a, b) => arrival(b) - arrival(a));
+    const waiting = unread.sort((a, b) => Number(a.isAside ?? 0) - Number(b.isAside ?? 0) || arrival(b) - arrival(a));
     if (waiting.length === 0) return null;
     const [grave, lesser] = [waiting.filter(({ isGrave }) => isGrave), waiting.filter(({ isGrave }) => !isGrave)];
     // The newest of each has a row, so that neither sort hides the other.

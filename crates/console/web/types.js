@@ -133,6 +133,8 @@
  * @typedef {{id: string, by: string, text: string, learned_ms: number}} Cleared
  * @typedef {{maydays: Mayday[], total: number, next: string, rest?: string, cleared?: Cleared[], is_cleared?: boolean} & Caveats} Maydays
  *
+ * @typedef {{id: string, from: string, to: string, text: string, age_ms: number | null, received?: boolean, pending?: string[]} & Caveats} Message
+ *
  * @typedef {object} Report
  * @property {string} id
  * @property {string} origin

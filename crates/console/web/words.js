@@ -82,9 +82,10 @@ export const lastSeen = (device) =>
 /**
  * All that a node means by `present`. It never knows that anyone is in contact now.
  * @param {{elapsed: number}} at When it said so.
+ * @param {number | null} longest How long one of them may have been unheard, by figures that were not new even then.
  */
-export function heard({ elapsed }) {
-  const minutes = 1 + Math.ceil((elapsed - PRESENCE_SLACK_MS) / 60_000);
+export function heard({ elapsed }, longest = null) {
+  const minutes = Math.ceil(Math.max(60_000 + elapsed - PRESENCE_SLACK_MS, longest ?? 0) / 60_000);
   return `heard in the last ${minutes > 1 ? `${minutes} min` : "minute"}`;
 }
 

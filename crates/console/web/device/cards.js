@@ -13,7 +13,7 @@ import { CLEARED } from "./maydays.js";
 /** @import { Doubt, RepeatReason, Status, Tally } from "../types.js" */
 /** @import { Answers } from "./answers.js" */
 
-/** @typedef {Tally & {isOfFormerUnit: boolean}} Order */
+/** @typedef {Tally & {former: ReturnType<typeof import("../chain.js").formerUnit>}} Order */
 
 /** @type {Partial<Record<RepeatReason, string>>} What the radio could not prove. Any other reason comes with a doubt. */
 const REPEATS = {
@@ -41,29 +41,29 @@ export function orderCard(order, reason, { status, at, answers }) {
   const text = clears ? reasonForClearing(order.text) : order.text;
   const end = { standing: unmoved === "overruled" && "Overruled", cancelled: "Cancelled", expired: "Expired" }[state];
   const isStanding = !end;
-  const isFormer = isStanding && order.isOfFormerUnit;
-  const mark = end || (unmoved && "In doubt") || (isFormer && "Your former unit's");
+  const former = isStanding && order.former;
+  const mark = end || (unmoved && "In doubt") || (former && "Your former unit's");
   const lead = mark ? `${mark}: ` : "";
   const given = order.accepted > 0 ? "accepted" : order.unable > 0 ? "unable" : undefined;
   const problem = answers.problem(id, given);
-  const repeat = isStanding && !unmoved && !isFormer && reason && REPEATS[reason];
+  const repeat = isStanding && !unmoved && !former && reason && REPEATS[reason];
   const channel = status.nets?.find(({ head }) => head === order.to)?.channel;
-  const isGrave = kind === "evacuate" && !isFormer;
+  const isGrave = kind === "evacuate" && !former;
   // An order that has its answer has been read, if only on another screen.
   const isNews = isStanding ? !given || unmoved : state !== "expired" || kind === "evacuate";
   return h(
     "article.card.order",
-    { key: id, class: isFormer ? "former" : isStanding ? kind : "ended" },
+    { key: id, class: former ? "former" : isStanding ? kind : "ended" },
     h(
       "h2",
       isNews ? headline({ key: version(order), title: lead + title, words: text, isGrave }) : {},
       isStanding ? h("span", { role: isGrave && "alert" }, lead, title) : [lead, h("s", {}, title)],
     ),
-    isFormer &&
+    former &&
       h(
         "p.repeat",
         { key: "former" },
-        ["You are no longer with ", quoted(order.target_names ? addressee(order) : target), ". "],
+        ["You are no longer with ", quoted(addressee(former)), ". "],
         "If you are still where they are, or this differs from your crew's orders, ask your crew boss now.",
       ),
     text && h("p.words", { key: "words" }, quoted(text)),

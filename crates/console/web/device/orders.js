@@ -2,6 +2,7 @@
 
 import { Alarm } from "../alarm.js";
 import { get } from "../api.js";
+import { formerUnit } from "../chain.js";
 import { h } from "../dom.js";
 import { doubtsOf, isWhole, unlistedNote } from "../doubt.js";
 import { Feed, HOLD_S } from "../feed.js";
@@ -21,20 +22,11 @@ const NEWS = 3;
  * Notices, evacuations that are over and overruled moves share a rank, so that the latest news of any comes first.
  * @param {Order} order
  */
-function rank({ kind, state, clears, age_ms, unmoved, isOfFormerUnit }) {
+function rank({ kind, state, clears, age_ms, unmoved, former }) {
   if (unmoved === "overruled") return NEWS;
   if (state !== "standing") return kind === "evacuate" ? NEWS : NEWS + 1;
-  return { evacuate: isOfFormerUnit ? 1 : 0, reassign: 2, notice: clears && (age_ms ?? 0) < HOUR_MS ? 2 : NEWS }[kind];
+  return { evacuate: former ? 1 : 0, reassign: 2, notice: clears && (age_ms ?? 0) < HOUR_MS ? 2 : NEWS }[kind];
 }
-
-/**
- * Whether an order is to a unit that the radio has left. A reassignment is meant to leave its target behind, and a radio that
- * can't tell which crew it is in takes every order for its own.
- * @param {Tally} order
- * @param {Status} status
- */
-const isOfFormerUnit = ({ kind, target, target_names: names = [target] }, { node, chain, maybe_crew }) =>
-  kind !== "reassign" && !maybe_crew && !names.includes(node) && !chain.some(({ unit }) => names.includes(unit));
 
 export class Orders {
   #alarm = new Alarm();
@@ -84,7 +76,7 @@ export class Orders {
     const orders = tallies
       .filter(({ id, spared }) => !spared || this.#entries.has(id))
       .filter(({ clears, state }) => !clears || state === "standing")
-      .map((order) => ({ ...order, isOfFormerUnit: status !== undefined && isOfFormerUnit(order, status) }));
+      .map((order) => ({ ...order, former: status && formerUnit(order, status) }));
     this.#sort(orders);
     const isNews = this.#alarm.check(orders.filter(({ state }) => state !== "expired").map(version));
     if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
@@ -127,7 +119,7 @@ export class Orders {
     const list = this.#list;
     const doubted = this.contact.doubtedEvacuations.map(doubtedEvacuationCard);
     if (!orders || !list) return doubted;
-    const isUnsure = !isWhole(list) || this.#feed.error || this.contact.isLost;
+    const isUnsure = !isWhole(list) || this.#feed.error || this.contact.isLost || this.contact.getsNoOrders;
     const words = isUnsure ? "No standing order is known here, but there may be one." : "No standing orders";
     const isNone = doubted.length === 0 && !list.standing && !orders.some(({ state }) => state === "standing");
     const none = isNone && h("p.empty", { key: "none" }, words);

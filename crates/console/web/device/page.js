@@ -4,28 +4,19 @@ import { put } from "../api.js";
 import { banner } from "../contact.js";
 import { ask, dialog, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { Messages } from "../messages.js";
-import { headline, News } from "../news.js";
+import { News } from "../news.js";
 import { askToSignOut } from "../sign-in.js";
 import { Mates } from "./mates.js";
 import { sendMayday, TeamMaydays } from "./maydays.js";
+import { MessageCards } from "./messages.js";
 import { Orders } from "./orders.js";
-
-/** Of the messages that have been read. */
-const MESSAGES_SHOWN = 5;
 
 /** @param {import("../contact.js").Contact} contact */
 export function devicePage(contact) {
   const orders = new Orders(contact);
   const maydays = new TeamMaydays(contact);
   const news = new News(contact.status);
-  const [messages, mates] = [new Messages(contact), new Mates(contact.status.node)];
-  const messageCard = (/** @type {import("../messages.js").Dated} */ message, /** @type {number} */ place) => {
-    const story = messages.storyOf(message);
-    if (place >= MESSAGES_SHOWN && !(story && news.isUnread(story))) return null;
-    const title = h("h2", story ? headline(story) : {}, messages.title(message));
-    return h("article.card.message", { key: message.id }, title, messages.lines(message));
-  };
+  const [messages, mates] = [new MessageCards(contact), new Mates(contact.status.node)];
   return () => {
     const { node, parent, revoked, off_shift, doubts } = contact.status;
     const isShiftUnsure = doubts?.some(({ code }) => code === "maybe_off_shift");
@@ -49,12 +40,12 @@ export function devicePage(contact) {
       contact.status.maybe_capabilities &&
         banner("warn", "Check your capabilities", "Your radio can't tell which were set last. Set them again."),
     );
+    const { latest, earlier } = messages.view();
     const main = h(
       "main",
       {},
       orders.view(),
-      messages.sendButton(""),
-      messages.all.map(messageCard),
+      latest,
       mates.view(),
       !revoked &&
         h(
@@ -66,6 +57,7 @@ export function devicePage(contact) {
           !off_shift && dutyButton(false),
         ),
       h("details", {}, h("summary", {}, "Radio links"), contact.links(), button("small", "Sign out", askToSignOut)),
+      earlier,
     );
     const calls = maydays.view((id) => orders.tellsOfClearing(id));
     const call = revoked

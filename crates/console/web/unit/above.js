@@ -1,12 +1,14 @@
 // What the units above have ordered, and how evacuations have ended. The reader did not do it, and must not have to look for it.
 
+import { formerUnit } from "../chain.js";
+import { keyedBanner } from "../contact.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { headline } from "../news.js";
 import { addressee, count } from "../words.js";
 
 /** @import { Story } from "../news.js" */
-/** @import { Doubt, Tally } from "../types.js" */
+/** @import { Doubt, Status, Tally } from "../types.js" */
 /** @import { Desk } from "./desk.js" */
 
 export const BANNERS_MAX = 3;
@@ -52,6 +54,36 @@ export function evacuationsFromAbove(desk) {
   };
   const banners = desk.fromAbove.slice(0, BANNERS_MAX).map(banner);
   return h("div.warnings.evacuations", {}, banners, desk.contact.doubtedEvacuations.map(doubtedBanner));
+}
+
+/** A unit that is moved stops listing its former superiors' evacuations, though it may still be on their ground. */
+export class FormerEvacuations {
+  /** @type {Map<string, Tally>} Those that have been for this whole unit, and were not seen to end. */
+  #bound = new Map();
+  /** @type {Tally[]} */
+  #left = [];
+
+  /**
+   * @param {Tally[]} orders All that are listed now.
+   * @param {Status} status
+   */
+  note(orders, status) {
+    for (const order of orders) {
+      if (order.state !== "standing") this.#bound.delete(order.id);
+      else if (order.kind === "evacuate" && !formerUnit(order, status)) this.#bound.set(order.id, order);
+    }
+    this.#left = [...this.#bound.values()].filter((order) => formerUnit(order, status));
+  }
+
+  view() {
+    const banner = (/** @type {Tally} */ order) =>
+      keyedBanner(`former ${order.id}`, "warn", `Your former unit's: Evacuate ${addressee(order)}`, [
+        ...["From ", quoted(order.issuer), order.text && ": ", quoted(order.text)],
+        " · It stood when this unit was moved, and this node won't hear of its end. If you are still there, ask by voice. ",
+        button("small", "Dismiss", () => this.#bound.delete(order.id)),
+      ]);
+    return this.#left.filter(({ id }) => this.#bound.has(id)).map(banner);
+  }
 }
 
 /** @param {Doubt} doubt */

@@ -6,18 +6,18 @@ import { doubtNote } from "../doubt.js";
 import { Moment } from "../feed.js";
 import { count, number } from "../words.js";
 
-/** @import { Area, Caveats } from "../types.js" */
+/** @import { Area, Caveats, Kind } from "../types.js" */
 
 /**
- * @typedef {{target?: string, targets?: string[], area?: Area}} Address
+ * @typedef {{kind?: Kind, target?: string, targets?: string[], area?: Area}} Address
  * @typedef {{devices: number, inside: string[], maybe_inside: string[], outside: number, others_inside: string[]} & Caveats} Preview
  */
 
 const NAMES_MAX = 300;
 const KEPT_MS = 2000;
 
-/** @type {{key: string, at?: Moment, value?: Preview, problem?: string}} With no `at`, a question is out. */
-let last = { key: "" };
+/** @type {Map<string, {at?: Moment, value?: Preview, problem?: string}>} By address. With no `at`, a question is out. */
+const known = new Map();
 
 /**
  * What is known so far. It asks again for as long as it is called.
@@ -25,11 +25,14 @@ let last = { key: "" };
  */
 export function audienceOf(address) {
   const key = JSON.stringify(address);
-  if (key !== last.key || (last.at?.elapsed ?? 0) > KEPT_MS) {
-    const asked = key === last.key ? { ...last, at: undefined } : { key };
-    last = asked;
+  const last = known.get(key);
+  if (!last || (last.at?.elapsed ?? 0) > KEPT_MS) {
+    known.set(key, { ...last, at: undefined });
     const keep = (/** @type {{value?: Preview, problem?: string}} */ outcome) => {
-      if (last === asked) last = { key, at: new Moment(), ...outcome };
+      const answer = { at: new Moment(), ...outcome };
+      known.set(key, answer);
+      // One that is still on show has been asked for again by then.
+      setTimeout(() => known.get(key) === answer && known.delete(key), 2 * KEPT_MS);
       redraw();
     };
     preview({ kind: "evacuate", text: "", ...address }).then(
@@ -37,7 +40,7 @@ export function audienceOf(address) {
       (error) => keep({ problem: "code" in error ? explain(error) : "The node did not say whom this is for." }),
     );
   }
-  return last;
+  return last ?? {};
 }
 
 /**
@@ -58,14 +61,28 @@ const named = (names, words) =>
     ),
   );
 
-/** @param {Address} address */
-export function audienceView(address) {
+/** @param {string} where */
+export const noOne = (where) =>
+  h("p.bad", {}, h("b", {}, "⚠ No one would get it now."), ` No device is known to be in ${where}.`);
+
+/** @param {number} amount */
+export const outOfContact = (amount) =>
+  amount > 0 && h("p.bad", {}, h("b", {}, `✕ ${number(amount)} out of contact`), ", who get it when contact returns");
+
+/**
+ * @param {import("./desk.js").Desk} desk
+ * @param {Address} address
+ */
+export function audienceView({ picture: { value: picture } }, address) {
   const { value, problem } = audienceOf(address);
   if (!value) return h("div.reach", { class: problem && "bad" }, problem ?? "Counting…");
+  const isAbsent = (/** @type {string} */ name) => !picture?.devices.present[picture.devicePlaces.get(name) ?? -1];
   return h(
     "div.reach",
     {},
     h("p.figure", {}, address.area ? "It is for about " : "It goes to ", h("b", {}, count(value.devices, "device"))),
+    value.devices === 0 && noOne(address.area ? "this area" : "these units"),
+    picture && outOfContact(value.inside.concat(value.maybe_inside).filter(isAbsent).length),
     named(value.inside, address.area ? "last seen in it, or within 100 m" : "by name"),
     named(value.maybe_inside, "with no recent position, who may be in it"),
     named(value.others_inside, "of other units in it, who will NOT get this"),

@@ -3,8 +3,8 @@
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
-import { age, count, heard, number, whom } from "../words.js";
-import { audienceOf, audienceView } from "./audience.js";
+import { addressee, age, count, heard, number, whom } from "../words.js";
+import { audienceOf, audienceView, noOne, outOfContact } from "./audience.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Kind } from "../types.js" */
@@ -30,6 +30,7 @@ function reach({ picture, summaries }, target) {
  */
 function statement(desk, target) {
   const figures = reach(desk, target);
+  if (desk.lacks(target)) return h("div.reach.bad", {}, desk.absence(target));
   if (!figures) return h("div.reach", {}, "Counting…");
   const { devices, present, at } = figures;
   const longest = at.aged(figures.oldest_ms);
@@ -37,14 +38,12 @@ function statement(desk, target) {
     "div.reach",
     {},
     h("p.figure", {}, "It goes to ", h("b", {}, count(devices, "device"))),
-    devices === 0 &&
-      h("p.bad", {}, h("b", {}, "⚠ No one would get it now."), " No device is known to be in this unit."),
-    present > 0 && h("p", {}, `✓ ${number(present)} ${heard(at)}`),
-    devices > present &&
-      h("p.bad", {}, h("b", {}, `✕ ${number(devices - present)} out of contact`), ", who get it when contact returns"),
+    devices === 0 && noOne("this unit"),
+    present > 0 && h("p", {}, `✓ ${number(present)} ${heard(at, present === devices ? longest : null)}`),
+    outOfContact(devices - present),
     devices > 0 && longest !== null && h("p.note", {}, `Longest unheard: ${age(longest)}`),
     doubtNote(figures, "These counts may be wrong."),
-    desk.contact.isLost && h("p.bad", {}, "⚠ These counts may be out of date."),
+    Boolean(desk.contact.isLost || desk.summaries.error) && h("p.bad", {}, "⚠ These counts may be out of date."),
   );
 }
 
@@ -58,35 +57,50 @@ function choice(label, options, props) {
   return h("label", { key: label }, label, h("select", props, all));
 }
 
-/**
- * More units and devices for the same order.
- * @param {string[]} names
- * @param {(names: string[]) => void} set
- */
-function others(names, set) {
-  const add = () => {
-    const field = /** @type {HTMLInputElement} */ (document.querySelector("dialog [name=other]"));
-    set([...names, field.value.trim()].filter(Boolean));
-    field.value = "";
-    field.focus();
-  };
-  const chip = (/** @type {string} */ name) =>
-    button("small", [quoted(name), " ✕"], () => set(names.filter((other) => other !== name)), {
-      key: name,
-      "aria-label": `Leave out ${name}`,
-    });
-  return h(
-    "details.others",
-    { key: "others" },
-    h("summary", {}, "Include other units or devices"),
-    h(
-      "div",
-      {},
-      h("input", { name: "other", "aria-label": "Another unit or device" }),
-      button("small", "Include", add),
-      names.map(chip),
-    ),
-  );
+/** More units and devices for the same order. */
+class Others {
+  /** @type {Set<string>} */
+  #included = new Set();
+  #typed = "";
+
+  /** A name that was typed and not added is meant too. */
+  get names() {
+    return [...this.#included, this.#typed].filter(Boolean);
+  }
+
+  view() {
+    const field = () => /** @type {HTMLInputElement} */ (document.querySelector("dialog [name=other]"));
+    const add = () => {
+      [this.#included, this.#typed] = [new Set(this.names), ""];
+      field().value = "";
+      field().focus();
+      redraw();
+    };
+    const oninput = () => {
+      this.#typed = field().value.trim();
+      redraw();
+    };
+    const onkeydown = (/** @type {KeyboardEvent} */ { key, isComposing }) => {
+      if (key === "Enter" && !isComposing) add();
+    };
+    const chip = (/** @type {string} */ name) =>
+      button("small", [quoted(name), " ✕"], () => this.#included.delete(name), {
+        key: name,
+        "aria-label": `Leave out ${name}`,
+      });
+    return h(
+      "details.others",
+      { key: "others" },
+      h("summary", {}, "Include other units or devices"),
+      h(
+        "div",
+        {},
+        h("input", { name: "other", "aria-label": "Another unit or device", value: this.#typed, oninput, onkeydown }),
+        button("small", "Include", add),
+        [...this.#included].map(chip),
+      ),
+    );
+  }
 }
 
 /**
@@ -96,7 +110,7 @@ function others(names, set) {
  */
 export function composeForArea(desk, address, whenSent) {
   ask({
-    body: () => [heading("Evacuate this area?"), audienceView(address), textField("Instructions (optional)")],
+    body: () => [heading("Evacuate this area?"), audienceView(desk, address), textField("Instructions (optional)")],
     yes: () => "Send evacuation to the area",
     isGrave: true,
     act: async (writer, field) => {
@@ -115,11 +129,14 @@ export function composeForArea(desk, address, whenSent) {
  */
 export function compose(desk, target, first) {
   let kind = first;
-  let targets = [target];
-  const address = () => (targets.length > 1 ? { targets } : { target });
-  const widen = (/** @type {string[]} */ names) => {
-    targets = [...new Set([target, ...names])];
+  const others = new Others();
+  const takesList = () => target !== desk.me && kind !== "reassign";
+  /** The question and the order both go by this alone. */
+  const address = () => {
+    const targets = [...new Set([target, ...(takesList() ? others.names : [])])];
+    return targets.length > 1 ? { kind, targets } : { kind, target };
   };
+  const named = () => quoted(addressee({ target, target_names: address().targets }));
   const onchange = (/** @type {Event} */ event) => {
     kind = /** @type {Kind} */ (/** @type {HTMLSelectElement} */ (event.target).value);
     redraw();
@@ -131,10 +148,8 @@ export function compose(desk, target, first) {
   const kinds = { Notice: "notice", Reassignment: "reassign", Evacuation: "evacuate" };
   ask({
     body: () => [
-      first === "evacuate"
-        ? heading("Evacuate ", quoted(whom(target)), targets.length > 1 && ` and ${targets.length - 1} more`, "?")
-        : heading("Order to ", quoted(whom(target)), targets.length > 1 && ` and ${targets.length - 1} more`),
-      targets.length > 1 ? audienceView({ targets }) : statement(desk, target),
+      first === "evacuate" ? heading("Evacuate ", named(), "?") : heading("Order to ", named()),
+      address().targets ? audienceView(desk, address()) : statement(desk, target),
       first !== "evacuate" && choice("Kind", kinds, { onchange }),
       kind === "reassign" &&
         h("label", { key: "to" }, "Crew to join", h("input", { name: "to", list: "crews", required: true }), crewList),
@@ -142,24 +157,21 @@ export function compose(desk, target, first) {
         h(
           "p",
           { key: "moves" },
-          h("b", {}, "This moves ", quoted(targets.map(whom).join(", ")), " into that one crew. "),
+          h("b", {}, "This moves ", quoted(whom(target)), " into that one crew. "),
           MOVES_NO_ONE_BACK,
         ),
       textField(kind === "notice" ? "Message" : "Instructions (optional)", { required: kind === "notice" }),
       kind === "notice" && choice("It ends", EXPIRIES, { name: "expiry" }),
-      target !== desk.me && others(targets.slice(1), widen),
+      takesList() && others.view(),
     ],
     yes: () => {
-      const figures = targets.length > 1 ? audienceOf({ targets }).value : reach(desk, target);
+      const figures = address().targets ? audienceOf(address()).value : reach(desk, target);
       const noun = { evacuate: "evacuation", notice: "notice", reassign: "reassignment" }[kind];
       return `Send ${noun}${figures ? ` to ${number(figures.devices)}` : ""}`;
     },
     isGrave: first === "evacuate",
     act: async (writer, field) => {
-      // A name that was typed and not added is meant too.
-      widen([...targets, field("other")].filter(Boolean));
       const order = {
-        kind,
         ...address(),
         text: field("text"),
         to: field("to") || null,

@@ -1,14 +1,15 @@
 // All that a unit's page knows, and what its reader has chosen.
 
 import { Alarm } from "../alarm.js";
-import { commandPath, get, Refusal } from "../api.js";
-import { redraw } from "../dom.js";
+import { commandPath, get, isNotFound, Refusal } from "../api.js";
+import { superiors } from "../chain.js";
+import { quoted, redraw } from "../dom.js";
 import { Feed, Moment } from "../feed.js";
 import { Lapsed } from "../lapsed.js";
 import { byCaller, callerPosition, MAYDAYS_AT_ONCE, readMaydays } from "../maydays.js";
 import { News } from "../news.js";
 import { inTab } from "../storage.js";
-import { BANNERS_MAX, storyOf } from "./above.js";
+import { BANNERS_MAX, FormerEvacuations, storyOf } from "./above.js";
 import { endedBadly } from "./orders.js";
 import { Picture } from "./picture.js";
 import { remembered } from "./remembered.js";
@@ -24,6 +25,13 @@ const UNFOLDED_MAX = 12;
 const EVEN_IF_STALE = { stale: "ok" };
 
 /** @typedef {"orders" | "missing" | "reports" | "links"} Tab */
+
+/**
+ * For a read of a unit below this one, which may have left at any moment. The rest of the page must go on without it.
+ * @template T
+ * @param {Promise<T>} read
+ */
+const unlessRefused = (read) => read.catch((error) => (error instanceof Refusal ? undefined : Promise.reject(error)));
 
 const callers = remembered((/** @type {Maydays | undefined} */ list) => byCaller(list?.maydays ?? []));
 
@@ -42,6 +50,7 @@ export class Desk {
 
   /** @type {Tally[]} Standing evacuations from the units above, those of this whole unit first. */
   fromAbove = [];
+  formerEvacuations = new FormerEvacuations();
   lapsed = new Lapsed(endedBadly);
   /** @type {Set<string>} The units whose rows the tree has drawn from a search. */
   found = new Set();
@@ -86,8 +95,8 @@ export class Desk {
   /** @param {Contact} contact */
   constructor(contact) {
     this.contact = contact;
-    /** The unit that this node answers for. That is the whole incident on either command post. */
-    this.me = contact.status.tier === "ic" ? "ic" : contact.status.node;
+    /** The unit that this node answers for. */
+    this.me = contact.unit;
     this.news = new News(contact.status);
     this.reports = new Reports(this, contact);
     /** The unit that the reader has chosen. */
@@ -129,8 +138,21 @@ export class Desk {
 
   /** Whom the next order goes to: the device that is highlighted, or else the unit. */
   get target() {
+    return this.device ?? this.unit;
+  }
+
+  /**
+   * Whether a unit or a device is known not to be under this node, as when it has been moved, retired or revoked.
+   * @param {string} name
+   */
+  lacks(name) {
     const picture = this.picture.value;
-    return (picture ? picture.device(this.device ?? "")?.name : this.device) ?? this.unit;
+    return picture !== undefined && name !== this.me && !picture.unit(name) && !picture.device(name);
+  }
+
+  /** @param {string} name One that it lacks. */
+  absence(name) {
+    return [quoted(name), " is not in ", this.me === "ic" ? "the incident" : quoted(this.me), " now."];
   }
 
   /** The open maydays of each caller. */
@@ -244,8 +266,8 @@ export class Desk {
     const read = async (unit) => ({ ...(await get("/v1/tallies", { unit, state: "all", ...EVEN_IF_STALE })), unit });
     const all = await read(this.me);
     this.lapsed.note(all.tallies);
-    const { node, chain, posts = [] } = this.contact.status;
-    const above = [...chain, ...posts].map(({ unit }) => unit).filter((unit) => unit !== node);
+    this.formerEvacuations.note(all.tallies, this.contact.status);
+    const above = superiors(this.contact.status);
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
     const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
@@ -254,7 +276,8 @@ export class Desk {
       return story ? { ...story, id: order.id } : [];
     });
     this.#alarms.orders.check(this.#stories.map(({ key }) => key));
-    return all.total > all.tallies.length && this.unit !== this.me ? read(this.unit) : all;
+    const isNarrowed = all.total > all.tallies.length && this.unit !== this.me;
+    return (isNarrowed && (await unlessRefused(read(this.unit)))) || all;
   }
 
   async #readSummaries() {
@@ -266,10 +289,11 @@ export class Desk {
     const units = new Set([this.me, this.unit, ...[...this.expanded].filter(isOnShow), ...aboveFound]);
     /** @type {Map<string, Summary>} */
     const all = new Map();
-    for (const unit of units) {
-      /** @type {{summaries: Summary[]}} */
-      const { summaries } = await get("/v1/summaries", { unit, ...EVEN_IF_STALE });
-      for (const summary of summaries) all.set(summary.unit, summary);
+    for (const unit of [...units].filter((unit) => !this.lacks(unit))) {
+      /** @type {Promise<{summaries: Summary[]}>} */
+      const read = get("/v1/summaries", { unit, ...EVEN_IF_STALE });
+      const reply = await (unit === this.me ? read : unlessRefused(read));
+      for (const summary of reply?.summaries ?? []) all.set(summary.unit, summary);
     }
     return all;
   }
@@ -293,7 +317,7 @@ export class Desk {
       return last && mark(last) === mark(call) ? last : call;
     } catch (error) {
       // An order is forgotten an hour after it ends.
-      if (!(error instanceof Refusal && error.code === "not_found")) throw error;
+      if (!isNotFound(error)) throw error;
       if (this.order === order) this.order = undefined;
       return undefined;
     }

@@ -25,7 +25,8 @@ export function orderList(desk) {
   const only = value.unit !== desk.me && h("p.note", {}, "Only those that bind ", quoted(value.unit), ".");
   const doubt = doubtNote(value, "Orders may be missing, and counts may be wrong.");
   const lapsed = desk.lapsed.all.map((it) => lapsedCard(desk, it));
-  if (value.total === 0 && lapsed.length === 0) return [only, doubt || h("p.empty", { key: "none" }, "No orders")];
+  const none = desk.contact.getsNoOrders ? "No order is known here, but there may be one." : "No orders";
+  if (value.total === 0 && lapsed.length === 0) return [only, doubt || h("p.empty", { key: "none" }, none)];
   const orders = value.tallies.toSorted((a, b) => Number(isLive(b)) - Number(isLive(a)));
   const cards = orders.map((order) => card(desk, order));
   const more = unlistedNote(value, "Choose a smaller unit to see them.");

@@ -27,7 +27,6 @@ export function unitPage(contact) {
   const card = deviceCard(desk);
   return () => {
     const picture = desk.picture.value;
-    const { target } = desk;
     desk.keepChoices();
     return [
       h(
@@ -45,19 +44,19 @@ export function unitPage(contact) {
           ),
           contact.badge(),
           reminder(desk),
-          h(
-            "div.actions",
-            {},
-            button("danger", ["Evacuate ", quoted(whom(target)), "…"], () => compose(desk, target, "evacuate")),
-            button("", ["Other order to ", quoted(whom(target)), "…"], () => compose(desk, target, "notice")),
-          ),
+          h("div.actions", {}, actions(desk)),
           button("quiet", "Sign out", askToSignOut),
         ),
         desk.news.view(desk.unheaded),
         h(
           "div.desk",
           {},
-          h("div.warnings", { tabindex: 0 }, contact.warnings("You can still order and count those who are in reach.")),
+          h(
+            "div.warnings",
+            { tabindex: 0 },
+            contact.warnings("You can still order and count those who are in reach."),
+            desk.formerEvacuations.view(),
+          ),
           evacuationsFromAbove(desk),
           h(
             "main",
@@ -75,6 +74,25 @@ export function unitPage(contact) {
 }
 
 /**
+ * If the chosen one has left, only the reader may widen whom the next order goes to.
+ * @param {Desk} desk
+ */
+function actions(desk) {
+  const { target } = desk;
+  if (desk.lacks(target)) {
+    const wider = desk.lacks(desk.unit) ? desk.me : desk.unit;
+    return [
+      h("p", { role: "status" }, desk.absence(target)),
+      button("", ["Choose ", quoted(whom(wider))], () => desk.choose(wider), { key: "widen" }),
+    ];
+  }
+  return [
+    button("danger", ["Evacuate ", quoted(whom(target)), "…"], () => compose(desk, target, "evacuate")),
+    button("", ["Other order to ", quoted(whom(target)), "…"], () => compose(desk, target, "notice")),
+  ];
+}
+
+/**
  * On a narrow screen the banners and maydays scroll out of sight, and only the bar stays.
  * @param {Desk} desk
  */
@@ -83,6 +101,7 @@ function reminder(desk) {
   const open = maydays.value?.total ?? 0;
   const words = [
     contact.isLost && "Not updating",
+    contact.getsNoOrders && "Gets no orders",
     contact.isCutOff && "Cut off",
     contact.isStale && "Incomplete",
     contact.status.clashes?.length && "One identity on two radios",

@@ -8,8 +8,8 @@ import { remembered } from "./remembered.js";
 /** @import { Desk } from "./desk.js" */
 /** @import { Device, Picture } from "./picture.js" */
 
-/** Stands for a heading. No unit or device can have this name. */
-const OFF_SHIFT = "\noff shift";
+/** These stand for headings. No unit or device can have such a name. */
+const [OFF_SHIFT, ELSEWHERE] = ["\nOff shift", "\nNot on this unit's roster"];
 
 /**
  * Puts each strike team's devices under its name, in the roster's order. Then come those who are not in the picture, and
@@ -27,22 +27,22 @@ function byTeam(picture, devices) {
     else if (place !== undefined) isListed[place] = 1;
     return place === undefined;
   });
-  /** @type {Map<string, number>} */
-  const teams = new Map();
-  /** @type {string[]} */
-  const names = [];
+  /** @type {Map<string, string[]>} A team's crews need not be next to each other among the units. */
+  const byName = new Map();
   picture.members.forEach((all, crew) => {
-    const members = picture.names(all.filter((place) => isListed[place]));
-    if (members.length === 0) return;
-    const team = picture.unitAt(picture.units[crew]?.parent ?? crew)?.name ?? "";
-    if (!teams.has(team)) names.push(team);
-    teams.set(team, (teams.get(team) ?? 0) + members.length);
-    names.push(...members);
+    const [members, unit] = [picture.names(all.filter((place) => isListed[place])), picture.units[crew]];
+    if (members.length === 0 || !unit) return;
+    // One who works directly for a higher unit is listed under that.
+    const { name } = (unit.tier === "crew" && picture.unitAt(unit.parent)) || unit;
+    byName.set(name, (byName.get(name) ?? []).concat(members));
   });
+  const names = [...byName].flatMap(([team, members]) => [team].concat(members));
+  const teams = new Map([...byName].map(([team, members]) => [team, members.length]));
+  teams.set(ELSEWHERE, strangers.length);
   teams.set(OFF_SHIFT, offShift.length);
   const apart =
     offShift.length > 0 ? [OFF_SHIFT].concat(picture.names(offShift.sort((one, other) => one - other))) : [];
-  return { names: names.concat(strangers, apart), teams };
+  return { names: names.concat(strangers.length > 0 ? ELSEWHERE : [], strangers, apart), teams };
 }
 
 /**
@@ -77,7 +77,7 @@ export class People {
     const { names, teams } = this.#arrange(picture, devices);
     const row = (/** @type {string} */ name) => {
       const size = teams.get(name);
-      const title = name === OFF_SHIFT ? "Off shift" : quoted(name);
+      const title = quoted(name.trimStart());
       if (size) return { props: { class: "team" }, cells: [title, h("span", {}, count(size, "device"))] };
       const device = picture.device(name);
       const remark = remarks?.get(name);

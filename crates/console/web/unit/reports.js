@@ -6,7 +6,7 @@ import { button, h, quoted } from "../dom.js";
 import { doubtsOf } from "../doubt.js";
 import { Feed, Moment } from "../feed.js";
 import { Messages } from "../messages.js";
-import { ago, callersWords, label, place, reading, reasonForClearing } from "../words.js";
+import { ago, callersWords, label, number, place, reading, reasonForClearing } from "../words.js";
 
 /** @import { Item, Story } from "../news.js" */
 /** @import { Events, Maydays, Report } from "../types.js" */
@@ -44,6 +44,7 @@ export class Reports {
   #cursor = `recent:${KEPT}`;
   /** @type {Map<string, {isCleared: boolean, list: string}>} What the node said of a mayday, and its list's `next` then. */
   #fates = new Map();
+  #overheardWanted = KEPT;
   /** @type {Feed<Dated[]>} Newest first. */
   #feed = new Feed(
     (last) => this.#read(last ?? []),
@@ -114,10 +115,19 @@ export class Reports {
     return new Set(this.desk.maydays.value?.maydays.map(({ id }) => id));
   }
 
+  /**
+   * All that are to or from this unit, and the newest of the rest.
+   * @param {number} overheardMax
+   */
+  #said(overheardMax) {
+    let overheard = 0;
+    return this.messages.all.filter((message) => !this.messages.isOverheard(message) || overheard++ < overheardMax);
+  }
+
   /** @returns {Item[]} */
   get unread() {
     const open = (/** @type {string} */ key) => () => this.desk.showTab("reports", key);
-    const said = this.messages.all.flatMap((message) => this.messages.storyOf(message) ?? []);
+    const said = this.#said(KEPT).flatMap((message) => this.messages.storyOf(message) ?? []);
     const stories = said
       .concat((this.#feed.value ?? []).flatMap(storyOf))
       .filter((story) => this.desk.news.isUnread(story));
@@ -128,7 +138,12 @@ export class Reports {
     const all = this.#feed.value;
     const open = this.#openMaydays();
     const reports = (all ?? []).map((it) => ({ it, card: this.#card(it, open.has(it.id)) }));
-    const said = this.messages.all.map((it) => ({ it, card: this.#messageCard(it) }));
+    const said = this.#said(this.#overheardWanted).map((it) => ({ it, card: this.#messageCard(it) }));
+    const unshown = this.messages.all.length - said.length;
+    const showMore = () => {
+      this.#overheardWanted += KEPT;
+    };
+    const more = unshown > 0 && button("small", `Show earlier messages to other units (${number(unshown)})`, showMore);
     // Each list keeps its own order, as an age may be unknown.
     const cards = [];
     /** @type {(entry?: {it: {at: Moment, age_ms: number | null}}) => number} */
@@ -140,10 +155,12 @@ export class Reports {
       { key: "quiet" },
       all ? "No critical report has reached this node" : "Looking for reports…",
     );
-    return [h("div.scroll", { key: "reports" }, this.messages.sendButton("small"), cards.length > 0 ? cards : quiet)];
+    return [
+      h("div.scroll", { key: "reports" }, this.messages.sendButton("small"), cards.length > 0 ? cards : quiet, more),
+    ];
   }
 
-  /** @param {import("../messages.js").Dated} message */
+  /** @param {import("../message-log.js").Dated} message */
   #messageCard(message) {
     const { desk, messages } = this;
     const unread = [messages.storyOf(message) ?? []].flat().filter((story) => desk.news.isUnread(story));

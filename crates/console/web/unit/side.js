@@ -74,6 +74,7 @@ export function side(desk, picture) {
  * @param {string[]} absent
  */
 function missing(desk, picture, absent) {
+  if (desk.lacks(desk.unit)) return [h("p.empty", { key: "all" }, desk.absence(desk.unit))];
   const unit = desk.unit === "ic" ? "the incident" : quoted(desk.unit);
   const doubt = doubtNote(picture, "Others may be missing.");
   if (absent.length === 0) {

@@ -54,7 +54,7 @@ export class Sketch {
       "section.sketch",
       { "aria-label": "Area" },
       address
-        ? audienceView(address)
+        ? audienceView(this.desk, address)
         : h(
             "p",
             {},

@@ -111,6 +111,7 @@ function row(desk, picture, name, isFlat) {
   const twisty = h("span.twisty", { "aria-hidden": true, onclick: isOpen === null ? null : onclick });
   const title = h("span.name", { title: name, style: `--level: ${level}` }, twisty, quoted(name));
   const summary = desk.summaries.value?.get(name);
+  const isUnsure = summary && (summary.stale || desk.summaries.error);
   if (isFlat && !device) desk.found.add(name);
   const figures = device
     ? { present: device.present ? "✓" : "", missing: device.present ? 0 : 1, age: device.age }
@@ -123,12 +124,12 @@ function row(desk, picture, name, isFlat) {
     h("span", {}, figures.present),
     figures.missing > 0
       ? h("span", {}, h("b.pill", {}, "✕ ", number(figures.missing)))
-      : h("span.faint", {}, summary?.stale ? "?" : "0"),
+      : h("span.faint", {}, isUnsure ? "?" : "0"),
     h("span.faint", {}, figures.age === null ? "?" : age(figures.age)),
   ];
   const said =
     figures &&
-    `${name}, ${figures.missing} missing, ${summary?.stale ? "which may be wrong" : `figures' age ${age(figures.age)}`}`;
+    `${name}, ${figures.missing} missing, ${isUnsure ? "which may be wrong" : `figures' age ${age(figures.age)}`}`;
   return {
     props: { "aria-level": level, "aria-expanded": isOpen, "aria-label": said },
     cells: [title, ...(cells ?? ["…", "…", "…"].map((wait) => h("span.faint", {}, wait)))],
@@ -144,6 +145,7 @@ function totals(desk, picture) {
   const summary = value?.get(desk.unit);
   const title = h("h2", {}, quoted(desk.unit), h("small", {}, tier(picture.unit(desk.unit)?.tier ?? "")));
   const props = { tabindex: 0, role: "region", "aria-label": "Totals of the chosen unit" };
+  if (desk.lacks(desk.unit)) return h("div.totals", props, h("p", {}, desk.absence(desk.unit)));
   if (!summary) return h("div.totals", props, title);
   const capabilities = Object.entries(summary.capabilities).map(([name, total]) =>
     h("li", {}, h("b", {}, number(total)), " ", label(name)),
