@@ -8,8 +8,18 @@ pub enum Event {
     Outcome { at: Micros, id: CallId, outcome: Box<Outcome> },
     /// Another host stopped answering at that time, or began again.
     Silence { at: Micros, host: HostId, silent: bool },
-    /// The run can't go on.
+    /// The run can't go on, unless it is only that a node has [`Stopped`].
     Failed(anyhow::Error),
     /// The user wants it to stop.
     Interrupted,
+}
+
+/// A node's process has ended, and no order ended it. The words say how. The other nodes run on.
+#[derive(Debug)]
+pub struct Stopped(pub String);
+
+impl std::fmt::Display for Stopped {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
 }

@@ -10,6 +10,7 @@ use echelon_incident::{NetSettings, NodeId, Radio, Settings, Shape, Tree};
 use echelon_radio::{LinkConditions, NetConditions};
 use echelon_scenario::{Chart, Conductor, Endless, Load, Nets, ProgressView, START_UP_USUAL, Share, Stage, print};
 
+use crate::event::Stopped;
 use crate::field::Field;
 use crate::newcomers::Newcomers;
 use crate::rig::{LOGS, RigArgs, Site, Turn};
@@ -205,13 +206,19 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
         print(format_args!("Or in another terminal, try:\n\n    {}\n\n", example_order(&args.dir)?));
     }
     print(format_args!("Ctrl-C stops every node{}.\n", if share.is_whole() { "" } else { " on this machine" }));
-    while rig.turn(&mut conductor)? != Turn::Interrupted {
+    loop {
+        match rig.turn(&mut conductor) {
+            Ok(Turn::Interrupted) => return Ok(()),
+            Ok(_) => {}
+            // An incident outlives any of its nodes, and people kill one to see that.
+            Err(error) if error.is::<Stopped>() => eprintln!("{error:#}\nThe other nodes go on without it."),
+            Err(error) => return Err(error),
+        }
         if let Some((field, newcomers)) = field.as_mut().zip(newcomers.as_mut()) {
             newcomers.start_any(&mut rig, field.terrain())?;
             field.apply(&mut conductor, rig.emulator(), link);
         }
     }
-    Ok(())
 }
 
 /// Devices report as in a scenario. Maydays and notices are rare enough for one person to read them all.

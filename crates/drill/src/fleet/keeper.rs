@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use echelon_api::Request;
 use echelon_checker::history::STOLEN_SUFFIX;
 use echelon_daemon::Client;
@@ -20,6 +20,7 @@ use tokio::task::spawn_blocking;
 use super::caller::{Caller, Unreachable};
 use super::process::Process;
 use super::{Common, NodePlan, Order, disk};
+use crate::event::Stopped;
 
 const TAIL_LINES: usize = 20;
 
@@ -55,7 +56,10 @@ impl Keeper {
                 // Output first, so that a crash just before a kill is still seen.
                 biased;
                 Some(read) = async { Some(self.running.as_mut()?.output.read(&mut output).await) } => match read? {
-                    0 => bail!(self.post_mortem().await?),
+                    0 => {
+                        let stopped = Stopped(self.post_mortem().await?);
+                        self.common.fail(&self.plan.name, anyhow!(stopped));
+                    }
                     length => self.log(&output[..length])?,
                 },
                 order = orders.recv() => match order {
