@@ -62,7 +62,8 @@ test("when the chosen unit leaves, the red button neither names it nor widens by
 test("a roll call has each person under their own team after a crew has moved", async (t) => {
   await move("Engine 7", "Creek");
   t.after(() => move("Engine 7", "Valley"));
-  json("order", "notice", "ic", "Radio check", "--wait");
+  const { id } = json("order", "notice", "ic", "Radio check", "--wait");
+  t.after(() => rig.run("cancel", id, "--wait"));
   const ic = await open("ic");
   await button(ic, /Radio check/).click();
   await button(ic, "7 No answer").click();

@@ -12,28 +12,40 @@ import { uncovered } from "./taps.js";
  * @property {() => Child[]} body Its heading and fields. It is drawn again as figures change.
  * @property {() => string} yes
  * @property {boolean} [isGrave]
- * @property {boolean} [isUrgent] Whether even the second half of a double tap may send it.
+ * @property {boolean} [isUrgent] Whether even the second half of a double tap may send it, and it waits for no other question.
  * @property {(writer: Writer, field: (name: string) => string) => Promise<unknown>} act
  */
 
-/** @type {{question: Question, writer: Writer, isBusy: boolean, problem: string, key: number} | undefined} */
-let open;
+/** @typedef {{question: Question, writer: Writer, isBusy: boolean, problem: string, id: string}} Asked */
+
+/** @type {Asked[]} The top one first. Another is beneath it only if an urgent one came while its write was out. */
+let open = [];
 let asks = 0;
 const BLANK = /^[\p{White_Space}\p{Default_Ignorable_Code_Point}]*$/u;
 
+/** @param {Asked} asked */
+const elementOf = ({ id }) => /** @type {HTMLDialogElement | null} */ (document.getElementById(id));
+
 /** @param {Question} question */
 export function ask(question) {
-  if (open?.isBusy) return;
-  open = { question, writer: new Writer(), isBusy: false, problem: "", key: asks++ };
+  const busy = open.filter(({ isBusy }) => isBusy);
+  if (busy.length > 0 && !question.isUrgent) return;
+  const asked = { question, writer: new Writer(), isBusy: false, problem: "", id: `asked-${asks++}` };
+  open = [asked, ...busy];
   redraw();
-  requestAnimationFrame(() => document.querySelector("dialog")?.showModal());
+  requestAnimationFrame(() => elementOf(asked)?.showModal());
 }
 
-/** @param {SubmitEvent} event */
-async function submit(event) {
+/** Whether a question is open that an urgent one would take the place of. */
+export const mayInterrupt = () => open[0] !== undefined && !open[0].question.isUrgent;
+
+/**
+ * @param {Asked} asked
+ * @param {SubmitEvent} event
+ */
+async function submit(asked, event) {
   event.preventDefault();
-  const asked = open;
-  if (!asked || asked.isBusy) return;
+  if (asked.isBusy) return;
   const element = /** @type {HTMLFormElement} */ (event.target);
   // The browser takes any character as filling a required field.
   for (const field of element.querySelectorAll("input, textarea")) {
@@ -46,7 +58,7 @@ async function submit(event) {
   try {
     await asked.question.act(asked.writer, (name) => String(form.get(name) ?? "").trim());
     asked.isBusy = false;
-    close();
+    close(asked);
   } catch (error) {
     Object.assign(asked, { isBusy: false, problem: explain(error) });
   }
@@ -63,40 +75,47 @@ function sendOnlyByButton(event) {
   if (event.key === "Enter" && isField) event.preventDefault();
 }
 
-function close() {
-  document.querySelector("dialog")?.close();
+/** @param {Asked} asked */
+function close(asked) {
+  elementOf(asked)?.close();
   uncovered();
 }
 
-export function dialog() {
-  if (!open) return null;
-  const { question, isBusy, problem, key } = open;
+/** @param {Child} beside What must stay within reach while a question is open. */
+export const dialogs = (beside = null) => open.map((asked) => dialog(asked, beside));
+
+/**
+ * @param {Asked} asked
+ * @param {Child} beside
+ */
+function dialog(asked, beside) {
+  const { question, isBusy, problem, id } = asked;
   // Leaving while a write is out would hide whether it was saved. A browser may close a dialog even if told not to.
-  const onclose = (/** @type {Event} */ { target }) => {
-    if (open?.key !== key) return;
-    if (open.isBusy) /** @type {HTMLDialogElement} */ (target).showModal();
-    else open = undefined;
+  const onclose = () => {
+    if (asked.isBusy) elementOf(asked)?.showModal();
+    else open = open.filter((other) => other !== asked);
     redraw();
   };
   const oncancel = (/** @type {Event} */ event) => {
-    if (open?.isBusy) event.preventDefault();
+    if (asked.isBusy) event.preventDefault();
   };
   const yes = { class: question.isGrave ? "danger" : "primary", "data-urgent": question.isUrgent };
   return h(
     "dialog",
-    { key, onclose, oncancel, closedby: isBusy && "none", "aria-labelledby": "question" },
+    { key: id, id, onclose, oncancel, closedby: isBusy && "none", "aria-labelledby": "question" },
     h(
       "form",
-      { onsubmit: submit, onkeydown: sendOnlyByButton },
+      { onsubmit: (/** @type {SubmitEvent} */ event) => submit(asked, event), onkeydown: sendOnlyByButton },
       question.body(),
       problem && warning(problem),
       h(
         "footer",
         {},
-        button("", "Go back", close, { disabled: isBusy }),
+        button("", "Go back", () => close(asked), { disabled: isBusy }),
         h("button", yes, isBusy ? "Saving…" : question.yes()),
       ),
     ),
+    beside,
   );
 }
 

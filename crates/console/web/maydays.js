@@ -1,6 +1,6 @@
 // What a device's page and a unit's both do with maydays.
 
-import { AlreadySaved, get, isConflict } from "./api.js";
+import { AlreadySaved, get, isConflict, Refusal } from "./api.js";
 import { h, quoted } from "./dom.js";
 import { HOLD_S } from "./feed.js";
 import { headline } from "./news.js";
@@ -105,10 +105,15 @@ export const wordsOf = (calls) =>
  * @param {string} text
  */
 export async function clear(writer, maydays, text) {
+  /** @type {Error[]} Of those that an earlier try, or someone else, has cleared meanwhile. */
+  const refusals = [];
   for (const { id } of maydays) {
     await writer.post(`/v1/maydays/${encodeURIComponent(id)}/clear`, { text }).catch((error) => {
-      // An earlier try, or someone else, has cleared it meanwhile.
       if (!(error instanceof AlreadySaved || isConflict(error))) throw error;
+      refusals.push(error);
     });
   }
+  if (!text || refusals.length < maydays.length) return;
+  const why = refusals[0]?.message || "this mayday has been cleared already, perhaps by your earlier try";
+  throw new Refusal({ code: "conflict", message: `${why}. Your words were not saved.` });
 }

@@ -1,7 +1,7 @@
 // The devices that are nearest to a point, each with its distance and bearing.
 
 import { h, quoted } from "./dom.js";
-import { ago, number } from "./words.js";
+import { ago, distance, number } from "./words.js";
 
 /**
  * @typedef {{device: string, crew: string, present: boolean, off_shift?: boolean, distance_m: number, bearing_deg: number, age_ms: number | null, amount?: number | null}} Nearby
@@ -13,9 +13,13 @@ const POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 /**
  * @param {Nearby} nearby
  * @param {import("./feed.js").Moment} at When it was read.
+ * @param {boolean} isCalling
  */
-export function nearbyRow({ device, crew, present, off_shift, distance_m, bearing_deg, age_ms, amount }, at) {
-  const distance = distance_m < 1000 ? `${distance_m} m` : `${(distance_m / 1000).toFixed(1)} km`;
+export function nearbyRow(
+  { device, crew, present, off_shift, distance_m, bearing_deg, age_ms, amount },
+  at,
+  isCalling = false,
+) {
   return h(
     "li",
     { key: device },
@@ -23,11 +27,12 @@ export function nearbyRow({ device, crew, present, off_shift, distance_m, bearin
       "p",
       {},
       h("b", {}, quoted(device)),
-      ` · ${distance} ${POINTS[Math.round(bearing_deg / 45) % 8]}, at ${bearing_deg}° true`,
+      ` · ${distance(distance_m)} ${POINTS[Math.round(bearing_deg / 45) % 8]}, at ${bearing_deg}° true`,
     ),
     h(
       "small",
       {},
+      isCalling && h("b.problem", {}, "▲ Has a mayday open · "),
       !present && h("b.bad", {}, "✕ No contact · "),
       off_shift && h("b", {}, "Off shift · "),
       quoted(crew),

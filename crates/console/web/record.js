@@ -6,12 +6,22 @@ import { uncovered } from "./taps.js";
 import { count } from "./words.js";
 
 /**
- * @typedef {{time: string, what: string, device?: string, unit?: string, by?: string, kind?: string, to?: string, text?: string}} Line
- * @typedef {{title: string, query: Record<string, string>, lines: Line[], total: number, isWhole: boolean, problem: string}} Reading
+ * @typedef {{time: string, what: string, id?: string, device?: string, unit?: string, by?: string, kind?: string, to?: string, text?: string}} Line
+ * @typedef {{title: string, query: Record<string, string>, lines: Line[], subjects: Map<string, string>, total: number, isWhole: boolean, problem: string}} Reading
  */
 
 /** An order to everyone has over 100,000 lines, which are better sorted in a spreadsheet. */
 const SHOWN_MAX = 500;
+
+/** The lines that have the words of the order or mayday that their id names. */
+const OPENINGS = ["order", "targeted", "maybe_targeted", "mayday"];
+const SUBJECT_MAX = 60;
+
+/** @param {Line} line */
+function subject({ what, kind = what, text = "" }) {
+  const letters = [...text];
+  return `${kind}${text && ": "}${letters.slice(0, SUBJECT_MAX).join("")}${letters.length > SUBJECT_MAX ? "…" : ""}`;
+}
 
 /** @type {Reading | undefined} */
 let open;
@@ -35,7 +45,7 @@ export const recordButton = ({ tier }, title, query) =>
  */
 async function read(title, query) {
   /** @type {Reading} */
-  const reading = { title, query, lines: [], total: 0, isWhole: false, problem: "" };
+  const reading = { title, query, lines: [], subjects: new Map(), total: 0, isWhole: false, problem: "" };
   open = reading;
   redraw();
   requestAnimationFrame(() => document.querySelector("dialog")?.showModal());
@@ -44,6 +54,8 @@ async function read(title, query) {
       /** @type {{lines: Line[], next: string | null}} */
       const { lines, next } = await get("/v1/record/lines", { ...query, after });
       reading.lines = reading.lines.concat(lines).slice(-SHOWN_MAX);
+      for (const line of lines)
+        if (line.id && OPENINGS.includes(line.what)) reading.subjects.set(line.id, subject(line));
       reading.total += lines.length;
       reading.isWhole = next === null;
       after = next ?? "";
@@ -67,8 +79,11 @@ async function download(reading) {
   }
 }
 
-/** @param {Line} line */
-function row({ time, what, device, unit, by, kind, to, text }) {
+/**
+ * @param {Line} line
+ * @param {Reading} reading
+ */
+function row({ time, what, id, device, unit, by, kind, to, text }, { query, subjects }) {
   const details = [what !== "gap" && kind, by && `by ${by}`, to && `to ${to}`].filter(Boolean).join(" ");
   return h(
     "tr",
@@ -76,6 +91,7 @@ function row({ time, what, device, unit, by, kind, to, text }) {
     h("td", {}, time.replace("T", " ").replace("Z", "")),
     h("td", { class: ["gap", "unable", "mayday"].includes(what) && "bad" }, what.replaceAll("_", " ")),
     h("td", {}, quoted(device ?? unit ?? "")),
+    !query.id && h("td", {}, id && [h("p", {}, quoted(subjects.get(id) ?? "")), h("small", {}, id)]),
     h("td", {}, quoted(details), details && text && ": ", text && quoted(text)),
   );
 }
@@ -95,13 +111,24 @@ export function recordDialog() {
     uncovered();
     redraw();
   };
-  const heads = ["Time (UTC)", "What", "Who", "Details"].map((head) => h("th", { scope: "col" }, head));
+  const heads = ["Time (UTC)", "What", "Who", !reading.query.id && "Order or mayday", "Details"].map(
+    (head) => head && h("th", { scope: "col" }, head),
+  );
   return h(
     "dialog.record",
     { key: "record", onclose, "aria-labelledby": "record" },
     h("h2", { id: "record" }, "Record of ", quoted(reading.title)),
     h("p.note", { role: "status" }, extent(reading)),
-    h("table", {}, h("thead", {}, h("tr", {}, heads)), h("tbody", {}, reading.lines.map(row))),
+    h(
+      "table",
+      {},
+      h("thead", {}, h("tr", {}, heads)),
+      h(
+        "tbody",
+        {},
+        reading.lines.map((line) => row(line, reading)),
+      ),
+    ),
     reading.problem && warning(reading.problem),
     h(
       "footer",

@@ -4,6 +4,7 @@
  * @typedef {{lat: number, lon: number}} Position
  * @typedef {[lon: number, lat: number]} Corner
  * @typedef {{type: "Polygon", coordinates: Corner[][]}} Area
+ * @typedef {{geometry: {coordinates: Corner}, properties: {device: string, age_ms: number | null}}} Feature
  * @typedef {"evacuate" | "reassign" | "notice"} Kind
  * @typedef {{whole_on?: string, out_of_reach?: string[], behind?: string[], absent: number}} Sight
  * @typedef {{code: string, text: string, names?: string[]}} Doubt
@@ -96,7 +97,7 @@
  * @property {number} applied
  * @property {number} accepted
  *
- * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, released?: number, maybe_left?: number, maybe_targets?: number, partial?: Sight}} Tally
+ * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, released?: number, maybe_left?: number, maybe_targets?: number, answer_version?: number, partial?: Sight}} Tally
  * @typedef {{tallies: Tally[], total: number, standing: number} & Caveats} Tallies
  *
  * @typedef {{device: string, had_order: boolean, reply: "accepted" | "unable" | null, had_cancellation?: boolean}} Released
@@ -117,6 +118,7 @@
  * @property {string[]} [outside_names]
  * @property {Record<string, string>} [reasons]
  * @property {string[]} [accepted_names]
+ * @property {{crews: string[]} & Record<"crew" | "lat" | "lon" | "age_ms", (number | null)[]>} [last_seen]
  * @typedef {Command & Names & Caveats} RollCall
  *
  * @typedef {object} Mayday

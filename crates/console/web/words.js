@@ -72,6 +72,9 @@ export const callersWords = (text) => text.replace(/\s*\(TAK [0-9a-f]+\)$/, "");
  */
 export const reasonForClearing = (text) => text.replace(/^Mayday [0-9a-f]+\.\d+ is cleared\.\s*/, "");
 
+/** @param {number} metres */
+export const distance = (metres) => (metres < 1000 ? `${metres} m` : `${(metres / 1000).toFixed(1)} km`);
+
 /** @param {Position} position */
 export const place = ({ lat, lon }) => `${lat.toFixed(5)}, ${lon.toFixed(5)}`;
 

@@ -7,13 +7,14 @@ import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { headline } from "../news.js";
 import { wasAimed } from "../taps.js";
 import { addressee, ago, reasonForClearing } from "../words.js";
+import { outsideNote } from "./area.js";
 import { CLEARED } from "./maydays.js";
 
 /** @import { Moment } from "../feed.js" */
-/** @import { Doubt, RepeatReason, Status, Tally } from "../types.js" */
+/** @import { Doubt, Feature, RepeatReason, Status, Tally } from "../types.js" */
 /** @import { Answers } from "./answers.js" */
 
-/** @typedef {Tally & {former: ReturnType<typeof import("../chain.js").formerUnit>}} Order */
+/** @typedef {Tally & {former: ReturnType<typeof import("../chain.js").formerUnit>, why?: string}} Order */
 
 /** @type {Partial<Record<RepeatReason, string>>} What the radio could not prove. Any other reason comes with a doubt. */
 const REPEATS = {
@@ -31,10 +32,10 @@ export const version = ({ id, state, unmoved }) => `${id} ${state} ${unmoved}`;
 /**
  * @param {Order} order
  * @param {RepeatReason | undefined} reason Why the inbox has it as a repeat.
- * @param {{status: Status, at: Moment, answers: Answers}} setting
+ * @param {{status: Status, at: Moment, answers: Answers, fix?: Feature}} setting
  */
-export function orderCard(order, reason, { status, at, answers }) {
-  const { id, kind, state, issuer, target, clears, note, unmoved } = order;
+export function orderCard(order, reason, { status, at, answers, fix }) {
+  const { id, kind, state, issuer, target, clears, note, unmoved, why } = order;
   const title = clears
     ? CLEARED
     : { evacuate: "Evacuate", notice: "Notice", reassign: `Reassign to ${order.to}` }[kind];
@@ -45,7 +46,7 @@ export function orderCard(order, reason, { status, at, answers }) {
   const mark = end || (unmoved && "In doubt") || (former && "Your former unit's");
   const lead = mark ? `${mark}: ` : "";
   const given = order.accepted > 0 ? "accepted" : order.unable > 0 ? "unable" : undefined;
-  const problem = answers.problem(id, given);
+  const problem = isStanding && answers.problem(id, given);
   const repeat = isStanding && !unmoved && !former && reason && REPEATS[reason];
   const channel = status.nets?.find(({ head }) => head === order.to)?.channel;
   const isGrave = kind === "evacuate" && !former;
@@ -72,6 +73,7 @@ export function orderCard(order, reason, { status, at, answers }) {
     isStanding && reason !== "order_unknown" && unorderedNote(order),
     note && h("p", { key: "note" }, h("b", {}, note)),
     doubtsOf(order),
+    isStanding && outsideNote(order, fix, at),
     clears && h("p", { key: "again" }, "If you still need help, send a new mayday."),
     h(
       "p.note",
@@ -86,9 +88,10 @@ export function orderCard(order, reason, { status, at, answers }) {
         : h(
             "div.answers",
             { role: "group", "aria-label": "Your answer" },
-            answerButton(answers, id, "accepted", "Accepted", given),
-            answerButton(answers, id, "unable", "Unable", given),
+            answerButton(answers, order, "accepted", "Accepted", given),
+            answerButton(answers, order, "unable", "Unable", given),
           )),
+    isStanding && why && h("p", { key: "reason" }, "Your reason: ", quoted(why)),
     isStanding &&
       given === "unable" &&
       !status.revoked &&
@@ -111,16 +114,17 @@ function askWhy(id) {
 }
 
 /**
+ * An answer replaces the last one's reason, so one that is given again carries it.
  * @param {Answers} answers
- * @param {string} id
+ * @param {Order} order
  * @param {string} reply
  * @param {string} label
  * @param {string | undefined} given
  */
-function answerButton(answers, id, reply, label, given) {
+function answerButton(answers, { id, why }, reply, label, given) {
   const give = (/** @type {MouseEvent} */ click) =>
     wasAimed(click)
-      ? answers.give(id, reply)
+      ? answers.give(id, { reply, text: reply === given ? why : undefined })
       : answers.refuse(id, "The orders moved just as you tapped, so that answer was not saved. Tap again.");
   const mark = given === reply && h("span", { "aria-hidden": true }, "✓ ");
   return button("", [mark, label, answers.unsaved(id) === reply && "…"], give, {

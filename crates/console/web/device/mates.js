@@ -4,25 +4,46 @@ import { get } from "../api.js";
 import { h, quoted } from "../dom.js";
 import { Feed } from "../feed.js";
 import { nearbyRow } from "../nearest.js";
-import { ago, count, place } from "../words.js";
+import { ago, lastSeen } from "../words.js";
 
 /** @import { Nearest } from "../nearest.js" */
-/** @import { Corner } from "../types.js" */
+/** @import { Feature } from "../types.js" */
 
-/** @typedef {{geometry: {coordinates: Corner}, properties: {device: string, age_ms: number | null, off_shift?: boolean}}} Feature */
+/** @typedef {{device: string, present: boolean, off_shift?: boolean}} Member */
+
+/**
+ * For one whose distance is not known.
+ * @param {Member} member
+ * @param {Feature[]} features
+ * @param {import("../feed.js").Moment} at
+ */
+function plainRow({ device, present, off_shift }, features, at) {
+  const fix = features.find(({ properties }) => properties.device === device);
+  const [lon = 0, lat = 0] = fix?.geometry.coordinates ?? [];
+  return h(
+    "li",
+    { key: device },
+    h("b", {}, quoted(device), off_shift && " · Off shift"),
+    !present && h("b.bad", {}, " · ✕ No contact"),
+    ` · ${lastSeen(fix && { position: { lat, lon }, age: at.aged(fix.properties.age_ms) })}`,
+  );
+}
 
 export class Mates {
   #isOpen = false;
-  /** @type {Feed<{features: Feature[], own?: Feature, found?: Nearest}>} */
+  /** @type {Feed<{members: Member[], features: Feature[], own?: Feature, found?: Nearest}>} */
   #feed = new Feed(
     async () => {
       if (!this.#isOpen || document.hidden) return undefined;
       /** @type {{features: Feature[]}} */
       const { features } = await get("/v1/positions", { stale: "ok" });
+      /** @type {{members: Member[]}} */
+      const { members } = await get("/v1/roster", { stale: "ok" });
       const own = features.find(({ properties }) => properties.device === this.device);
-      if (!own) return { features };
+      if (!own) return { members, features };
       const [lon, lat] = own.geometry.coordinates;
       return {
+        members,
         features,
         own,
         found: await get("/v1/nearest", { lat: `${lat}`, lon: `${lon}`, limit: "50", stale: "ok" }),
@@ -41,31 +62,17 @@ export class Mates {
       this.#isOpen = /** @type {HTMLDetailsElement} */ (event.target).open;
       this.#feed.refresh();
     };
-    const { value: { features = [], own, found } = {}, at } = this.#feed;
-    const plain = (
-      /** @type {Feature} */ {
-        geometry: {
-          coordinates: [lon, lat],
-        },
-        properties: { device, age_ms, off_shift },
-      },
-    ) =>
-      h(
-        "li",
-        { key: device },
-        h("b", {}, quoted(device), off_shift && " · Off shift"),
-        ` · ${place({ lat, lon })} · ${ago(at.aged(age_ms))}`,
-      );
-    const rows =
-      found?.devices.filter(({ device }) => device !== this.device).map((it) => nearbyRow(it, at)) ??
-      features.map(plain);
+    const { value: { members = [], features = [], own, found } = {}, at } = this.#feed;
+    const nearby = found?.devices.filter(({ device }) => device !== this.device) ?? [];
+    const listed = [this.device, ...nearby.map(({ device }) => device)];
+    const rest = members.filter(({ device }) => !listed.includes(device));
+    const rows = [...nearby.map((it) => nearbyRow(it, at)), ...rest.map((it) => plainRow(it, features, at))];
     return h(
       "details",
       { key: "mates", ontoggle },
       h("summary", {}, "Where my crew is"),
       own && h("p.note", {}, `From where you were ${ago(at.aged(own.properties.age_ms))}.`),
       rows.length > 0 ? h("ol.nearby", {}, rows) : h("p", {}, "No one's position has come yet."),
-      found?.unlocated ? h("p.note", {}, `${count(found.unlocated, "other")} with no position.`) : null,
     );
   }
 }

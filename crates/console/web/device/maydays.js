@@ -5,6 +5,7 @@ import { AlreadySaved } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote, doubtsOf } from "../doubt.js";
+import { EndedMaydays, endingLines, storyOfEnding } from "../ended-maydays.js";
 import { Feed } from "../feed.js";
 import {
   byCaller,
@@ -27,6 +28,7 @@ export const CLEARED = "A mayday of yours was cleared";
 
 export class TeamMaydays {
   #alarm = new Alarm();
+  #ended = new EndedMaydays();
   /** @type {Feed<Maydays>} */
   #feed = new Feed(
     (last) => this.#read(last),
@@ -41,7 +43,9 @@ export class TeamMaydays {
   /** @param {Maydays | undefined} last */
   async #read(last) {
     const list = await readMaydays(last);
-    this.#alarm.check(list.maydays.filter((call) => !this.#isOwn(call)).map(({ id }) => id));
+    const others = list.maydays.filter((call) => !this.#isOwn(call));
+    this.#alarm.check(others.map(({ id }) => id));
+    this.#ended.note(others);
     return list;
   }
 
@@ -73,6 +77,19 @@ export class TeamMaydays {
           ". If you still need help, send a new one.",
         ),
     ];
+  }
+
+  /**
+   * What became of team-mates' maydays. Each is shown until it is read, and for an hour at least.
+   * @param {import("../news.js").News} news
+   */
+  endings(news) {
+    return this.#ended.all.map((ending) => {
+      const story = storyOfEnding(ending);
+      if (ending.at.elapsed > HOUR_MS && !news.isUnread(story)) return null;
+      const title = h("h2", headline(story), quoted(story.title));
+      return h("article.card.message", { key: story.key }, title, endingLines(ending));
+    });
   }
 
   /** @param {Mayday[]} open */

@@ -1,7 +1,7 @@
 // The orders in a device's inbox, and the person's answers.
 
 import { Alarm } from "../alarm.js";
-import { get } from "../api.js";
+import { commandPath, get } from "../api.js";
 import { formerUnit } from "../chain.js";
 import { h } from "../dom.js";
 import { doubtsOf, isWhole, unlistedNote } from "../doubt.js";
@@ -13,7 +13,7 @@ import { Answers } from "./answers.js";
 import { doubtedEvacuationCard, orderCard, version } from "./cards.js";
 
 /** @import { Contact } from "../contact.js" */
-/** @import { Inbox, Status, Tallies, Tally } from "../types.js" */
+/** @import { Feature, Inbox, RollCall, Status, Tallies, Tally } from "../types.js" */
 /** @import { Order } from "./cards.js" */
 
 const NEWS = 3;
@@ -28,6 +28,9 @@ function rank({ kind, state, clears, age_ms, unmoved, former }) {
   return { evacuate: former ? 1 : 0, reassign: 2, notice: clears && (age_ms ?? 0) < HOUR_MS ? 2 : NEWS }[kind];
 }
 
+/** @param {Tally} order */
+const answerKey = ({ id, answer_version }) => `${id} ${answer_version}`;
+
 export class Orders {
   #alarm = new Alarm();
   #cursor = "";
@@ -39,6 +42,10 @@ export class Orders {
   #reads = 0;
   /** @type {Map<string, number>} By order and state, the read that first had it. */
   #firstRead = new Map();
+  /** @type {Map<string, string | undefined>} By order and version of its answer, the reason that came with that. */
+  #reasons = new Map();
+  /** @type {Feature | undefined} The radio's own, while it has an order to an area. */
+  #fix;
   #answers = new Answers(() => this.#feed.refresh());
   #feed = new Feed(
     () => this.#read(),
@@ -70,19 +77,47 @@ export class Orders {
       (it) => /** @type {Status} */ (it),
       () => undefined,
     );
+    await Promise.all([this.#readReasons(list.tallies), this.#readFix(list.tallies)]);
     this.#list = list;
     const tallies = list.tallies.concat(this.#cancelledUnlisted(list));
     // A clearing outlasts its notice, which would deny it if it were struck out.
     const orders = tallies
       .filter(({ id, spared }) => !spared || this.#entries.has(id))
       .filter(({ clears, state }) => !clears || state === "standing")
-      .map((order) => ({ ...order, former: status && formerUnit(order, status) }));
+      .map((order) => ({
+        ...order,
+        former: status && formerUnit(order, status),
+        why: this.#reasons.get(answerKey(order)),
+      }));
     this.#sort(orders);
     const isNews = this.#alarm.check(orders.filter(({ state }) => state !== "expired").map(version));
     if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
     const isEvacuating = orders.some((order) => rank(order) === 0) || this.contact.doubtedEvacuations.length > 0;
     document.title = `${isEvacuating ? "EVACUATE · " : ""}${this.device} · Echelon`;
     return orders;
+  }
+
+  /**
+   * A failure holds up no order, and the next read tries again.
+   * @param {Tally[]} orders
+   */
+  async #readReasons(orders) {
+    const [known, reasons] = [this.#reasons, new Map()];
+    for (const order of orders.filter(({ state, accepted, unable }) => state === "standing" && accepted + unable > 0)) {
+      const key = answerKey(order);
+      const keep = (/** @type {RollCall} */ call) => reasons.set(key, call.reasons?.[this.device]);
+      if (known.has(key)) reasons.set(key, known.get(key));
+      else await /** @type {Promise<RollCall>} */ (get(commandPath(order.id), { stale: "ok" })).then(keep, () => {});
+    }
+    this.#reasons = reasons;
+  }
+
+  /** @param {Tally[]} orders */
+  async #readFix(orders) {
+    if (!orders.some(({ area, state }) => area && state === "standing")) return;
+    /** @type {{features: Feature[]} | undefined} */
+    const own = await get("/v1/positions", { unit: this.device, stale: "ok" }).catch(() => undefined);
+    this.#fix = own?.features[0];
   }
 
   /**
@@ -123,7 +158,7 @@ export class Orders {
     const words = isUnsure ? "No standing order is known here, but there may be one." : "No standing orders";
     const isNone = doubted.length === 0 && !list.standing && !orders.some(({ state }) => state === "standing");
     const none = isNone && h("p.empty", { key: "none" }, words);
-    const setting = { status: this.contact.status, at: this.#feed.at, answers: this.#answers };
+    const setting = { status: this.contact.status, at: this.#feed.at, answers: this.#answers, fix: this.#fix };
     const cards = orders.map((order) => orderCard(order, this.#entries.get(order.id)?.reason, setting));
     // An evacuation that is sure comes before one that is in doubt.
     const sure = orders.filter((order) => rank(order) === 0).length;

@@ -2,7 +2,7 @@
 
 import { put } from "../api.js";
 import { banner } from "../contact.js";
-import { ask, dialog, heading } from "../dialog.js";
+import { ask, dialogs, heading, mayInterrupt } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { News } from "../news.js";
 import { askToSignOut } from "../sign-in.js";
@@ -45,6 +45,7 @@ export function devicePage(contact) {
       "main",
       {},
       orders.view(),
+      maydays.endings(news),
       latest,
       mates.view(),
       !revoked &&
@@ -63,14 +64,16 @@ export function devicePage(contact) {
     const call = revoked
       ? h("p.problem", {}, "This radio can't send a mayday. Call it in by voice.")
       : button("danger mayday-button", "▲ MAYDAY", sendMayday);
+    // All that is outside a question is dead while it is open, so the button moves into it, and keeps its place on the screen.
+    const isLent = !revoked && mayInterrupt();
     return [
       h(
         "div.device",
         { class: contact.isLost && "lost" },
         h("div.reading", {}, bar, warnings, main, news.view()),
-        h("div.calling", {}, h("div.callers", {}, calls), h("footer", {}, call)),
+        h("div.calling", {}, h("div.callers", {}, calls), h("footer", {}, isLent ? h("div.mayday-room") : call)),
       ),
-      dialog(),
+      ...dialogs(isLent && call),
     ];
   };
 }

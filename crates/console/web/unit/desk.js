@@ -4,16 +4,19 @@ import { Alarm } from "../alarm.js";
 import { commandPath, get, isNotFound, Refusal } from "../api.js";
 import { superiors } from "../chain.js";
 import { quoted, redraw } from "../dom.js";
+import { EndedMaydays, storyOfEnding } from "../ended-maydays.js";
 import { Feed, Moment } from "../feed.js";
 import { Lapsed } from "../lapsed.js";
 import { byCaller, callerPosition, MAYDAYS_AT_ONCE, readMaydays } from "../maydays.js";
 import { News } from "../news.js";
 import { inTab } from "../storage.js";
 import { BANNERS_MAX, FormerEvacuations, storyOf } from "./above.js";
+import { tellOfUnlisted } from "./maydays.js";
 import { endedBadly } from "./orders.js";
 import { Picture } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { Reports } from "./reports.js";
+import { offRoster } from "./retired.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Story } from "../news.js" */
@@ -56,6 +59,7 @@ export class Desk {
   found = new Set();
 
   #alarms = { maydays: new Alarm(), orders: new Alarm() };
+  #endedMaydays = new EndedMaydays();
   #maydaysWanted = MAYDAYS_AT_ONCE;
   /** @type {(Story & {id: string})[]} What this unit must be told of orders. */
   #stories = [];
@@ -80,6 +84,8 @@ export class Desk {
   );
   /** This changes at every read, so it is kept apart from the roll call. */
   #targetsAge = { ms: /** @type {number | null} */ (null), at: new Moment() };
+  /** Likewise, where those of its pending were whom the picture lacks. */
+  offRoster = { all: /** @type {ReturnType<typeof offRoster>} */ (new Map()), at: new Moment() };
   /** @type {Feed<RollCall>} */
   #rollCall = new Feed(
     () => this.#readRollCall(),
@@ -117,7 +123,9 @@ export class Desk {
   get unheaded() {
     const banners = new Set(this.fromAbove.slice(0, BANNERS_MAX).map(({ id }) => id));
     const orders = this.#stories.filter(({ id }) => !banners.has(id));
+    const unlisted = this.#endedMaydays.all.filter(({ isCleared }) => !isCleared);
     return [
+      ...unlisted.map((ending) => ({ ...storyOfEnding(ending), open: () => tellOfUnlisted(ending) })),
       ...orders.map(({ id, ...story }) => ({ ...story, open: () => this.showOrder(id) })),
       ...this.reports.unread,
     ];
@@ -303,14 +311,16 @@ export class Desk {
     const { order, part, tab } = this;
     if (!order || tab !== "orders" || document.hidden) return this.#rollCall.value;
     try {
+      const last = this.#rollCall.value;
+      const last_seen = String(last?.pending.some((name) => !this.picture.value?.devicePlaces.has(name)) === true);
       const read = (/** @type {boolean} */ names) =>
-        get(commandPath(order), { names: String(names), ...EVEN_IF_STALE });
+        get(commandPath(order), { names: String(names), last_seen, ...EVEN_IF_STALE });
       /** @type {RollCall} */
       let call = await read(["silent", "accepted", "outside"].includes(part));
       // One who has not moved may have answered, so only the names give the count of those who have not.
       if (call.kind === "reassign" && !call.applied_names) call = await read(true);
       this.#targetsAge = { ms: call.targets_age_ms, at: new Moment() };
-      const last = this.#rollCall.value;
+      this.offRoster = { all: offRoster(call, this.picture.value), at: new Moment() };
       // Keeping the last one spares all that was worked out from it.
       const mark = (/** @type {RollCall} */ it) =>
         JSON.stringify([it.id, it.next, !it.applied_names, it.stale, it.unheard, it.partial, it.doubts]);
@@ -326,6 +336,7 @@ export class Desk {
   /** @param {Maydays | undefined} last */
   async #readMaydays(last) {
     const list = await readMaydays(last, this.#maydaysWanted);
+    this.#endedMaydays.note(list.maydays);
     this.#alarms.maydays.check(list.maydays.map(({ id }) => id));
     document.title = `${list.total > 0 ? `MAYDAY (${list.total}) · ` : ""}${this.contact.status.node} · Echelon`;
     return list;

@@ -8,10 +8,21 @@ import { Moment } from "../feed.js";
 import { nearbyRow } from "../nearest.js";
 import { count, label, lastSeen } from "../words.js";
 
-/** @import { Nearest } from "../nearest.js" */
+/** @import { Nearby, Nearest } from "../nearest.js" */
 
 const LISTED = 6;
+const ASKED_MAX = 1000;
 const KEPT_MS = 2000;
+
+/**
+ * One who is calling for help may not be able to give it, and so takes no one's place.
+ * @param {Nearby[]} nearest
+ * @param {Set<string>} calling
+ */
+const ableFirst = (nearest, calling) => [
+  ...nearest.filter(({ device }) => !calling.has(device)).slice(0, LISTED),
+  ...nearest.slice(0, LISTED).filter(({ device }) => calling.has(device)),
+];
 
 /**
  * @param {import("./desk.js").Desk} desk
@@ -31,7 +42,7 @@ export function showNearestHelp(desk, first) {
         capability,
         lat: `${lat}`,
         lon: `${lon}`,
-        limit: `${LISTED + 1}`,
+        limit: `${Math.min(LISTED + 1 + desk.callers.length, ASKED_MAX)}`,
         stale: "ok",
       });
       [asked.at, asked.problem] = [new Moment(), undefined];
@@ -52,7 +63,13 @@ export function showNearestHelp(desk, first) {
   const body = () => {
     if (!last.isAsking && (last.at?.elapsed ?? Infinity) > KEPT_MS) read();
     const { found, at = new Moment(), problem } = last;
-    const others = found?.devices.filter(({ device }) => device !== first.device).slice(0, LISTED);
+    const calling = new Set(desk.callers.map(([{ device }]) => device));
+    const others =
+      found &&
+      ableFirst(
+        found.devices.filter(({ device }) => device !== first.device),
+        calling,
+      );
     return [
       heading("Nearest to ", quoted(first.device)),
       h("p.note", {}, "From ", lastSeen(caller()), ", in a straight line."),
@@ -61,7 +78,7 @@ export function showNearestHelp(desk, first) {
         ? h(
             "ol.nearby",
             {},
-            others.map((it) => nearbyRow(it, at)),
+            others.map((it) => nearbyRow(it, at, calling.has(it.device))),
           )
         : h("p", {}, "Looking…"),
       others?.length === 0 && h("p", {}, "This node knows the position of no one who has that."),

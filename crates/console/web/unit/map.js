@@ -276,7 +276,7 @@ export class MapView {
       "=": (camera) => camera.zoom(1.5),
       "-": (camera) => camera.zoom(1 / 1.5),
     };
-    if (this.#sketch.corners) moves.Enter = (camera) => this.#sketch.add(camera);
+    if (this.#sketch.corners) moves.Enter = (camera) => this.#sketch.add(camera, camera);
     const move = moves[event.key];
     if (!move || event.ctrlKey || event.metaKey || event.altKey) return;
     event.preventDefault();
@@ -296,7 +296,8 @@ export class MapView {
     canvas.onlostpointercapture = () => {
       canvas.onpointermove = null;
       if (last !== down) return;
-      if (this.#sketch.corners) this.#steer((camera) => this.#sketch.add(camera.toEarth(down.offsetX, down.offsetY)));
+      if (this.#sketch.corners)
+        this.#steer((camera) => this.#sketch.add(camera.toEarth(down.offsetX, down.offsetY), camera));
       else this.#pick(down.offsetX, down.offsetY);
     };
   }

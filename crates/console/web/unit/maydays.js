@@ -3,6 +3,7 @@
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote, doubtsOf, isWhole } from "../doubt.js";
+import { endingLines, storyOfEnding } from "../ended-maydays.js";
 import { callerHeadline, clear, countPlaces, countRadios, said, wordsOf } from "../maydays.js";
 import { count, lastSeen, number } from "../words.js";
 import { compose } from "./compose.js";
@@ -111,6 +112,12 @@ function card(desk, calls) {
       button("small", "Clear…", () => askToClear(name, calls)),
     ),
   );
+}
+
+/** @param {import("../ended-maydays.js").Ending} ending */
+export function tellOfUnlisted(ending) {
+  const body = () => [heading(quoted(storyOfEnding(ending).title)), ...endingLines(ending)];
+  ask({ body, yes: () => "Done", act: async () => {} });
 }
 
 /**

@@ -1,7 +1,7 @@
 // A unit's page: its tree, its map, and its orders.
 
 import { get, onlyReads } from "../api.js";
-import { dialog } from "../dialog.js";
+import { dialogs } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtsOf } from "../doubt.js";
 import { Feed } from "../feed.js";
@@ -67,7 +67,7 @@ export function unitPage(contact) {
           ),
         ),
       ),
-      dialog(),
+      ...dialogs(),
       recordDialog(),
     ];
   };

@@ -4,9 +4,10 @@ import { h, quoted } from "../dom.js";
 import { ago, count, heard, place } from "../words.js";
 import { LongList } from "./long-list.js";
 import { remembered } from "./remembered.js";
+import { leaving } from "./retired.js";
 
 /** @import { Desk } from "./desk.js" */
-/** @import { Device, Picture } from "./picture.js" */
+/** @import { Picture } from "./picture.js" */
 
 /** These stand for headings. No unit or device can have such a name. */
 const [OFF_SHIFT, ELSEWHERE] = ["\nOff shift", "\nNot on this unit's roster"];
@@ -47,7 +48,7 @@ function byTeam(picture, devices) {
 
 /**
  * The age is the first sign that a team has gone quiet, so it is the last thing to give way in a narrow row.
- * @param {Device} device
+ * @param {import("./retired.js").Sighting} device
  */
 function whereabouts({ position, age, crew }) {
   const where = position
@@ -75,6 +76,7 @@ export class People {
    */
   view(desk, picture, label, devices, remarks) {
     const { names, teams } = this.#arrange(picture, devices);
+    const retired = leaving(desk.contact.status);
     const row = (/** @type {string} */ name) => {
       const size = teams.get(name);
       const title = quoted(name.trimStart());
@@ -84,7 +86,10 @@ export class People {
       const shift = device?.isOffShift && "off shift · ";
       let state = h("span.faint", {}, shift, device ? heard(picture.at) : "not in this unit");
       if (device && (remark || !device.present)) state = h("b.bad", { title: remark }, shift, remark ?? "✕ no contact");
-      const below = device ? whereabouts(device) : [remark && h("b.bad", {}, remark)];
+      if (!device && retired.has(name)) state = h("b.bad", {}, "retired, and may not know");
+      const last = desk.offRoster.all.get(name);
+      const sighting = device ?? (last && { ...last, age: desk.offRoster.at.aged(last.age) });
+      const below = sighting ? whereabouts(sighting) : [remark && h("b.bad", {}, remark)];
       const cells = [h("span", {}, h("b", { title: name }, quoted(name)), state), h("small", {}, below)];
       return { props: { class: "person" }, cells };
     };

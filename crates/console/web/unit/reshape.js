@@ -3,6 +3,7 @@
 import { put, remove } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
+import { names } from "../doubt.js";
 import { count, tier } from "../words.js";
 
 /** @import { Desk } from "./desk.js" */
@@ -109,6 +110,23 @@ function askToRetire(desk, unit) {
     yes: () => `Retire the unit and ${devices()}`,
     isGrave: true,
     act: (_, field) => remove(unitPath(unit), { gone: String(field("radios") === OFF) }),
+  });
+}
+
+/**
+ * @param {string} unit It is retired already.
+ * @param {string[]} radios
+ */
+export function askToStopWaiting(unit, radios) {
+  ask({
+    body: () => [
+      heading("Stop waiting for ", quoted(unit), "?"),
+      h("p", {}, "This order is still waiting for ", names(radios, Infinity), "."),
+      h("p.bad", {}, h("b", {}, "No evacuation will wait for any radio of this unit again."), " This can't be undone."),
+    ],
+    yes: () => "Its radios are all off",
+    isGrave: true,
+    act: () => remove(unitPath(unit), { gone: "true" }),
   });
 }
 

@@ -10,6 +10,7 @@ import { MOVES_NO_ONE_BACK } from "./compose.js";
 import { People } from "./people.js";
 import { meter, title } from "./progress.js";
 import { remembered } from "./remembered.js";
+import { retiredCrews } from "./retired.js";
 
 /** @import { Command, Released, RollCall } from "../types.js" */
 /** @import { Desk } from "./desk.js" */
@@ -104,8 +105,8 @@ const sorted = remembered((/** @type {RollCall} */ call) => {
 export function rollCall(desk, picture) {
   const call = desk.rollCall;
   const back = button("small", "← All orders", () => desk.showOrder(undefined));
-  if (!call) return [h("div.roll-call", { key: "call" }, h("nav", {}, back))];
-  const tally = desk.orders.value?.tallies.find(({ id }) => id === call.id);
+  const tally = desk.orders.value?.tallies.find(({ id }) => id === desk.order);
+  if (!call) return [h("div.roll-call", { key: "call" }, h("nav", {}, back), desk.isRollCallOld && unread(tally))];
   const text = tally?.clears ? `Mayday cleared. ${reasonForClearing(call.text)}` : call.text;
   const { lists, remarks, untold } = sorted(call);
   const isSure = isWhole(call) && !call.maybe_left && !call.maybe_targets && !desk.isRollCallOld;
@@ -141,12 +142,26 @@ export function rollCall(desk, picture) {
       desk.isRollCallOld && h("p.doubt", { key: "old" }, "⚠ ", h("b", {}, "This roll call is not updating.")),
       doubtNote({ ...call, partial: isBlind ? sight : undefined }, "It may be for others too."),
       h("div.parts", { role: "group", "aria-label": "Whom to list" }, partButtons(desk, call)),
+      desk.part === "pending" && retiredCrews(desk),
     ),
     reasons(call, names),
     names?.length === 0 && h("p.empty", { key: "none" }, whyEmpty(call, desk.part, isSure)),
     names && names.length > 0 && people.view(desk, picture, wordsFor(call, desk.part).title, names, remarks),
   ];
 }
+
+/** @param {import("../types.js").Tally | undefined} order As it was last listed. */
+const unread = (order) => [
+  order && h("h2", {}, title(order)),
+  order?.text && h("p.words", { key: "words", tabindex: 0 }, quoted(order.text)),
+  h(
+    "p.doubt",
+    {},
+    "⚠ ",
+    h("b", {}, "The roll call can't be read."),
+    " Anyone may be missing this order. Still trying.",
+  ),
+];
 
 /**
  * In full, as a row of the list has no room for them.

@@ -12,6 +12,7 @@ import { remembered } from "./remembered.js";
 /** @import { Desk } from "./desk.js" */
 
 const CORNERS_MAX = 64;
+const SAME_CORNER_PX = 12;
 
 const namesIn = remembered((/** @type {Preview | undefined} */ it) => it?.inside.concat(it.maybe_inside));
 
@@ -24,9 +25,18 @@ export class Sketch {
     this.desk = desk;
   }
 
-  /** @param {Position} position */
-  add({ lat, lon }) {
-    if (this.corners && this.corners.length < CORNERS_MAX) this.corners = [...this.corners, [wrapped(lon), lat]];
+  /**
+   * The outline is always closed, so a press on its first corner adds nothing. Nor does a second press on its last.
+   * @param {Position} position
+   * @param {import("./camera.js").Camera} camera
+   */
+  add(position, camera) {
+    const { corners } = this;
+    if (!corners || corners.length >= CORNERS_MAX) return;
+    const pressed = camera.toScreen(position);
+    const ends = [...corners.slice(0, 1), ...corners.slice(-1)].map(([lon, lat]) => camera.toScreen({ lat, lon }));
+    if (ends.some(({ x, y }) => Math.hypot(x - pressed.x, y - pressed.y) < SAME_CORNER_PX)) return;
+    this.corners = [...corners, [wrapped(position.lon), position.lat]];
   }
 
   /** It is for all of this node's devices, whichever unit is chosen, as a fire takes no account of that. */
