@@ -17,10 +17,17 @@ Bravo,Mesa,Swampers,Gray
   true,
 );
 
-/** @type {(unit: string, parent: string) => Promise<void>} */
+/**
+ * Returns once no one who gives orders here counts the unit under its old parent.
+ * @type {(unit: string, parent: string) => Promise<void>}
+ */
 async function move(unit, parent) {
   rig.run("unit", "move", unit, "--under", parent);
   await until(() => json("status", unit).parent === parent);
+  const isSettled = (/** @type {{name: string, parent: string, also_under?: string[]}} */ it) =>
+    !it.also_under?.length && (it.name !== unit || it.parent === parent);
+  for (const node of ["ic", "ic2", "Alpha", "Bravo"])
+    await until(() => json("units", "--node", node).units.every(isSettled));
 }
 
 test("a division's counts go on when a team that is on show is moved away", async (t) => {
