@@ -15,6 +15,7 @@ The radio has neither that crew's key nor its address, and devices are never dia
 | --- | --- | --- |
 | on a net, or the crew has an address that the folder lists for another | the radio, which lacks only the key | it asks for the key, and the crew answers with its signed addition |
 | on links, and the crew heard it before a restart | the crew did, and forgot | the crew saves each radio's address, and sends its addition there |
+| on links, and another crew served it since its move | that crew | it sends the address through the tree to the radio's own crew, which saves it |
 | on links, and no disk that is left has the other's present address | no one | a limit |
 
 ## The proof of the limit
@@ -30,8 +31,9 @@ A head that announces its key unasked would spend a shared channel's air for goo
 A request for a key is padded to 208 B, so that on IP the answer is no longer than it. After a start, an added or re-addressed crew sends its changes every 5 s to each member that it once heard and has yet to hear again.
 
 ## Test
-The three of `units::lost_radios`. The first two failed before the fix, and the third pins the limit.
+The four of `units::lost_radios`. The first three failed before their fixes, and the last pins the limit.
 
 ## A second reading
-A second reader, a model, accepted the proof only for a radio whose address no node knows. In the pinned test its old crew does, and could pass that on. That is not built.
+A second reader, a model, accepted the proof only for a radio whose address no node knows. A crew that serves it after its move does, and now passes that on: at once, and every two minutes while it hears the radio. The outside case `rests/emptied_radio_loses_added_crew` showed the gap.
+In the pinned test the radio walks off and tells no one, so no node knows which crew would need its address.
 It also found the bench too lenient. A holder whose radio refuses an added crew for 30 s walks to a founding one, even if the added crew had heard that radio. So the swarm would miss a relapse of the case that is fixed. The directed tests would not.

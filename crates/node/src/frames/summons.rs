@@ -1,6 +1,7 @@
 //! The lower end opens a link, so it must know whom to dial, where, and under which key. One that was out of reach during a
 //! change, or has lost its disk since, may not. So a unit sends the signed changes that say so to a child that it does not hear.
 //! No one knows where to dial a device, so a crew saves where it last heard each one that may need this.
+//! A crew that serves another's radio passes that on.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +11,12 @@ use echelon_link::{Address, RadioId};
 
 use super::Framing;
 use crate::disk::Row;
-use crate::peer::Net;
+use crate::peer::{Class, Net};
 use crate::period::{Period, Timer};
+use crate::wire::Message;
 
 const SUMMONS_PERIOD: Timer = Timer::new(5 * SECOND, 20);
+const TOLD_AGAIN_EVERY_S: Time = 120;
 
 impl Framing<'_> {
     /// At every tick. Each child has its own second.
@@ -29,6 +32,7 @@ impl Framing<'_> {
             self.summon(unit, [].into_iter());
         }
         if tree.is_crew(me) {
+            self.tell_crews_of_guests();
             let members = self.own_particulars().next().map(|_| self.replica.members(me)).unwrap_or_default();
             return members.iter().filter(has_turn).for_each(|device| _ = self.summon_from_disk(NodeId(device)));
         }
@@ -43,6 +47,37 @@ impl Framing<'_> {
             let may_hear = !self.is_on_net(child) || is_heard();
             if may_be_on && may_be_lost && may_hear && !self.peers.get(&child).is_some_and(|peer| peer.is_alive) {
                 self.summon(child, moves.map(|change| &**change));
+            }
+        }
+    }
+
+    /// Where a radio was last heard, if it could not dial that crew from its folder alone.
+    pub(crate) fn address_for(&self, crew: NodeId, radio: NodeId) -> Option<String> {
+        let tree = &self.incident.tree;
+        let mut changes = tree.up_to_host(crew).flat_map(|unit| tree.changes_of(unit));
+        let may_be_lost = tree.is_device(radio) && changes.any(|change| !change.is_move());
+        Some(self.endpoint.address_of(radio).filter(|address| may_be_lost && address.station().is_none())?.to_string())
+    }
+
+    /// A radio that sends up through this crew may never have been heard by its own.
+    fn tell_crews_of_guests(&mut self) {
+        let attached = self.peers.iter().filter(|&(&id, peer)| peer.is_attached() && self.incident.tree.is_device(id));
+        let guests = attached.map(|(&id, peer)| (id, self.replica.crew_of(id), peer.is_alive));
+        for (radio, crew, is_alive) in Vec::from_iter(guests.filter(|&(_, crew, _)| crew != self.me)) {
+            let Some((address, with)) = self.address_for(crew, radio).zip(self.peers.exchange_mut(radio)) else {
+                continue;
+            };
+            let has_turn = is_alive && (self.now / SECOND + Time::from(radio.0)) % TOLD_AGAIN_EVERY_S == 0;
+            if with.address_told_to.replace(crew) != Some(crew) || has_turn {
+                for upstream in Vec::from_iter(self.peers.live_upstreams().map(|(id, _)| id)) {
+                    self.peers.post(
+                        self.now,
+                        upstream,
+                        Class::Repair,
+                        Message::HeardAt(radio, address.clone()),
+                        |to| to.count_messages(|it| matches!(it, Message::HeardAt(other, _) if *other == radio)) == 0,
+                    );
+                }
             }
         }
     }

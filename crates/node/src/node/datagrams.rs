@@ -6,7 +6,6 @@ use echelon_link::{Address, Incoming, Mismatch, RadioId, Refusal};
 use super::Node;
 use crate::change::Change;
 use crate::coding::Malformed;
-use crate::disk::Row;
 use crate::frames::Items;
 use crate::sync::Origin;
 use crate::wire::{Item, Message};
@@ -72,7 +71,8 @@ impl Node {
             }
             Incoming::Invited(crew) => self.router().follow_invitation(crew),
             Incoming::Tipped(tip) => self.router().follow_tip(tip),
-            Incoming::Hailed(..) | Incoming::Ignored => {}
+            Incoming::Hailed(reach, _) => self.writer().note_hail(reach.root),
+            Incoming::Ignored => {}
             Incoming::Refused(refusal, hint) => {
                 *match refusal {
                     Refusal::Malformed => &mut self.counters.packets_malformed,
@@ -93,16 +93,10 @@ impl Node {
         }
     }
 
-    /// On a crew that a device could not dial from its folder alone.
     fn note_address(&mut self, id: NodeId) {
-        let tree = &self.incident.tree;
-        let mut changes = tree.up_to_host(self.me).flat_map(|unit| tree.changes_of(unit));
-        let may_be_lost = tree.is_device(id) && changes.any(|change| !change.is_move());
-        let address = self.endpoint.address_of(id).filter(|address| may_be_lost && address.station().is_none());
-        if let Some(address) = address.map(|address| address.to_string())
-            && self.replica.notes.heard_at.insert(id, address.clone()) != Some(address)
-        {
-            self.saver.mark(self.now, Row::HeardAt(id));
+        let me = self.me;
+        if let Some(address) = self.framer().address_for(me, id) {
+            self.replicator().save_heard_at(id, address);
         }
     }
 

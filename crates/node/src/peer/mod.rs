@@ -104,6 +104,8 @@ pub struct Exchange {
     pub standby_copies: VecDeque<(Time, CommandId, Part)>,
     /// When each unit's summary was last queued, and a hash of its totals then.
     pub summaries_sent: BTreeMap<NodeId, (Time, u64)>,
+    /// For a radio of another crew: the crew that has been told its address.
+    pub address_told_to: Option<NodeId>,
     pub scheduler: Scheduler,
     pub on_net: Option<Box<nets::OnNet>>,
 }

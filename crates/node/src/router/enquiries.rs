@@ -14,6 +14,9 @@ use crate::peer::share_net;
 use crate::period::Timer;
 
 const TIP_FOLLOWED_FOR: Timer = Timer::new(10 * SECOND, 6);
+/// A new way can take several changes, and each takes a question and an answer that may both be lost.
+const TIP_COPIES_MAX: u16 = 3;
+const TIP_BYTES_IN_A_TICK: u16 = 600;
 /// A round of the far units is spread over at least so many ticks, if there are as many.
 const TICKS_IN_A_ROUND: usize = 10;
 
@@ -47,7 +50,8 @@ impl Routing<'_> {
         if let Some((tip, _)) =
             self.route.hosts.enquiries.tip.filter(|&(_, until)| now < until && now / SECOND % 2 == 0)
         {
-            return self.endpoint.enquire(now, &[tip.from], unit, tip.bytes);
+            let copies = (TIP_BYTES_IN_A_TICK / tip.bytes.max(1)).clamp(1, TIP_COPIES_MAX);
+            return self.endpoint.enquire(now, &vec![tip.from; copies.into()], unit, tip.bytes);
         }
         // A neighbour gives the news in its session, and so does a crew that a search finds.
         let is_searching = self.is_searching();

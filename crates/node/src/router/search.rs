@@ -131,6 +131,9 @@ impl Routing<'_> {
         }
         let mut crews = take_turn(&near, next_near, count - (count / 4).min(far.len() as usize));
         crews.extend(take_turn(&far, next_far, count - crews.len()));
+        // A single resource may have no crew near. If `ic` hosts none yet, this makes it add one.
+        let has_berth = || tree.hosted_by(tree.top()).into_iter().any(|unit| tree.is_crew(unit));
+        crews.extend(Some(tree.top()).filter(|_| root == self.me && tree.is_hosted(own) && !has_berth()));
         crews
     }
 

@@ -16,6 +16,7 @@ mod early_cards;
 mod floods;
 mod gaps;
 mod handover;
+mod heard_at;
 mod hearsay;
 mod later_tries;
 mod leavers;

@@ -85,6 +85,21 @@ impl Replicating<'_> {
         }
         if !self.is_device {
             self.offer_stray_receipts(id);
+            self.offer_stray_memos(id);
+        }
+    }
+
+    /// And for their messages, and their receipts of others'.
+    fn offer_stray_memos(&mut self, upstream: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(upstream) else { return };
+        let (replica, interest) = (&self.replica, &self.route.interest);
+        for memo in replica.memos.open.values().map(|filed| &filed.memo) {
+            if !interest.wants_memo(replica, memo) {
+                exchange.outbox.mark(Class::Repair, Key::Memo(memo.id));
+            }
+            if interest.share_of_memo(replica, memo, &memo.received) != memo.received {
+                exchange.outbox.mark(Class::Roster, Key::MemoReceipts(memo.id));
+            }
         }
     }
 

@@ -240,6 +240,8 @@ pub enum Message {
     Forgery(Box<super::Forgery>),
     /// Asks for the body of a cancelled command.
     AskWords(CommandId),
+    /// For a radio's crew: the IP address and port at which another crew has heard it.
+    HeardAt(NodeId, String),
 }
 
 /// Who says that a command stands.

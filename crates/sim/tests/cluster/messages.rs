@@ -234,3 +234,20 @@ fn a_sender_in_another_division_gives_no_false_receipt() {
     let Message { pending, stale, .. } = read(&mut cluster, DEVICE, &id);
     assert_eq!((pending, stale), (Some(Vec::new()), true), "it goes by a roster that it does not follow");
 }
+
+/// Bug 2244. No comparison covers it once its sender has left that side.
+#[test]
+fn a_dead_guests_last_message_is_handed_up() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    cluster.sever(|lower, _| lower == DEVICE);
+    cluster.partition([&["d1-s2", "d1-s2-c1"], &["d1", STRIKE]]);
+    say(&mut cluster, DEVICE, "ic", "last words");
+    cluster.run_for(20 * SECOND);
+    cluster.bring_in_range(DEVICE, "d1-s2-c1");
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    cluster.run_for(MINUTE);
+    ["d1-s2", "d1-s2-c1"].into_iter().for_each(|relay| cluster.restart(relay, StartDisk::Kept));
+    cluster.heal();
+    cluster.expect("ic has it", |cluster| texts(cluster, "ic") == ["last words"]);
+}

@@ -106,3 +106,20 @@ fn single_resources_that_two_posts_enrol_while_apart_see_each_others_maydays() {
     let mayday = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
     expect_open(&mut cluster, &["d1", MATE], &[&mayday]);
 }
+
+/// Bug 2033.
+#[test]
+fn a_dozer_whose_relay_has_died_is_served_by_ic_if_it_reaches_no_crew() {
+    let mut cluster = with_a_dozer("2x1x1x2", "d1");
+    cluster.bring_in_range(DEVICE, "ic");
+    cluster.kill("d1");
+    let mayday = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
+    let order = cluster.at("ic").evacuate("d1");
+    cluster.expect("ic has the mayday", |cluster| cluster.at("ic").has_critical(&mayday));
+    cluster.expect_delivery(DEVICE, &order);
+    cluster.start("d1", StartDisk::Kept);
+    cluster.expect("the roll call is whole", |cluster| {
+        let roll = cluster.at("ic").roll_call(&order);
+        roll.pending.is_empty() && roll.partial.is_none() && !roll.stale
+    });
+}

@@ -26,6 +26,16 @@ fn a_crew_that_heard_it_before_its_own_restart_summons_it() {
 }
 
 #[test]
+fn a_crew_that_has_never_heard_it_gets_its_address_from_the_crew_that_it_left() {
+    let mut cluster = with_added_crew();
+    cluster.at(FAR).call(place(ADDED)).unwrap();
+    cluster.expect("ic has the move", |cluster| cluster.at("ic").roster(ADDED).members.len() == 2);
+    cluster.walk(FAR, ADDED);
+    cluster.restart(FAR, StartDisk::Empty);
+    cluster.expect_service(FAR);
+}
+
+#[test]
 fn on_a_net_it_asks_the_head_that_it_hears_for_its_key() {
     let text = "shape = '1x1x1x2'\nduration_s = 150\nload = { moves_per_h = 0 }\nnet = { tiers = ['crew'] }\nstep = [
         { at_s = 1, do = 'add_unit', nodes = 'd1', shape = '1x1' },
