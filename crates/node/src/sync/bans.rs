@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use echelon_incident::{Amendment, Ban};
+use echelon_incident::{Amendment, AmendmentId, Ban, NodeId};
 
 use super::Replicating;
 use crate::disk::Row;
@@ -30,6 +30,19 @@ impl Replicating<'_> {
         }
         dropped.into_iter().chain([id]).for_each(|id| self.saver.mark(self.now, Row::Amendment(id)));
         self.saver.save_soon(self.now);
+        self.spread_ban(id, ban, source);
+    }
+
+    /// For a new radio, which may have compared with this node before this node knew whose place it takes.
+    pub(super) fn bequeath_bans(&mut self, heir: NodeId) {
+        let amendments = &self.replica.amendments;
+        let bans = amendments.with_predecessors(heir).flat_map(|radio| amendments.bans_by(radio));
+        for (id, ban) in Vec::from_iter(bans.map(|(id, ban)| (id, ban.clone()))) {
+            self.spread_ban(id, &ban, None);
+        }
+    }
+
+    fn spread_ban(&mut self, id: AmendmentId, ban: &Ban, source: Source) {
         self.spread(
             source,
             |replica, side| side.wants_ban(replica, ban),

@@ -61,7 +61,12 @@ impl Replicating<'_> {
         if mates.asked_at.is_none() {
             return;
         }
-        mates.fixes.splice(..0, told.take(MATES_MAX));
+        let told = Vec::from_iter(told.take(MATES_MAX));
+        // A crew that hears a mate has its last fix, even if that has no date.
+        let is_outdated =
+            |mate, held: Fix| told.iter().any(|&(it, fix)| it == mate && fix.at.is_none() && fix.point != held.point);
+        mates.fixes.retain(|&(mate, held)| !(self.replica.is_present(mate) && is_outdated(mate, held)));
+        mates.fixes.splice(..0, told);
         mates.fixes.retain(|&(mate, _)| mate != self.me && crew.contains(mate.0));
         mates.fixes.sort_by_key(|&(mate, fix)| (mate, std::cmp::Reverse(fix.at)));
         mates.fixes.dedup_by_key(|&mut (mate, _)| mate);

@@ -89,3 +89,20 @@ fn a_captured_relay_bans_for_no_other_node_and_fills_no_memory() {
     cluster.restart(STRIKE, StartDisk::Kept);
     assert_eq!([STRIKE, "ic"].map(|unit| cluster.at(unit).counter("held_amendments")), [256, 256]);
 }
+
+/// Bug 2222.
+#[test]
+fn a_new_radio_that_brings_its_crew_the_news_has_the_old_ones_bans_once_it_has_no_doubt() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.call(DEVICE, ban(LOST)).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.cut("d1");
+        let key = key_from(&mut cluster, "ic", enrolment(replacement(DEVICE)));
+        cluster.start_new(DEVICE, &key);
+        cluster.run_for(4 * SECOND);
+        cluster.heal();
+        cluster.expect("its doubt ends", |cluster| bans(cluster, DEVICE).doubts.is_empty());
+        assert_eq!(bans(&mut cluster, DEVICE).certificates, [LOST], "seed {seed}");
+    }
+}

@@ -82,3 +82,14 @@ fn watching_nine_mates_all_the_time_takes_under_a_seventh_of_a_devices_air() {
     println!("{alone} B/s, and {watched} while it is watched");
     assert!((alone + 1..alone + 400 / 7).contains(&watched));
 }
+
+/// Bug 2226.
+#[test]
+fn a_crew_mate_whose_fixes_have_no_age_still_moves() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    for (latitude, uptime_ms) in [(40.5, None), (40.6, Some(0))] {
+        cluster.run_for(MINUTE);
+        cluster.at(MATE).emit(echelon_api::NewEvent { uptime_ms, ..fix(latitude) });
+        cluster.expect("it is shown there", |cluster| cluster.at(DEVICE).latitude(MATE) == Some(latitude));
+    }
+}
