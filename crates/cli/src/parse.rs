@@ -59,12 +59,15 @@ pub fn marking_texts(cli: fn() -> clap::Command, arguments: Vec<OsString>) -> Ve
     marked
 }
 
-/// `--wait` takes a value only after `=`, or it would take the id or the text that follows it. This lets its one value follow a space.
+/// `--wait` takes a value only after `=`, or it would take the id or the text that follows it. This lets its values follow a space.
 pub fn joining_wait(mut arguments: Vec<OsString>) -> Vec<OsString> {
     let mut pairs = arguments.windows(2).take_while(|pair| pair[0] != "--");
     let is_for_order = arguments.get(1).is_some_and(|verb| verb == "order" || verb == "orders");
-    if let Some(at) = pairs.position(|pair| pair == ["--wait", "accepted"]).filter(|_| is_for_order) {
-        arguments.splice(at..at + 2, ["--wait=accepted".into()]);
+    if let Some(at) =
+        pairs.position(|pair| pair == ["--wait", "accepted"] || pair == ["--wait", "applied"]).filter(|_| is_for_order)
+    {
+        let value = arguments.remove(at + 1);
+        arguments[at].extend(["=".into(), value]);
     }
     arguments
 }

@@ -20,7 +20,7 @@ pub fn adopt(gateway: &Gateway) {
     gateway.feeds.maydays.send_replace(Default::default());
     gateway.uplink.calls.0.send_replace(Vec::new());
     gateway.uplink.accepted.0.send_replace(Default::default());
-    gateway.uplink.errands.drop_answers(gateway, &format!("It was for another radio, {former}."));
+    gateway.uplink.errands.drop_words(gateway, &format!("It was for another radio, {former}."));
     gateway.post.write_off_ends(&format!(
         "This is another radio now, {}. The orders and maydays that {former} showed you are no longer followed, and may \
          still stand. If you need help, call again.",

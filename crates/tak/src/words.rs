@@ -50,6 +50,8 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
     let number = number(order);
     let target = match order.area {
         Some(_) => format!("all of {target} who are in or near \"{}\" on your map", area_label(order)),
+        // Onlookers have no other way to learn whom it is for.
+        None if !can_answer && all.unit.is_none() && !order.target_names.is_empty() => order.target_names.join(", "),
         None => order.audience(),
     };
     let kind = match order.kind {
@@ -121,6 +123,10 @@ pub fn duty(text: &str) -> Option<echelon_api::Duty> {
 
 pub const NO_SUCH_ROOM: &str = "NOT PASSED ON: the radio carries chat only to the units above it, which are among your \
     contacts. All Chat Rooms goes to your crew.";
+
+pub fn looks_like_answer(text: &str) -> bool {
+    ["accept", "unable"].iter().any(|word| text.trim_start().to_lowercase().starts_with(word))
+}
 
 /// The order that a chat answers, and the answer. The error is what to say back.
 pub fn answer<'a>(text: &str, orders: &'a Book) -> Result<(&'a Command, Answer), String> {

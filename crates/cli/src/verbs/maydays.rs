@@ -52,7 +52,12 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
                 table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;
             }
             None if !list.stale => line(format_args!("No mayday is open{within}."))?,
-            Some(partial) if !list.stale && partial.out_of_reach.is_empty() && partial.behind.is_empty() => {
+            Some(partial)
+                if !list.stale
+                    && partial.whole_on.is_none()
+                    && partial.out_of_reach.is_empty()
+                    && partial.behind.is_empty() =>
+            {
                 line(format_args!("No mayday is open among those in contact{within}."))?;
             }
             _ => line("This node knows of no open mayday, but there may be one.")?,

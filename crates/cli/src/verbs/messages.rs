@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use echelon_api::{CursorQuery, Message, NewMessage, Partial, Request};
 
-use super::caveats::{warn_if_isolated, warn_if_rewound};
+use super::caveats::{warn_if_isolated, warn_if_node_is_stale, warn_if_rewound};
 use super::roll_call::EXIT_MISSING;
 use super::{KeyArg, TextArg, short_text};
 use crate::output::{Feed, age, line};
@@ -110,6 +110,7 @@ pub fn messages(args: MessagesArgs) -> Result<()> {
                 warn_if_rewound(page.rewound)?;
                 feed.print(page.messages.iter().map(row))?;
                 let status = session.status().ok().filter(|_| !args.follow);
+                status.iter().try_for_each(warn_if_node_is_stale)?;
                 status.iter().try_for_each(|status| warn_if_isolated(status, ", so messages may be missing."))
             })?;
         }

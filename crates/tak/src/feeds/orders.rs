@@ -201,7 +201,8 @@ impl Inbox {
             }
         }
         let bound = states.listed.iter().filter(|order| !states.sight.is_stale && binds(&status, order));
-        self.take_overdue(&mut book, bound);
+        let is_released = status.doubts.iter().any(|doubt| doubt.code == "retired");
+        self.take_overdue(&mut book, bound.filter(|_| !is_released));
         self.live_in = Some(states.sight.boot.clone());
         states.settle(book, gateway, &status).await
     }

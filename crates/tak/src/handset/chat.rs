@@ -13,7 +13,7 @@ use crate::server::Gateway;
 /// A handset that connects is not sent older ones.
 const OLD_AFTER: Duration = Duration::from_secs(3_600);
 /// An app dates a chat by its arrival, so one that is older than this says so.
-const FRESH_FOR: Duration = Duration::from_secs(30);
+pub const FRESH_FOR: Duration = Duration::from_secs(30);
 
 pub const UID_PREFIX: &str = "Echelon-";
 

@@ -361,7 +361,14 @@ impl<'a> Listener<'a> {
                 message.into_iter().for_each(|message| self.send(message));
             }
             Err(refusal) => match message {
-                Some(message) => self.send(message),
+                Some(message) => {
+                    if words::looks_like_answer(text) {
+                        self.handset
+                            .notes
+                            .say(format!("NOT AN ANSWER: that goes only as a message. As an answer it is {refusal}"));
+                    }
+                    self.send(message);
+                }
                 None => self.handset.notes.say(refusal),
             },
         }

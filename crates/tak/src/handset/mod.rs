@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-pub use chat::{UID_PREFIX, unit_of_room};
+pub use chat::{FRESH_FOR, UID_PREFIX, unit_of_room};
 use clock::Clock;
 pub use history::{Histories, Receptions};
 pub use notes::Notes;

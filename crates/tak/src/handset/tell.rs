@@ -182,6 +182,8 @@ impl<'a> Told<'a> {
 
     fn chat(&self, subject: &str, text: &str) -> String {
         let to = self.handset.contact().unwrap_or_else(Contact::everyone);
+        // An app keeps one chat of each id, and may get an order from both its radio and a server.
+        let subject = &if self.gateway.has_onlookers { format!("fed {subject}") } else { subject.to_owned() };
         write::chat(&self.gateway.contact(), &to, subject, text, self.handset.now())
     }
 

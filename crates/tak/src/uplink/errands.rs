@@ -14,7 +14,7 @@ use super::{answers, reports};
 use crate::cot::{Item, ItemClass};
 use crate::handset::Notes;
 use crate::moment::Moment;
-use crate::node::{RETRY, code, may_pass};
+use crate::node::{RETRY, ask, code, may_pass};
 use crate::revocations::Standing;
 use crate::server::Gateway;
 use crate::words;
@@ -292,9 +292,12 @@ impl Errands {
         self.0.borrow().waiting.iter().any(|other| is_later(other) && other.errand.is_related(errand))
     }
 
-    pub fn drop_answers(&self, gateway: &Gateway, why: &str) {
+    /// Drops what only the radio's own holder can say.
+    pub fn drop_words(&self, gateway: &Gateway, why: &str) {
         self.0.send_modify(|queue| {
-            for dropped in queue.waiting.extract_if(.., |waiting| matches!(waiting.errand, Errand::Answer(..))) {
+            for dropped in queue.waiting.extract_if(.., |waiting| {
+                matches!(waiting.errand, Errand::Answer(..) | Errand::Say(_) | Errand::SetDuty(_))
+            }) {
                 dropped.post(gateway, format!("NOT SENT: {}. {why}", dropped.errand.name()));
             }
         });
@@ -386,6 +389,17 @@ fn least_urgent(queue: &[Waiting]) -> usize {
     ranked.map_or(0, |(index, _)| index)
 }
 
+/// A node dates a message by when it saves it, so its words must tell of a wait here.
+fn lateness(heard_at: Moment) -> String {
+    if heard_at.is_surely_within(crate::handset::FRESH_FOR) {
+        String::new()
+    } else if heard_at.is_surely_within(std::time::Duration::MAX) {
+        format!("({} min late) ", heard_at.least_age().as_secs().div_ceil(60))
+    } else {
+        "(from before a restart) ".to_owned()
+    }
+}
+
 async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
     let role = gateway.role.borrow().clone();
     let device = role.ok_or_else(|| CallError::Unreachable("it has not answered yet".into()))?.name;
@@ -406,6 +420,15 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
         Errand::Cancel(uids) => emergencies::cancel(uids, &attempt).await,
         Errand::Report(item, from) => gateway.uplink.reports.save(item, from.as_deref(), &attempt).await,
         Errand::Answer(order, reply, reason) => answers::save(order, *reply, reason.clone(), &attempt).await,
+        // The holder may have gone back on shift while the gateway was down.
+        Errand::SetDuty(Duty { on: false }) if waiting.is_from_disk => {
+            if !ask!(gateway.node, Request::Status => Status)?.off_shift {
+                attempt.say(
+                    "NOT SENT: your going off shift waited through a restart. If it still holds, say it again.".into(),
+                );
+            }
+            Ok(())
+        }
         Errand::SetDuty(duty) => {
             gateway.node.call(Request::SetDuty(*duty)).await?;
             attempt.say(format!("Saved on the radio: you are {}. Orders reach you either way.", words::shift(*duty)));
@@ -413,9 +436,13 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
         }
         Errand::Say(NewMessage { to, text }) => {
             let unit = crate::handset::unit_of_room(gateway, to).filter(|_| gateway.is_device());
-            let (to, (text, loss)) = (unit.as_ref().unwrap_or(to), super::shortened(text.clone()));
+            let (to, (text, loss)) = (unit.as_ref().unwrap_or(to), super::shortened(lateness(waiting.heard_at) + text));
             let (message, key) = (NewMessage { to: to.clone(), text }, Some(waiting.key.clone()));
-            gateway.node.call(Request::Say { message, key }).await?;
+            match gateway.node.call(Request::Say { message, key }).await {
+                // An earlier try was saved, when it was less late.
+                Err(error) if code(&error) == Some(ErrorCode::Conflict) && waiting.has_waited() => {}
+                outcome => _ = outcome?,
+            }
             attempt.say(format!("Saved on the radio: your message to {to}.{loss}"));
             Ok(())
         }
