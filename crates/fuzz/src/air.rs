@@ -24,7 +24,9 @@ pub fn air(input: &[u8]) {
     let mut solo = start_in(&ON_NETS, *id, image.clone(), 1).expect("the disk is sound");
     Role::ALL.into_iter().for_each(|role| solo.node.attach_radio(role));
     for ([role, pause], bytes) in steps(input) {
-        let frame = [bytes, &blake3::hash(bytes).as_bytes()[..2]].concat();
+        let [hash, mark] =
+            [*blake3::hash(bytes).as_bytes(), ON_NETS.fingerprint()].map(|it| u16::from_be_bytes([it[0], it[1]]));
+        let frame = [bytes, &hash.wrapping_add(mark).to_be_bytes()].concat();
         solo.node.handle_frame(solo.now, Role::ALL[usize::from(role) % Role::ALL.len()], &frame);
         solo.drain();
         solo.now += 1_000 * PAUSES_MS[usize::from(pause) % PAUSES_MS.len()];

@@ -103,8 +103,9 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    pub fn has(&self, key: &NetKey) -> bool {
-        self.given.is_some_and(|given| given.secret == key.secret)
+    /// A peer that has missed the offer can't read a broadcast, and so does not acknowledge it.
+    pub fn may_have(&self, key: &NetKey) -> bool {
+        self.given.into_iter().chain(self.offered.map(|(_, tie)| tie)).any(|tie| tie.secret == key.secret)
     }
 
     pub fn needs(&self, tie: Tie) -> bool {

@@ -96,6 +96,11 @@ impl<T> Session<T> {
         self.is_reset = true;
     }
 
+    /// Whether the peer seems to have lost these keys, and has sent no frame since.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_reset
+    }
+
     /// Whether a frame has come. Until then, the peer may not hold these keys.
     pub fn has_heard(&self) -> bool {
         self.received.expected > 0
@@ -220,7 +225,7 @@ impl<T> Session<T> {
     /// A stub has room for only a short number, and draws no reset from a peer that has restarted.
     pub(crate) fn can_take_stub(&self, key: &NetKey) -> bool {
         let is_short = matches!(self.short_number(), ShortNumber::Bits7(_));
-        is_short && !self.is_reset && self.sharing().is_some_and(|sharing| sharing.has(key))
+        is_short && !self.is_reset && self.sharing().is_some_and(|sharing| sharing.may_have(key))
     }
 
     /// Makes the broadcast with this digest our next frame.

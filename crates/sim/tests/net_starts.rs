@@ -1,4 +1,4 @@
-//! Nodes that start on nets: a whole division at once, and a unit's new relay.
+//! Nodes that start on nets: a whole division at once, a unit's new relay, and a crew that arrives.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -9,6 +9,10 @@ use echelon_sim::{Options, run};
 
 fn play(shape: &str, seed: u64, steps: &str) -> Report {
     let text = format!("shape = '{shape}'\nduration_s = 90\nnet = {{ tiers = ['crew', 'strike'] }}\nstep = [{steps}]");
+    play_text(&text, seed)
+}
+
+fn play_text(text: &str, seed: u64) -> Report {
     let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
     assert!(report.ok, "seed {seed}:\n{report}");
     report
@@ -45,4 +49,19 @@ fn a_new_relay_spends_no_air_on_summoning_crews_that_are_not_on_its_net() {
         new < 1.6 * first,
         "the net is busy for {first} of the time under its first relay, and {new} under a new one"
     );
+}
+
+#[test]
+fn a_device_whose_mayday_waits_in_a_dead_session_still_dials_its_restarted_head() {
+    let text = r#"
+        shape = "1x4x1x1"
+        duration_s = 40
+        neighbours = false
+        net = { tiers = ["crew"] }
+        step = [
+            { at_s = 5, do = "burst", kind = "mayday", nodes = "d1", over_s = 0 },
+            { at_s = 5.05, do = "kill", nodes = { tier = "crew", count = 4 }, every_s = 7, times = 4, for_s = 0.1, disk = "empty" },
+        ]
+    "#;
+    (1..=8).for_each(|seed| _ = play_text(text, seed));
 }

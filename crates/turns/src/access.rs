@@ -12,6 +12,7 @@ use self::station::BLIND_KNOCK_PERIOD;
 use crate::burst::Burst;
 use crate::floor::{Floor, caller_name, skips};
 use crate::frame::{Frame, Initial, Letter};
+use crate::incidents::{Incidents, Mark};
 use crate::load::Load;
 use crate::parts::Parts;
 use crate::roll::{RECEIPT_BYTES, Reply, Roll};
@@ -24,8 +25,9 @@ const HEAD_SILENT_AFTER: Time = 1_800 * MILLISECOND;
 const HEAD_SILENT_ON_ORDER_AFTER: Time = 900 * MILLISECOND;
 /// A head may still leave pauses for a standby that last called this long ago.
 const WAITED_ON_FOR: Time = 10 * SECOND;
-/// A child takes another net for its own once it has not heard its own for this long, or for far longer if they share a channel.
+/// A child takes another net for its own once it has not heard its own for this long, or so many times as long if they share a channel.
 const NET_LEFT_AFTER: Time = 3 * SECOND;
+const SHARED_PATIENCE: Time = 4;
 const NET_LEFT_AFTER_MAX: Time = 25 * SECOND;
 const PERIOD_STEP: Time = 250 * MILLISECOND;
 
@@ -65,9 +67,13 @@ pub struct Grant {
     pub slot: Slot,
     /// Whether a caller should keep its burst short, as it has had more of the air than its stations, and they are waiting.
     pub is_tight: bool,
+    /// Whether the rest of a caller's last burst was dropped for this one, so that most of that is lost.
+    pub has_cut_burst: bool,
     /// For a station, how long it lasts, and whether half of that is kept for a second copy.
     length: Time,
     goes_twice: bool,
+    /// Whether it is a knock that follows no call.
+    is_blind: bool,
     /// For a caller, whether it is for an order, and the turns that follow if the burst ends with it.
     is_order: bool,
     turns: Option<Vec<(NodeId, Size)>>,
@@ -106,6 +112,7 @@ pub struct Access {
     order_in_reserve: Option<(Time, bool)>,
     random: ChaCha8Rng,
     parts: Parts,
+    incidents: Incidents,
 
     /// Our next turn, or with no size a door, and who gave it.
     turn: Option<(Time, Option<Size>, NodeId)>,
@@ -174,6 +181,7 @@ impl Access {
             is_lost: false,
             order_in_reserve: None,
             parts: Parts::default(),
+            incidents: Incidents::default(),
             turn: None,
             next_door: None,
             turn_had_at: now,
@@ -208,6 +216,11 @@ impl Access {
             burst: Burst::default(),
             random,
         }
+    }
+
+    /// What tells this incident's frames from another's.
+    pub fn set_mark(&mut self, mark: Mark) {
+        self.incidents.ours = mark;
     }
 
     /// For a relay that has replaced another.
@@ -325,6 +338,11 @@ impl Access {
         self.roll.is_answering(now)
     }
 
+    /// Those that this caller has heard in their last few turns.
+    pub fn stations(&self) -> impl Iterator<Item = NodeId> {
+        self.roll.lately_heard()
+    }
+
     /// How many turns in a row a station has missed. `None` unless we call it, and it seems to be there.
     pub fn misses(&self, station: NodeId) -> Option<u8> {
         self.roll.misses(station)
@@ -362,8 +380,8 @@ impl Access {
         may_serve: impl Fn(NodeId) -> bool,
         is_replaced: impl Fn(NodeId, Initial) -> bool,
     ) -> Option<Heard> {
-        let frame = Frame::parse(bytes)?;
-        let (has_left, is_heeded) = (now > self.leaves_at, !is_replaced(frame.from, frame.initial));
+        let (frame, is_of_incident) = self.incidents.read(bytes)?;
+        let (has_left, is_heeded) = (now > self.leaves_at, is_of_incident && !is_replaced(frame.from, frame.initial));
         if self.role == Role::Child && frame.call.is_some() && is_heeded && (frame.net == self.home || has_left) {
             let net = if may_serve(frame.net) { frame.net } else { self.net };
             if std::mem::replace(&mut self.net, net) != net {
@@ -373,17 +391,21 @@ impl Access {
         }
         // A head leaves alone those who follow its successor, but not those who have yet to hear of it.
         let may_be_ours = || frame.net_initial == self.initial || is_replaced(frame.net, frame.net_initial);
-        let is_on_our_net = frame.net == self.net && (self.role != Role::Head || may_be_ours());
+        let is_on_our_net = is_of_incident && frame.net == self.net && (self.role != Role::Head || may_be_ours());
         let (is_ours, until) = (is_on_our_net && is_heeded, now + Time::from(frame.taken) * self.timing.step());
         if is_ours && (frame.role != Role::Child || frame.taken > 0) {
             // Hearing a net that shares the channel is no sign that the knob has been turned.
             let is_shared = now - self.beside_at < NET_LEFT_AFTER_MAX;
-            let wait = if is_shared { Time::MAX } else { self.timing.scaled(NET_LEFT_AFTER).max(self.period) };
+            let wait =
+                self.timing.scaled(NET_LEFT_AFTER).max(self.period) * if is_shared { SHARED_PATIENCE } else { 1 };
             self.leaves_at = now + wait.min(NET_LEFT_AFTER_MAX);
         }
         self.beside_at = if frame.net == self.net { self.beside_at } else { now };
         // Of two callers whose long bursts have begun together, one waits for the other's round.
-        if self.burst.is_under_way() && frame.role != Role::Child && caller_name(&frame) < self.name() {
+        if self.burst.is_under_way()
+            && frame.role != Role::Child
+            && caller_name(&frame).0.wrapping_sub(self.name().0).cast_signed() < 0
+        {
             self.burst_until = self.burst_until.max(until);
         }
         let is_in_our_round = is_ours && frame.call.is_none() && frame.role != Role::Head && now <= self.round_until;
@@ -443,7 +465,7 @@ impl Access {
             |to: Option<NodeId>| is_on_our_net && frame.role != self.role && to.is_none_or(|to| to == self.me);
         let letters: Vec<_> = frame.letters.iter().filter(|(letter, _)| is_for_us(letter.to)).cloned().collect();
         let letters = letters.into_iter().filter_map(|(letter, part)| self.parts.add(frame.from, letter, part));
-        Some(Heard { from: frame.from, letters: letters.collect(), has_restarted })
+        is_of_incident.then_some(Heard { from: frame.from, letters: letters.collect(), has_restarted })
     }
 
     fn name(&self) -> NodeId {
@@ -460,10 +482,12 @@ impl Access {
     pub fn grant(&mut self, now: Time) -> Option<Grant> {
         let (caller, size) = match self.turn.take_if(|&mut (at, ..)| at <= now) {
             // Too late a start would spoil the next turn too.
-            Some((at, Some(size), caller)) if now - at < self.timing.scaled(40 * MILLISECOND) => (caller, Some(size)),
-            Some((at, None, caller)) if now - at < self.timing.door() && self.knocks_now(at) => (caller, None),
+            Some((at, Some(size), caller)) if now - at < self.timing.scaled(40 * MILLISECOND) => {
+                (Some(caller), Some(size))
+            }
+            Some((at, None, caller)) if now - at < self.timing.door() && self.knocks_now(at) => (Some(caller), None),
             _ if self.round_at().is_some_and(|at| at <= now) => return Some(self.grant_burst(now)),
-            _ if self.is_lost && self.blind_knock_at <= now => (self.net, None),
+            _ if self.is_lost && self.blind_knock_at <= now => (None, None),
             _ => return None,
         };
         let (slot, length) = match size {
@@ -480,7 +504,19 @@ impl Access {
             _ => (frames >> u8::from(goes_twice), bytes),
         };
         let load = Load::new(frames, bytes, self.frame().length());
-        Some(Grant { load, caller, slot, is_tight: false, length, goes_twice, is_order: false, turns: None })
+        let (caller, is_blind) = (caller.unwrap_or(self.net), caller.is_none());
+        Some(Grant {
+            load,
+            caller,
+            slot,
+            is_tight: false,
+            has_cut_burst: false,
+            length,
+            goes_twice,
+            is_blind,
+            is_order: false,
+            turns: None,
+        })
     }
 
     fn frame(&self) -> Frame {
@@ -518,7 +554,7 @@ impl Access {
             if let Some(call) = &mut frame.call {
                 call.lead_ms = ((first_turn - heard_at) / MILLISECOND) as u32;
             }
-            frame.to_bytes()
+            frame.to_bytes(self.incidents.ours)
         };
         frames.into_iter().map(stamp).collect()
     }

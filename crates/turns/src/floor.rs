@@ -24,7 +24,7 @@ pub(crate) fn caller_name(frame: &Frame) -> NodeId {
 
 /// A replaced head that runs on is one more caller on the channel.
 fn heads_name(net: NodeId, initial: Initial) -> NodeId {
-    NodeId((net.0 << 1) ^ (initial.map_or(0, |it| u32::from(it) + 1) << 23))
+    NodeId((net.0 << 1).wrapping_add(initial.map_or(0, |it| u32::from(it) + 1) << 23))
 }
 
 fn standbys_name(net: NodeId) -> NodeId {
@@ -38,8 +38,8 @@ pub(crate) fn skips(from: NodeId, next: Option<NodeId>, me: NodeId) -> bool {
 
 pub(crate) struct Floor {
     timing: Timing,
-    /// The other callers, and when each was last heard to call.
-    rivals: BTreeMap<NodeId, Time>,
+    /// The other callers, each with when its round was last heard, and whether it has been heard itself.
+    rivals: BTreeMap<NodeId, (Time, bool)>,
     /// When the last round of another's ends.
     pub taken_until: Time,
     /// The caller that the last call named, and who made that call.
@@ -76,17 +76,19 @@ impl Floor {
         self.rivals.keys().filter(|name| ![heads_name(net, initial), standbys_name(net)].contains(name)).count() as Time
     }
 
-    /// A standby that lets its round go by has no more to do.
+    /// A standby that lets its round go by has no more to do. Nor is a head here whose station had only just turned its knob.
     fn pass_on(&mut self, from: NodeId, next: Option<NodeId>) {
         let last = std::mem::replace(&mut self.named, next.map(|next| (next, from)));
-        if let Some((named, _)) = last.filter(|&(named, by)| named.0 & 1 == 1 && ![named, by].contains(&from)) {
+        let may_stop =
+            |named: NodeId| named.0 & 1 == 1 || self.rivals.get(&named).is_some_and(|&(_, is_heard)| !is_heard);
+        if let Some((named, _)) = last.filter(|&(named, by)| may_stop(named) && ![named, by].contains(&from)) {
             self.rivals.remove(&named);
         }
     }
 
     fn forget_stopped(&mut self, now: Time) {
         let lasts = self.timing.scaled(RIVAL_FOR) * self.callers();
-        self.rivals.retain(|_, at| now - *at < lasts);
+        self.rivals.retain(|_, (at, _)| now - *at < lasts);
     }
 
     pub fn hear_call(&mut self, now: Time, from: NodeId, next: Option<NodeId>, me: NodeId, luck: f64) {
@@ -99,13 +101,13 @@ impl Floor {
     /// For any frame of a burst.
     pub fn hear_caller(&mut self, now: Time, from: NodeId) {
         self.takes_at = None;
-        self.add_rival(now, from);
+        self.add_rival(now, from, true);
     }
 
     /// A turn on another net shows that it has a caller, though that may have gone unheard.
     pub fn hear_turn(&mut self, now: Time, net: NodeId, initial: Initial) {
         if !self.rivals.contains_key(&standbys_name(net)) {
-            self.add_rival(now, heads_name(net, initial));
+            self.add_rival(now, heads_name(net, initial), false);
         }
     }
 
@@ -114,9 +116,10 @@ impl Floor {
         !self.rivals.keys().any(|&other| other != from && skips(from, Some(me), other))
     }
 
-    fn add_rival(&mut self, now: Time, from: NodeId) {
+    fn add_rival(&mut self, now: Time, from: NodeId, is_heard: bool) {
         if self.rivals.len() < RIVALS_MAX || self.rivals.contains_key(&from) {
-            self.rivals.insert(from, now);
+            let rival = self.rivals.entry(from).or_default();
+            *rival = (now, rival.1 || is_heard);
         }
     }
 

@@ -4,6 +4,7 @@ use echelon_incident::{NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::Need;
+use crate::incidents::Mark;
 use crate::timing::Size;
 
 /// In place of its role.
@@ -182,15 +183,23 @@ impl Frame {
         self.unpadded().len() + Self::CHECK_BYTES
     }
 
-    pub fn to_bytes(&self) -> Vec<u8> {
+    /// The mark of the sender's incident is added to the check.
+    pub fn to_bytes(&self, mark: Mark) -> Vec<u8> {
         let mut bytes = self.unpadded();
         bytes.resize(bytes.len().max(Self::BYTES_MIN - Self::CHECK_BYTES), 0);
-        bytes.extend(check(&bytes));
+        bytes.extend(Mark::from_be_bytes(check(&bytes)).wrapping_add(mark).to_be_bytes());
         bytes
     }
 
+    /// Damage gives any mark at all.
+    pub fn mark(bytes: &[u8]) -> Option<Mark> {
+        let (body, sum) = bytes.split_last_chunk()?;
+        Some(Mark::from_be_bytes(*sum).wrapping_sub(Mark::from_be_bytes(check(body))))
+    }
+
+    /// For a frame whose [`Self::mark`] is a known one.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
-        let (mut bytes, _) = bytes.split_last_chunk().filter(|&(body, sum)| check(body) == *sum)?;
+        let (mut bytes, _) = bytes.split_last_chunk::<{ Self::CHECK_BYTES }>()?;
         let (first, flags, from, taken): (u8, u64, _, _) = take(&mut bytes)?;
         let (net, is_first) = (NodeId((flags >> 3) as u32), flags & 1 == 1);
         let need = [Need::None, Need::Spare, Need::Soon, Need::Urgent][(flags >> 1 & 3) as usize];

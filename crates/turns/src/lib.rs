@@ -11,6 +11,8 @@ mod access;
 mod burst;
 mod floor;
 mod frame;
+mod incidents;
+mod lag;
 mod load;
 mod parts;
 mod roll;
@@ -18,6 +20,7 @@ mod timing;
 
 pub use access::{Access, Grant, Heard, Need, Slot};
 pub use frame::{Initial, Letter};
+pub use incidents::Mark;
 pub use load::Load;
 pub use parts::PARTS_MAX;
 pub use roll::Reply;

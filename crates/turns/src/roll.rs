@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use echelon_incident::NodeId;
 
 use crate::frame::{Frame, Initial};
+use crate::lag::{GUARD_MIN, Lag};
 use crate::timing::{Size, Timing};
 use crate::{LONG_AGO, MILLISECOND, Need, SECOND, Time};
 
@@ -28,7 +29,8 @@ pub(crate) const ACKNOWLEDGMENT_BYTES: usize = 29;
 pub(crate) const RECEIPT_BYTES: usize = 40;
 /// What a turn takes in the frame that calls it, with the caller's acknowledgment.
 const CALLING_BYTES: usize = 21;
-const NEWCOMERS_WITHIN: Time = 4 * SECOND;
+/// A crowd at the doors is heard only one by one, and would have been by the time that so many have gone by.
+const NEWCOMERS_WITHIN_DOORS: u8 = 28;
 /// For this long a roll call gives no one else a turn, but for what is urgent.
 const ROLL_CALL_ALONE_FOR: Time = 2_200 * MILLISECOND;
 const FEW_ANSWERS: usize = 5;
@@ -37,8 +39,6 @@ const LOSS_MIN: f64 = 0.1;
 const LOSS_MAX: f64 = 0.5;
 const LOSS_KEPT: f64 = 0.995;
 const WAIT_MAX: Time = 10 * SECOND;
-const GUARD_MIN: Time = 2 * MILLISECOND;
-const GUARD_MAX: Time = 120 * MILLISECOND;
 /// A gap of one key-up lets the caller cut in with an order. Where that is longer than this, losing a copy costs less.
 const CUTTING_IN_MAX: Time = 15 * MILLISECOND;
 
@@ -92,12 +92,11 @@ pub(crate) struct Roll {
     /// How often a station that has asked for nothing has a turn.
     routine: Time,
     stations: BTreeMap<NodeId, Station>,
-    /// How far from their times turns have lately been heard.
-    jitter: Time,
+    pub lag: Lag,
     /// Of the recent turns of stations that had not just missed one, how many were heard from their first frame on.
     turns_heard: (f64, f64),
-    /// When a station was last heard that had been absent, or unknown.
-    newcomer_at: Time,
+    /// How many doors there have been since a station was last heard that had been absent, or unknown.
+    pub doors_since_newcomer: u8,
     /// How long those who wanted a turn have lately had to wait.
     pub wait: Time,
     /// Whether the last round had no room for some who were due.
@@ -112,9 +111,9 @@ impl Roll {
             timing,
             routine,
             stations: BTreeMap::new(),
-            jitter: 0,
+            lag: Lag::default(),
             turns_heard: (13.0, 20.0),
-            newcomer_at: LONG_AGO,
+            doors_since_newcomer: u8::MAX,
             wait: 0,
             has_left_some: false,
             roll_call_at: LONG_AGO,
@@ -158,8 +157,9 @@ impl Roll {
     }
 
     pub fn hear(&mut self, now: Time, frame: &Frame, length: usize) {
-        if self.misses(frame.from).is_none() {
-            self.newcomer_at = now;
+        let has_knocked = self.stations.get(&frame.from).is_none_or(|station| station.turn_at.is_none());
+        if has_knocked && self.misses(frame.from).is_none() {
+            self.doors_since_newcomer = 0;
         }
         self.add(frame.from);
         let Some(station) = self.stations.get_mut(&frame.from) else { return };
@@ -173,14 +173,10 @@ impl Roll {
         }
         (station.wish, station.need, station.is_lost) = (frame.wish, frame.need, frame.is_lost);
         station.was_brief = length <= RECEIPT_BYTES + 2;
-        let error = station
-            .turn_at
-            .take_if(|at| *at <= now)
-            .map(|at| (now - at - self.timing.key_up - self.timing.air(length)).abs());
-        // A frame that is further out has waited for a carrier, or was a knock.
-        if let Some(error) = error.filter(|&error| error < GUARD_MAX && frame.is_first) {
-            self.jitter += (error.min(2 * self.jitter + 4 * GUARD_MIN) - self.jitter) / 8;
+        if let Some(at) = station.turn_at.filter(|_| frame.is_first) {
+            self.lag.hear_turn(now - at - self.timing.key_up - self.timing.air(length));
         }
+        station.turn_at.take_if(|at| *at <= now);
     }
 
     /// That of the relay which was last heard under this id.
@@ -210,6 +206,11 @@ impl Roll {
         self.stations.get(&id).filter(|station| station.is_present()).map(|station| station.misses)
     }
 
+    pub fn lately_heard(&self) -> impl Iterator<Item = NodeId> {
+        let is_heard = |it: &Station| it.heard_at > LONG_AGO && it.misses <= ABSENT_AFTER_MISSES / 2;
+        self.stations.iter().filter(move |(_, station)| is_heard(station)).map(|(&id, _)| id)
+    }
+
     pub fn present(&self) -> usize {
         self.stations.values().filter(|station| station.is_present()).count()
     }
@@ -237,16 +238,12 @@ impl Roll {
     }
 
     /// People come in groups.
-    pub fn expects_newcomers(&self, now: Time) -> bool {
-        now - self.newcomer_at < self.timing.scaled(NEWCOMERS_WITHIN)
-    }
-
-    pub fn guard(&self) -> Time {
-        GUARD_MIN + (3 * self.jitter).min(GUARD_MAX)
+    pub fn expects_newcomers(&self) -> bool {
+        self.doors_since_newcomer < NEWCOMERS_WITHIN_DOORS
     }
 
     pub fn gap(&self) -> Time {
-        self.guard().max(GUARD_MIN + self.timing.key_up.min(CUTTING_IN_MAX)) / MILLISECOND * MILLISECOND
+        self.lag.guard().max(GUARD_MIN + self.timing.key_up.min(CUTTING_IN_MAX)) / MILLISECOND * MILLISECOND
     }
 
     /// How long a full turn for everyone takes.
@@ -279,7 +276,7 @@ impl Roll {
         let all_routine = self.present() as Time * (timing.key_up + timing.air(ROUTINE_TURN_BYTES) + gap);
         let routine = self.routine.max((ROUTINE_SPACING * all_routine * callers).min(ROUTINE_MAX));
         let answering = self.stations.values().filter(|station| station.is_answering(now)).count();
-        let routine = if answering > 0 { routine + 2 * SECOND } else { routine };
+        let routine = if answering > 0 || self.expects_newcomers() { routine + 2 * SECOND } else { routine };
         // With so few, a turn that holds two copies costs less than another round.
         let for_receipts = timing.size_for(RECEIPT_BYTES, answering <= FEW_ANSWERS);
         let is_brevity_worth_it = timing.key_up < timing.air(ROUTINE_TURN_BYTES);
@@ -312,6 +309,13 @@ impl Roll {
             };
             // One that may have gone is given less and less.
             let size = match station.misses {
+                // Someone waits for what it has lost, so it has room for a second copy.
+                1..3 if size <= Size::FRAME
+                    && rank > 0
+                    && (station.need >= Need::Soon || station.owes == Some(Reply::Full)) =>
+                {
+                    size.max(timing.size_for(timing.frames(station.wish).1, true))
+                }
                 // Its wish is too old to go by.
                 0..3 if waited > ROUTINE_MAX && rank > 0 => size.max(timing.size_for(RECEIPT_BYTES, true)),
                 0..3 => size,

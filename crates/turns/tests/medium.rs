@@ -35,6 +35,11 @@ impl Channel {
     fn new(nets: usize, loss: f64, jitter_ms: f64) -> Self {
         let mut conditions = NetConditions { hidden: 1.0, ..NetConditions::default() };
         (conditions.pair.loss, conditions.pair.jitter_ms) = (loss, jitter_ms);
+        Self::on(nets, conditions)
+    }
+
+    /// The stations are told the usual settings, whatever the radios are like.
+    fn on(nets: usize, conditions: NetConditions) -> Self {
         let mut medium = Medium::new(1, conditions);
         let station = |index: usize| {
             let role = [Role::Head, Role::Standby, Role::Child][(index % STATIONS).min(2)];
@@ -73,7 +78,7 @@ impl Channel {
         self.arriving.make_contiguous().sort();
         while let Some((_, to, bytes)) = self.arriving.pop_front_if(|(at, ..)| *at <= now) {
             let Some(station) = self.stations.get_mut(to).filter(|station| station.is_on) else { continue };
-            let heard = station.access.hear(now, &bytes, |_| true, |_, _| false).unwrap();
+            let Some(heard) = station.access.hear(now, &bytes, |_| true, |_, _| false) else { continue };
             station.heard.extend(heard.letters.into_iter().map(|letter| (now, heard.from.0 as usize, letter.bytes)));
         }
         for station in self.stations.iter_mut().filter(|station| station.is_on && station.access.due() <= now) {
@@ -190,4 +195,58 @@ fn a_standby_with_no_net_is_silent_and_other_programs_frames_are_refused() {
             .iter()
             .all(|bytes| access.hear(0, bytes, |_| true, |_, _| false).is_none())
     );
+}
+
+#[test]
+fn children_of_a_dead_net_do_not_hold_each_other_from_a_live_one_on_their_channel() {
+    let mut channel = Channel::on(2, NetConditions { hidden: 0.0, ..NetConditions::default() });
+    [HEAD, STANDBY].into_iter().for_each(|caller| channel.stations[caller].is_on = false);
+    (2..STATIONS).for_each(|child| channel.stations[child].access.set_lost(true));
+    channel.run(15 * SECOND);
+    let nets = Vec::from_iter((2..STATIONS).map(|child| channel.stations[child].access.net()));
+    assert_eq!(nets, [NodeId(STATIONS as u32); STATIONS - 2]);
+}
+
+fn on_modems(framing_bytes: u8, delay_ms: f64, kbps: f64, loss: f64) -> Channel {
+    let mut conditions = NetConditions { hidden: 1.0, framing_bytes, ..NetConditions::default() };
+    (conditions.pair.delay_ms, conditions.pair.kbps, conditions.pair.loss) = (delay_ms, kbps, loss);
+    Channel::on(1, conditions)
+}
+
+#[test]
+fn modems_that_differ_steadily_from_their_settings_cost_little_more_air_than_they_take() {
+    let carried = |framing_bytes, delay_ms, kbps| {
+        let mut channel = on_modems(framing_bytes, delay_ms, kbps, 0.3);
+        channel.make_busy();
+        channel.run(200 * SECOND);
+        channel.stations[HEAD].heard.iter().map(|it| it.2.len()).sum::<usize>() as f64
+    };
+    let exact = carried(28, 20.0, 20.0);
+    let modems = [
+        (4, 10.0, 20.0, 0.95),
+        (28, 2.0, 20.0, 0.95),
+        (28, 60.0, 20.0, 0.85),
+        (40, 20.0, 20.0, 0.75),
+        (28, 20.0, 19.0, 0.75),
+    ];
+    let shares =
+        modems.map(|(framing_bytes, delay_ms, kbps, least)| (carried(framing_bytes, delay_ms, kbps) / exact, least));
+    assert!(shares.iter().all(|(share, least)| share > least), "{shares:?}");
+}
+
+#[test]
+fn two_incidents_whose_stations_have_the_same_ids_take_turns_and_keep_their_letters_apart() {
+    let mut channel = Channel::new(2, 0.3, 0.0);
+    for (index, station) in channel.stations[STATIONS..].iter_mut().enumerate() {
+        let (me, role, seed) = (NodeId(index as u32), station.radio.role, 100 + index as u64);
+        station.access = Access::new(&NetSettings::default(), me, role, NodeId(0), 3 * SECOND, seed, channel.now);
+        station.access.set_mark(40_000);
+    }
+    channel.make_busy();
+    channel.run(20 * SECOND);
+    channel.post(STATIONS, None, b"theirs", Need::Soon, 8);
+    assert!(channel.run(120 * SECOND) < 0.03);
+    let least = [HEAD, STATIONS].map(|head| channel.least_bytes(head));
+    assert!(least.iter().all(|&bytes| bytes > 120 * 30), "{least:?}");
+    assert!((2..STATIONS).all(|child| !channel.has(child, b"theirs") && channel.has(STATIONS + child, b"theirs")));
 }

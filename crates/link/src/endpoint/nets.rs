@@ -71,7 +71,7 @@ impl<T> Endpoint<T> {
         Some(self.seal(now, peer, &payload, ask, token)?.bytes)
     }
 
-    /// Whether this peer could read a broadcast of ours.
+    /// Whether this peer has been sent all that it needs to read a broadcast of ours.
     pub fn can_broadcast_to(&self, now: Time, peer: NodeId) -> bool {
         let key = self.net_key.as_ref().filter(|key| !key.has_lapsed(now));
         key.zip(self.session(peer)).is_some_and(|(key, session)| session.can_take_stub(key))

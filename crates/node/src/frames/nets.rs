@@ -39,6 +39,8 @@ struct Sending<'a> {
     dialled: Vec<NodeId>,
     /// The bytes of its letters that held nothing but readings and the like.
     routine_bytes: usize,
+    /// Whether it takes summaries and callers' positions.
+    has_news: bool,
 }
 
 /// Whether a spare link would only carry it as a second copy.
@@ -105,6 +107,7 @@ impl Framing<'_> {
                     told_twice: Vec::new(),
                     dialled: Vec::new(),
                     routine_bytes: 0,
+                    has_news: false,
                 });
                 self.review_net(net);
             }
@@ -128,7 +131,10 @@ impl Framing<'_> {
             net.invite_children(self.replica);
             let is_child = |&id: &NodeId| id != net.access.net();
             let children: Vec<NodeId> = self.peers_on(net, None).into_iter().filter(is_child).collect();
-            children.into_iter().for_each(|child| net.access.invite(child));
+            for child in children {
+                net.access.invite(child);
+                self.drop_leftovers(child);
+            }
         }
         if net.role == Role::Child {
             net.access.set_lost(self.needs_standby(net));
@@ -164,7 +170,12 @@ impl Framing<'_> {
             .then(|| self.incident.tree.ring_next(head))
             .flatten();
         let is_there = |id: NodeId| match net.role {
-            Role::Child if id == head && net.access.is_head_silent() => false,
+            // A head that is there has rounds of its own.
+            Role::Child
+                if id == head && (net.access.is_head_silent() || caller.is_some_and(|caller| caller != head)) =>
+            {
+                false
+            }
             Role::Child if Some(id) == standby && caller != standby && self.peers[&id].is_upstream => {
                 net.access.is_lost() || net.access.is_head_silent()
             }
@@ -216,7 +227,12 @@ impl Framing<'_> {
         if !sending.net.stands_in
             && (sending.net.role != Role::Child || sending.grant.caller == sending.net.access.net())
         {
-            sending.peers.iter().for_each(|&id| self.drop_leftovers(id));
+            // A head's children are on their way to it.
+            let is_coming = |id: NodeId| {
+                sending.net.role == Role::Head && self.incident.tree.tier(id) > self.incident.tree.tier(self.me)
+            };
+            let others = Vec::from_iter(sending.peers.iter().copied().filter(|&id| !is_coming(id)));
+            others.into_iter().for_each(|id| self.drop_leftovers(id));
         }
         let slot = sending.grant.slot;
         let has_rest = matches!(slot, Slot::Brief | Slot::Turn) && self.fill_turn(&mut sending);

@@ -29,6 +29,8 @@ impl Node {
         let routine = if tree.is_crew(me) { ROUTINE_OF_DEVICES } else { ROUTINE_OF_CREWS };
         let home = if role == Role::Child { self.replica.parent() } else { settings.net_of(tree, me, role) };
         let mut access = Access::new(told, me, role, home.unwrap_or(me), routine, self.random.random(), now);
+        let [high, low, ..] = self.incident.fingerprint();
+        access.set_mark(u16::from_be_bytes([high, low]));
         access.set_initial(self.endpoint.initial());
         self.endpoint.set_period(nets.radio, access.period());
         nets.all.retain(|net| net.role != role);

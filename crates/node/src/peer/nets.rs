@@ -16,6 +16,8 @@ const LOST_AFTER: Time = 8 * SECOND;
 const LOST_IN_CROWD_AFTER: Time = 25 * SECOND;
 /// A head that is back has the net to itself for this long, and two periods more, to win back the children that hear it.
 const RETURNING_FOR: Time = 8 * SECOND;
+/// Each child needs several turns for that, and a standby that called meanwhile would halve them.
+const RETURNING_IN_CROWD_PERIODS: Time = 8;
 /// A station that has missed more turns in a row is kept silent by more than a crowd.
 const MISSES_IN_CROWD_MAX: u8 = 4;
 
@@ -36,6 +38,8 @@ pub struct Net {
     /// When a broadcast may next take summaries.
     pub news_at: Time,
     pub stragglers_awaited_since: Option<Time>,
+    /// Since when a caller has heard children that have no session with it.
+    pub joining_since: Option<Time>,
     /// When a head next looks for children that have dropped out.
     pub seeks_at: Time,
     /// Whether this standby has begun to call its head's children.
@@ -59,13 +63,15 @@ impl Net {
             haste: 0,
             news_at: LONG_AGO,
             stragglers_awaited_since: None,
+            joining_since: None,
             seeks_at: LONG_AGO,
             stands_in: false,
         }
     }
 
     pub fn is_head_returning(&self, now: Time) -> bool {
-        now - self.access.head_back_at() < RETURNING_FOR + 2 * self.access.period()
+        let periods = if self.has_busy_head() { RETURNING_IN_CROWD_PERIODS } else { 2 };
+        now - self.access.head_back_at() < RETURNING_FOR + periods * self.access.period()
     }
 
     fn has_busy_head(&self) -> bool {
@@ -138,6 +144,8 @@ impl Nets {
 pub struct OnNet {
     /// The radio that its last frame came on.
     pub heard_on: Option<Role>,
+    /// When its first came.
+    pub opened_at: Option<Time>,
     /// How many bursts have carried orders since it last had none to send, and the last whose roll was called.
     pub order_bursts: u8,
     pub last_order: Option<CommandId>,
@@ -151,7 +159,7 @@ pub struct OnNet {
     pub is_changing: bool,
     /// When the last few letters with cards came, the latest first.
     pub cards_at: [Option<Time>; 3],
-    /// The commands that the peer has just acknowledged, each with when, and the units that its side then stood for.
+    /// The commands and maydays that the peer has just acknowledged, each with when, and the units that its side then stood for.
     given: VecDeque<(Time, Key)>,
     given_for: Vec<NodeId>,
 }
@@ -166,7 +174,7 @@ impl Exchange {
     pub fn note_given(&mut self, now: Time, key: Key) {
         let Some(on_net) = &mut self.on_net else { return };
         on_net.given.retain(|&(at, _)| now - at < OnNet::CROSSES_FOR && on_net.given_for == self.interest.tops());
-        if on_net.is_crowded && matches!(key, Key::Command(..)) {
+        if on_net.is_crowded && matches!(key, Key::Command(..) | Key::Mayday(_)) {
             on_net.given.push_back((now, key));
             on_net.given_for = self.interest.tops().to_vec();
         } else {
@@ -201,6 +209,7 @@ impl OnNet {
 
     pub fn note_letter(&mut self, now: Time, role: Role, is_crowded: bool) {
         (self.heard_on, self.is_crowded) = (Some(role), is_crowded);
+        self.opened_at.get_or_insert(now);
         self.is_changing =
             self.cards_at[0] > Some(now - Self::CHANGING_FOR) && self.cards_at[2] > Some(now - 3 * Self::CHANGING_FOR);
     }

@@ -6,14 +6,14 @@ mod words;
 use std::collections::BTreeMap;
 
 use echelon_crdt::{IdSet, Join, Numbers, SECOND, StreamId, Time};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Role};
 pub use words::WordsAsked;
 
 use super::Replicating;
 use super::Replicator;
 use super::shared::signed_part;
 use crate::change::Change;
-use crate::peer::{Class, Key, Part, Peer};
+use crate::peer::{Class, Key, Outbox, Part, Peer, share_net};
 use crate::period::{Period, Timer};
 use crate::wire::{Item, Message, Section};
 
@@ -169,7 +169,11 @@ impl Replicating<'_> {
         let is_starting = !self.progress.readiness.can_answer(Section::Orders);
         let may_regain_own =
             !self.progress.gathered || (!self.progress.ready && self.peers.live_upstreams().next().is_some());
-        is_starting || self.route.wants_detour() || (issuer == self.me && may_regain_own)
+        // Whoever calls on a child's net will soon serve it.
+        let net = self.peers.nets.as_ref().and_then(|nets| nets.get(Role::Child));
+        let is_joining =
+            net.is_some_and(|net| self.now < net.access.leaves_at()) && self.peers.live_upstreams().next().is_none();
+        is_starting || is_joining || self.route.wants_detour() || (issuer == self.me && may_regain_own)
     }
 
     pub(crate) fn receive_out_of_reach(&mut self, stream: StreamId, numbers: &IdSet, is_lost: bool) {
@@ -188,6 +192,14 @@ impl Replicating<'_> {
     }
 
     fn post_on_missing(&mut self, id: NodeId, message: Message) {
-        self.peers.post(self.now, id, Class::Roster, message, |outbox| outbox.message_count() < QUEUED_MAX);
+        // A turn on a net is too short to let a comparison's probes go first.
+        let class = if share_net(self.incident, self.me, id) && matches!(message, Message::Missing(..)) {
+            Class::Orders
+        } else {
+            Class::Roster
+        };
+        let is_new = |outbox: &Outbox| class == Class::Roster || outbox.count_messages(|other| *other == message) == 0;
+        self.peers
+            .post(self.now, id, class, message.clone(), |outbox| outbox.message_count() < QUEUED_MAX && is_new(outbox));
     }
 }

@@ -18,7 +18,7 @@ const DOORS_MAX: Time = 63;
 /// A busy caller has one door in every stretch that is so many times as long.
 const DOOR_SPACING: Time = 11;
 const FEW_DOORS: u8 = 4;
-const DOORS_FOR_NEWCOMERS: u8 = 8;
+const DOORS_FOR_NEWCOMERS: u8 = 14;
 /// After so many turns in a row with nothing heard, someone is likely to be talking, and the radio keeps all that it is given.
 const HUSHED_AFTER_TURNS: usize = 8;
 const HUSHED_REST_MAX: Time = SECOND;
@@ -78,6 +78,7 @@ impl Access {
 
     pub(super) fn grant_burst(&mut self, now: Time) -> Grant {
         let is_order = self.need == Need::Order && self.burst.may_be_cut();
+        let has_cut_burst = is_order && self.burst.is_under_way();
         if is_order {
             self.burst.cut();
         }
@@ -99,8 +100,10 @@ impl Access {
             caller: self.me,
             slot,
             is_tight: self.owed > self.timing.scaled(REST),
+            has_cut_burst,
             length: 0,
             goes_twice: false,
+            is_blind: false,
             is_order,
             turns: None,
         }
@@ -146,7 +149,7 @@ impl Access {
             return self.call(now, packed, turns, hole);
         }
         let frames = Vec::from_iter(packed.into_iter().map(|letters| Frame { letters, ..self.frame() }));
-        self.burst_until = now + self.length_of(&frames) + hole + self.roll.guard();
+        self.burst_until = now + self.length_of(&frames) + hole + self.roll.lag.guard();
         self.round_until = self.burst_until;
         self.owed += self.burst_until - now;
         self.stamp(now, frames, 0, self.burst_until + timing.scaled(2 * REST))
@@ -164,13 +167,14 @@ impl Access {
         let resting = (self.timing.scaled(REST) / (self.timing.door() + self.roll.gap())).clamp(1, DOORS_MAX) as u8;
         let doors = match () {
             () if self.roll.is_answering(now) && now - self.doors_at < 2 * self.timing.scaled(DOORS_PERIOD) => 1,
-            () if self.roll.expects_newcomers(now) && now - self.doors_at >= self.timing.scaled(SECOND) => {
-                DOORS_FOR_NEWCOMERS.min(resting.max(FEW_DOORS))
+            () if self.roll.expects_newcomers() && now - self.doors_at >= self.timing.scaled(SECOND) => {
+                DOORS_FOR_NEWCOMERS.min(2 * resting.max(FEW_DOORS))
             }
             () if self.is_hushed() || !self.is_busy(now) => resting,
             () if now - self.doors_at >= self.timing.scaled(DOORS_PERIOD) * self.floor.callers() => FEW_DOORS,
             () => earned,
         };
+        self.roll.doors_since_newcomer = self.roll.doors_since_newcomer.saturating_add(doors);
         self.doors_at = if doors >= FEW_DOORS.min(resting) { now } else { self.doors_at };
         doors
     }
@@ -212,11 +216,13 @@ impl Access {
         frames.extend((carried..copies).map(|_| with_call(Vec::new())));
 
         let (ends, is_fair) = (now + self.length_of(&frames), !is_hushed || now - self.heard_at > HUSHED_FOR);
-        let door = self.roll.call(now, &call.turns, ends + hole + 2 * timing.delay, is_fair);
+        let lag = self.roll.lag.begin_round(frames.len(), hole > 0).max((now - ends) * 3 / 4 - 2 * timing.delay);
+        let door = self.roll.call(now, &call.turns, ends + hole + 2 * timing.delay + lag, is_fair);
         (self.burst_until, self.round_until) =
             (ends + 2 * hole, door + Time::from(doors) * (timing.door() + gap) + hole / 2);
         self.owed = if self.roll.has_waiting() { (self.owed + ends - now - turns_for).clamp(0, OWED_MAX) } else { 0 };
         self.unheard_turns += call.turns.len();
-        self.stamp(now, frames, ends + hole + timing.delay, self.round_until)
+        // Those who hear a frame early or late count from then.
+        self.stamp(now, frames, ends + hole + timing.delay, self.round_until - lag.min(lag / 2))
     }
 }

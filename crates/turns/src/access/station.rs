@@ -61,7 +61,7 @@ impl Access {
         let before = call.turns[..place.unwrap_or(call.turns.len())].iter();
         let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + gap).sum();
         let is_eager = place.is_none()
-            && (self.need >= Need::Urgent || self.turn_had_at == LONG_AGO)
+            && (self.need >= Need::Urgent || (self.turn_had_at == LONG_AGO && call.doors > MANY_DOORS))
             && self.knocks == 0
             && call.doors > 1;
         let doors = match self.need {
@@ -97,12 +97,14 @@ impl Access {
 
     /// Many may want one door, so knocks that bring no turn make the next less likely.
     pub(super) fn knocks_now(&mut self, at: Time) -> bool {
-        let rivals = RIVALS[(self.knocks as usize).min(RIVALS.len() - 2 + self.knocks as usize % 2)];
+        // Newcomers often come as a crew, and its first knock is all that the caller needs to open more doors.
+        let knocks = self.knocks as usize + if self.turn_had_at == LONG_AGO && self.knocks > 1 { 2 } else { 0 };
+        let rivals = RIVALS[knocks.min(RIVALS.len() - 2 + knocks % 2)];
         self.wants_door(at) && self.random.random_ratio(rivals.min(self.doors.into()), rivals)
     }
 
     pub(super) fn send_turn(&mut self, now: Time, grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
-        let Grant { load, caller, slot, length, goes_twice, .. } = grant;
+        let Grant { load, caller, slot, length, goes_twice, is_blind, .. } = grant;
         self.put_off_blind_knock(now);
         self.sent_until = now + length;
         // The caller gives a turn again if it hears none of it. Of a long one it hears some, and about a third must go again.
@@ -143,6 +145,8 @@ impl Access {
             is_first: at == 0,
             ..frame.clone()
         }));
-        self.stamp(now, if frames.is_empty() { vec![frame] } else { frames }, 0, self.floor.taken_until)
+        // Others take a round's end for a sign that this net has a caller.
+        let until = if is_blind { now } else { self.floor.taken_until };
+        self.stamp(now, if frames.is_empty() { vec![frame] } else { frames }, 0, until)
     }
 }

@@ -166,17 +166,18 @@ impl Framing<'_> {
         );
         all.retain(|(.., audience)| !audience.is_empty());
         // An evacuation goes first, with its issuer's earlier orders, and then maydays. Cards are short only in a run.
-        let (mut evacuations, mut oldest) = (BTreeMap::new(), BTreeMap::new());
+        let exchanges = listeners.iter().filter_map(|id| self.peers[id].exchange.as_ref());
+        let evacuations = BTreeSet::from_iter(exchanges.flat_map(|with| with.held_up_evacuations(self.replica)));
+        let (evacuations, mut oldest) = (BTreeMap::from_iter(evacuations), BTreeMap::new());
         for (_, key, _) in &all {
             if let Key::Command(id, Part::Body) = *key
                 && let Some(entry) = self.replica.commands().get(&id)
             {
                 oldest.entry(id.issuer()).or_insert(entry.issued.time());
-                evacuations.extend(entry.is_evacuation().then_some((id.issuer(), id)));
             }
         }
         let leads_to_evacuation =
-            |key: &Key| matches!(key, Key::Command(id, _) if Some(id) <= evacuations.get(&id.issuer()));
+            |key: &Key| matches!(key, Key::Command(id, _) if Some(id) <= evacuations.get(&id.stream));
         let cuts_in = scope == Scope::FreshOrder && sending.net.access.is_crowded();
         all.retain(|(_, key, _)| !(cuts_in || scope == Scope::Evacuations) || leads_to_evacuation(key));
         all.sort_by_cached_key(|(class, key, audience)| match key {
@@ -197,7 +198,8 @@ impl Framing<'_> {
         let listeners = self.listeners(sending);
         self.align_maydays(&listeners, MAYDAYS_MAX);
         self.align_summaries(sending);
-        let scope = if self.now < sending.net.news_at { Scope::Records } else { Scope::News };
+        sending.has_news = self.now >= sending.net.news_at;
+        let scope = if sending.has_news { Scope::News } else { Scope::Records };
         self.add_broadcast(sending, scope);
     }
 

@@ -1,6 +1,6 @@
 //! What goes in a caller's burst.
 
-use echelon_crdt::{MILLISECOND, SECOND, Time};
+use echelon_crdt::{MILLISECOND, Receipts, SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_turns::Slot;
 
@@ -8,12 +8,15 @@ use super::Sending;
 use super::broadcasts::Scope;
 use super::letters::Takes;
 use crate::frames::Framing;
-use crate::frames::compose::evacuating_issuers;
 use crate::peer::{Class, Exchange};
 
 /// The copies of a fresh order that is for one station, in its first burst and in later ones.
 const FIRST_COPIES: usize = 4;
 const LATER_COPIES: usize = 2;
+/// A station that misses the net key misses the broadcast behind it too.
+const KEY_COPIES: usize = 3;
+/// An order's deadline.
+const RECENT_FOR: Time = 60 * SECOND;
 /// How long after an order its stations are asked for receipts in every round, in the net's periods.
 const ROLL_CALL_PERIODS: Time = 3;
 const ROLL_CALL_MIN: Time = 4 * SECOND;
@@ -32,6 +35,12 @@ impl Framing<'_> {
         if may_fill {
             self.give_up_on_stations(sending);
             is_fresh = self.note_fresh_orders(sending);
+            self.add_net_keys(sending);
+            let waiting = if is_fresh { Vec::new() } else { self.take_early_arrivals(sending) };
+            // They will want the news too.
+            if !waiting.is_empty() {
+                sending.net.news_at = sending.net.news_at.max(self.now + 1);
+            }
             if self.is_in_haste(sending, is_fresh) || is_fresh {
                 self.add_orders(sending, is_fresh);
             } else if sending.grant.is_tight && self.owes_evacuation(&sending.peers) {
@@ -58,9 +67,43 @@ impl Framing<'_> {
             if !is_fresh && (sending.net.is_lean || sending.grant.is_tight) {
                 self.add_backlogs_of_orders(sending);
             }
+            sending.peers.extend(waiting);
         }
         if let Some(called) = sending.net.access.plan(self.now, &mut sending.grant).filter(|_| !is_fresh) {
             self.add_acknowledgments(sending, &called);
+        }
+    }
+
+    /// They go ahead of any broadcast, so that a newcomer shares in it.
+    fn add_net_keys(&mut self, sending: &mut Sending) {
+        let room = sending.grant.load.frames_left();
+        for id in sending.peers.clone() {
+            let is_settled = self.endpoint.session(id).is_some_and(|it| it.awaited() == 0 && !it.is_in_doubt());
+            if is_settled && sending.net.access.misses(id).is_some() && self.owes_net_key(sending, id) {
+                self.offer_recent_evacuations(id);
+                self.try_letter(sending, id, Takes::Key, true, Some(KEY_COPIES));
+                sending.grant.load.make_room(room);
+            }
+        }
+    }
+
+    /// A child's comparison is several turns off when its session opens. So it is sent any recent evacuation that it is not known to
+    /// have, with the recent orders that this must follow.
+    fn offer_recent_evacuations(&mut self, child: NodeId) {
+        let (replica, since) = (self.replica, self.now - RECENT_FOR);
+        let is_new = |with: &&mut Exchange| with.resync.is_peer_filled().is_none();
+        let Some(with) = self.peers.exchange_mut(child).filter(is_new) else { return };
+        let mut stream = None;
+        for (&id, entry) in replica.commands().iter().rev().filter(|(_, entry)| entry.issued.known() > Some(since)) {
+            let Some(part) = with.interest.fullest_part(replica, id, entry) else { continue };
+            let applied = replica.receipts.get(&id).and_then(|all| all.rung(Receipts::APPLIED));
+            if applied.is_some_and(|all| with.targets_of(replica, entry).meets(all)) {
+                continue;
+            }
+            if entry.is_evacuation() || stream == Some(id.stream) {
+                stream = Some(id.stream);
+                with.queue_command(false, id, part);
+            }
         }
     }
 
@@ -71,7 +114,7 @@ impl Framing<'_> {
             let has_few = |with: &Exchange| with.outbox.has_any(Class::Orders, |_| true) && !with.has_many_orders();
             let is_silent = self.peers[&id].exchange.as_deref().is_some_and(has_few)
                 && matches!(sending.net.access.misses(id), Some(2 | 4 | 7));
-            if is_silent || sending.net.access.has_answered(id) {
+            if is_silent || sending.grant.has_cut_burst || sending.net.access.has_answered(id) {
                 self.give_up(id);
             }
         }
@@ -131,9 +174,9 @@ impl Framing<'_> {
         }
     }
 
-    fn owes_evacuation(&self, stations: &[NodeId]) -> bool {
+    pub(super) fn owes_evacuation(&self, stations: &[NodeId]) -> bool {
         let mut all = stations.iter().filter_map(|id| self.peers[id].exchange.as_ref());
-        all.any(|exchange| !evacuating_issuers(self.replica, &exchange.outbox).is_empty())
+        all.any(|exchange| !exchange.held_up_evacuations(self.replica).is_empty())
     }
 
     /// An evacuation is of no use to a station until it has that issuer's earlier orders.

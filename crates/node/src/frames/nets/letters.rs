@@ -16,7 +16,7 @@ use crate::wire::{Message, Verdict};
 /// An acknowledgment tells of nine frames, so no more than this many go without one.
 pub(super) const AWAITED_MAX: usize = 7;
 /// A caller sends a letter this short twice, as its loss would cost a whole turn.
-const DOUBLED_BYTES_MAX: usize = 64;
+const DOUBLED_BYTES_MAX: usize = 128;
 /// The net key with its age.
 const KEY_BYTES: usize = 20;
 /// More than any letter takes.
@@ -36,6 +36,8 @@ const PRESENCE_REST_MAX: Time = 18 * SECOND;
 pub(super) enum Takes {
     Nothing,
     Presence,
+    /// The net key, and our advert.
+    Key,
     Urgent,
     /// The roster class, with its cards first.
     Roster,
@@ -82,24 +84,29 @@ impl Framing<'_> {
         carried.iter().map(reply).max().unwrap_or(Reply::InTime)
     }
 
-    pub(super) fn add_handshakes(&mut self, Sending { net, grant, peers, dialled, .. }: &mut Sending) {
+    pub(super) fn add_handshakes(&mut self, sending: &mut Sending) {
+        let Sending { net, grant, .. } = sending;
         let copies = if grant.slot == Slot::Burst { 2 } else { 1 };
         while let Some(answer) = net.answers.pop_front_if(|it| it.bytes.len() <= grant.load.room_in_parts(it.to)) {
             answer.to.into_iter().for_each(|to| net.access.expect(to, Reply::Full));
             grant.load.add(answer, copies);
         }
-        for &id in peers.iter() {
-            let hello = self.is_hello_due(net, id).then(|| self.endpoint.dial(self.now, id)).flatten();
-            let fits = |bytes: &Vec<u8>| bytes.len() <= grant.load.room_in_parts(Some(id));
-            let Some(bytes) = hello.map(|(hello, _)| hello.bytes).filter(fits) else { continue };
-            grant.load.add(Letter { to: Some(id), bytes }, 1);
-            net.access.expect(id, Reply::Full);
-            dialled.push(id);
-            if let Some((due, sent)) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut()) {
-                *sent = sent.saturating_add(1);
-                let wait = (2 * net.access.period() * Time::from(1 + *sent / 6)).min(HELLO_PERIODS_MAX);
-                *due = self.now + wait;
-            }
+        sending.peers.clone().into_iter().for_each(|id| self.add_hello(sending, id));
+    }
+
+    /// If one is due, and fits.
+    pub(super) fn add_hello(&mut self, Sending { net, grant, dialled, .. }: &mut Sending, id: NodeId) {
+        let is_due = self.is_hello_due(net, id) && !dialled.contains(&id);
+        let hello = is_due.then(|| self.endpoint.dial(self.now, id)).flatten();
+        let fits = |bytes: &Vec<u8>| bytes.len() <= grant.load.room_in_parts(Some(id));
+        let Some(bytes) = hello.map(|(hello, _)| hello.bytes).filter(fits) else { return };
+        grant.load.add(Letter { to: Some(id), bytes }, 1);
+        net.access.expect(id, Reply::Full);
+        dialled.push(id);
+        if let Some((due, sent)) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut()) {
+            *sent = sent.saturating_add(1);
+            let wait = (2 * net.access.period() * Time::from(1 + *sent / 6)).min(HELLO_PERIODS_MAX);
+            *due = self.now + wait;
         }
     }
 
@@ -120,7 +127,7 @@ impl Framing<'_> {
             || (self.has_fresh(id, Class::Backfill) && self.letter_at(id) < self.now))
             && !(is_calling && Class::ALL.into_iter().any(|class| exchange.outbox.has_waiting(class)));
         let takes_all = has_readings || !(is_calling || self.is_held_in_reserve(sending.net, id)) || role.is_upstream;
-        if session.awaited() >= AWAITED_MAX {
+        if session.awaited() >= AWAITED_MAX || session.is_in_doubt() {
             return false;
         }
         let has_records = match takes_all {
@@ -158,14 +165,31 @@ impl Framing<'_> {
         let awaits_key = owes_many_cards(own) && !listeners.contains(&id) && sending.peers.len() > 2 && owes_key;
         let has_card = self.replica.cards().get(&id).is_some();
         let is_held = |verdict: Verdict| has_backlog && (has_card || verdict.differs.count_ones() >= MANY_RANGES);
+        let is_gathering = sending.net.access.is_crowded() && listeners.len() > 1 && listeners.contains(&id);
         let is_own = |&(class, key): &(Class, Key)| match key {
             Key::Message(serial) => !matches!(own.message(self.now, serial), Some(Message::Verdict(it)) if is_held(it)),
             Key::Card(device) if device != id && awaits_key => false,
             _ if is_reserve => !is_second_copy(key),
+            // Others will want the same by the next broadcast of news.
+            Key::Summary(_) | Key::MaydayFix(_) if is_gathering && !sending.has_news => false,
+            // It may change again before the station's next turn, and rides on the acknowledgment that goes with that.
+            Key::Advert
+                if is_gathering
+                    && self.peers[&id].is_attached()
+                    && own.waiting(Class::Roster).all(|it| it == key || is_news(it)) =>
+            {
+                false
+            }
             _ => !self.audience(sending, &listeners, class, key).contains(&id),
         };
         let keys = |class| own.waiting(class).take(KEYS_MAX).map(move |key| (class, key));
         Class::ALL.into_iter().flat_map(keys).filter(is_own).collect()
+    }
+
+    /// Whether its session seems to be gone, so that the air is better spent on the next one's handshake.
+    pub(super) fn is_being_reopened(&self, sending: &Sending, id: NodeId) -> bool {
+        let is_silent = |heard_at| sending.dialled.contains(&id) && self.now - heard_at > sending.net.access.period();
+        self.endpoint.session(id).is_some_and(|session| session.is_in_doubt() || is_silent(session.heard_at()))
     }
 
     /// Returns whether one went.
@@ -185,8 +209,17 @@ impl Framing<'_> {
         let room =
             sending.grant.load.room(Some(id)).checked_sub(self.endpoint.letter_overhead_bytes(now, id)? + 1)? + 1;
         let is_calling = sending.grant.caller == self.me;
+        let takes = match self.is_being_reopened(sending, id) {
+            true if sending.dialled.contains(&id) => return None,
+            // A bare letter shows whether the doubt is right.
+            true => Takes::Nothing,
+            false => takes,
+        };
         let is_whole = matches!(takes, Takes::Own | Takes::All);
-        let owes_key = is_whole && self.letter_at(id) < now && room > 2 * KEY_BYTES && self.owes_net_key(sending, id);
+        let owes_key = (is_whole || takes == Takes::Key)
+            && self.letter_at(id) < now
+            && room > 2 * KEY_BYTES
+            && self.owes_net_key(sending, id);
         let key_room = if owes_key { KEY_BYTES } else { 0 };
         let is_probe = owes_key || (!is_calling && self.is_probe_due(id, id == sending.grant.caller));
         let turn = |framing: &mut Self| {
@@ -194,10 +227,10 @@ impl Framing<'_> {
             let exchange = framing.peers.exchange_mut(id)?;
             let carries = match takes {
                 // A station chooses its way up by it, and on a crowded net may long get no other letter.
-                Takes::Presence if exchange.outbox.is_waiting(Class::Roster, Key::Advert) => {
+                Takes::Presence | Takes::Key if exchange.outbox.is_waiting(Class::Roster, Key::Advert) => {
                     Carries::Keys(vec![(Class::Roster, Key::Advert)])
                 }
-                Takes::Nothing | Takes::Presence => Carries::Nothing,
+                Takes::Nothing | Takes::Presence | Takes::Key => Carries::Nothing,
                 Takes::Urgent => Carries::Urgent,
                 Takes::Roster => {
                     let mut keys = Vec::from_iter(exchange.outbox.waiting(Class::Roster).take(KEYS_MAX));
@@ -206,7 +239,9 @@ impl Framing<'_> {
                 }
                 Takes::Own => {
                     let lead = exchange.scheduler.shares.choose_lead(|class| own.iter().any(|&(of, _)| of == class));
-                    own.sort_by_key(|&(class, key)| (key != Key::Advert, Some(class) != lead));
+                    let evacuations = exchange.held_up_evacuations(framing.replica);
+                    let leads = |key| matches!(key, Key::Command(id, _) if Some(&id) <= evacuations.get(&id.stream));
+                    own.sort_by_key(|&(class, key)| (key != Key::Advert, !leads(key), Some(class) != lead));
                     Carries::Keys(own)
                 }
                 Takes::All => {
@@ -253,11 +288,17 @@ impl Framing<'_> {
         // Little else can happen in a new session until its adverts have crossed.
         let is_opening = !self.peers[&id].is_attached() && token.contains(&Sent::Key(Class::Roster, Key::Advert));
 
+        let is_evacuating = token.iter().any(|sent| sent.class() == Some(Class::Orders)) && self.owes_evacuation(&[id]);
+        // Its loss would put off the end of a comparison by a whole turn.
+        let is_last = self.peers[&id].exchange.as_ref().is_some_and(|with| {
+            with.awaits_word() && !Class::ALL[..=Class::Roster as usize].iter().any(|&it| with.outbox.has_waiting(it))
+        });
         let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
-        let is_doubled = is_calling && (is_opening || owes_key || bytes.len() <= DOUBLED_BYTES_MAX);
+        let is_doubled =
+            is_calling && (is_opening || is_last || is_evacuating || owes_key || bytes.len() <= DOUBLED_BYTES_MAX);
         sending.told_twice.extend((is_doubled || copies.is_some()).then_some(id));
         sending.grant.load.add(Letter { to: Some(id), bytes }, copies.unwrap_or(1 + usize::from(is_doubled)));
-        if is_whole || !payload.is_empty() {
+        if is_whole || owes_key || !payload.is_empty() {
             self.peers.exchange_mut(id)?.on_net.get_or_insert_default().letter_at = now;
         }
         Some(())

@@ -1,6 +1,8 @@
 //! How much a node wants a net's air.
 
-use echelon_crdt::{CommandId, Entry, IdSet, LONG_AGO, Receipts, SECOND, Time};
+use std::collections::BTreeMap;
+
+use echelon_crdt::{CommandId, Entry, IdSet, LONG_AGO, Receipts, SECOND, StreamId, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_turns::Need;
 
@@ -13,13 +15,16 @@ use crate::replica::Replica;
 
 /// An older order is part of a backlog, and takes its turn.
 const PRESSING_FOR: Time = 10 * SECOND;
+/// How long a child's hello to the standby may be put off.
+const STANDBY_DIALLED_WITHIN: Time = 60 * SECOND;
+const HEAD_FINDS_WAY_WITHIN: Time = 10 * SECOND;
 const HASTY_ORDERS_MAX: usize = 3;
 /// A station asks its caller for an acknowledgment once it has had none for this long. That also proves it present.
 const CONFIRMED_FOR: Time = 2 * SECOND;
 
 impl Exchange {
     /// Those on this side that an order is for. A side also holds its strike team's other orders.
-    fn targets_of(&self, replica: &Replica, entry: &Entry) -> IdSet {
+    pub(super) fn targets_of(&self, replica: &Replica, entry: &Entry) -> IdSet {
         let target = entry.header.target;
         let all = if replica.tree().is_unit(target) { replica.members_of_targets(entry) } else { IdSet::of(target.0) };
         // A child that has yet to choose its standby has told it nothing of its side.
@@ -41,6 +46,33 @@ impl Exchange {
         self.outbox.waiting(Class::Orders).filter_map(pressing).max_by_key(|&(_, is_evacuation)| is_evacuation)
     }
 
+    /// For each stream of which an order is queued, the last evacuation that can't be shown on that side until it has crossed. That
+    /// evacuation itself may have crossed already.
+    pub(super) fn held_up_evacuations(&self, replica: &Replica) -> BTreeMap<StreamId, CommandId> {
+        let mut firsts = BTreeMap::new();
+        for key in self.outbox.owed(Class::Orders) {
+            if let Key::Command(id, _) = key {
+                firsts.entry(id.stream).or_insert(id);
+            }
+        }
+        let is_awaited = |&(id, entry): &(&CommandId, &Entry)| {
+            entry.is_evacuation()
+                && (self.outbox.is_pending(Key::Command(*id, Part::Body)) || self.awaits_receipts(replica, *id, entry))
+        };
+        let last = |(stream, first): (StreamId, CommandId)| {
+            Some((stream, *replica.commands().range(first..=*stream.commands().end()).rev().find(is_awaited)?.0))
+        };
+        firsts.into_iter().filter_map(last).collect()
+    }
+
+    /// Whether anyone on this side who is likely to confirm an order has yet to.
+    fn awaits_receipts(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        let answers = [Receipts::APPLIED, Receipts::OUTSIDE].map(|rung| replica.receipts.get(&id)?.rung(rung));
+        let is_awaited =
+            |device| answers.iter().flatten().all(|all| !all.contains(device)) && replica.is_present(NodeId(device));
+        !entry.is_dead() && self.targets_of(replica, entry).iter().any(is_awaited)
+    }
+
     /// Cutting in and calling the roll take several times an order's own air. Only an evacuation is worth that in a backlog, or
     /// on a crowded net, and not even that while it must wait for many of its issuer's earlier orders.
     pub(super) fn is_worth_haste(&self, replica: &Replica, net: &Net) -> bool {
@@ -60,13 +92,7 @@ impl Exchange {
     /// Whether the peer has the last such order, and all on its side who are likely to confirm it have done so.
     pub(super) fn has_answered_order(&self, replica: &Replica) -> bool {
         let Some(id) = self.on_net.as_ref().and_then(|on_net| on_net.last_order) else { return true };
-        let awaits_receipts = |entry: &Entry| {
-            let answers = [Receipts::APPLIED, Receipts::OUTSIDE].map(|rung| replica.receipts.get(&id)?.rung(rung));
-            let is_awaited = |device| {
-                answers.iter().flatten().all(|all| !all.contains(device)) && replica.is_present(NodeId(device))
-            };
-            !self.interest.is_device() && !entry.is_dead() && self.targets_of(replica, entry).iter().any(is_awaited)
-        };
+        let awaits_receipts = |entry| !self.interest.is_device() && self.awaits_receipts(replica, id, entry);
         !self.outbox.has_any(Class::Orders, |key| matches!(key, Key::Command(other, _) if other == id))
             && !replica.commands().get(&id).is_some_and(awaits_receipts)
     }
@@ -89,13 +115,15 @@ impl Exchange {
 impl Framing<'_> {
     /// A station learns of a loss only in its next turn, so between turns what is urgent counts while it is `unacknowledged`.
     pub(super) fn need_of_net(&self, net: &Net, unacknowledged: bool) -> Need {
-        let of_peer = |id| {
-            let need = self.need_of_peer(net, id, unacknowledged && id == net.access.net());
-            let need = need.max(if self.is_hello_due(net, id) { Need::Soon } else { Need::None });
-            if need == Need::Soon && self.is_held_in_reserve(net, id) { Need::Spare } else { need }
-        };
+        let of_peer = |id| self.need_towards(net, id, unacknowledged && id == net.access.net());
         let answers = (!net.answers.is_empty()).then_some(Need::Soon);
         self.peers_on(net, None).into_iter().map(of_peer).chain(answers).max().unwrap_or_default()
+    }
+
+    pub(super) fn need_towards(&self, net: &Net, id: NodeId, unacknowledged: bool) -> Need {
+        let need = self.need_of_peer(net, id, unacknowledged);
+        let need = need.max(if self.is_hello_due(net, id) { Need::Soon } else { Need::None });
+        if need == Need::Soon && self.is_held_in_reserve(net, id) { Need::Spare } else { need }
     }
 
     /// A spare link spends air of its own on second copies of orders and receipts. A net has none to spare until its head fails.
@@ -106,7 +134,9 @@ impl Framing<'_> {
         let is_served = net.role == Role::Child && !(net.access.is_lost() || net.access.is_head_silent());
         let is_only_watched = is_served && id != net.access.net() && !(peer.is_upstream || peer.is_attached());
         // A child that still wanted the standby would say so, and be called.
-        let is_with_head = net.role == Role::Standby && id != net.access.net() && !net.stands_in;
+        let is_with_head = net.role == Role::Standby && id != net.access.net() && !net.stands_in
+// A head that is back may need long to open its sessions.
+ && !(peer.is_attached() && peer.is_alive && self.owes_evacuation(&[id]));
         (peer.is_spare() || is_only_watched || is_with_head)
             && !is_called
             && !(net.role == Role::Child && id == net.access.caller())
@@ -146,14 +176,21 @@ impl Framing<'_> {
         }
     }
 
-    /// The standby is dialled once the head has been, or has failed to answer.
+    /// The standby is dialled once the head has failed to answer, or has brought this child level and has air to spare.
     pub(super) fn is_hello_due(&self, net: &Net, id: NodeId) -> bool {
+        let Some((due, _)) = self.peers[&id].hello else { return false };
+        let can_wait = || {
+            let head = self.peers.get(&net.access.net()).and_then(|peer| peer.exchange.as_ref());
+            let is_busy = net.access.is_crowded() || head.is_none_or(|with| !with.resync.is_level());
+            // The standby may be the only way up. But a head that has just started needs a little time to find its own.
+            let is_cut_off = head.and_then(|with| with.root()).is_some_and(|root| !self.incident.tree.is_post(root));
+            let patience = if is_cut_off { HEAD_FINDS_WAY_WITHIN } else { STANDBY_DIALLED_WITHIN };
+            is_busy && !net.access.is_lost() && self.now - due < patience
+        };
         let has_turn = net.role != Role::Child
             || [net.access.net(), net.access.caller()].contains(&id)
-            || (self.now >= net.served_at && self.incident.settings.neighbours);
-        has_turn
-            && self.peers[&id].hello.is_some_and(|(due, _)| due <= self.now || id == net.access.caller())
-            && !self.replica.keeps_silent(self.now)
+            || (self.now >= net.served_at && self.incident.settings.neighbours && !can_wait());
+        has_turn && (due <= self.now || id == net.access.caller()) && !self.replica.keeps_silent(self.now)
     }
 
     pub(super) fn has_fresh(&self, id: NodeId, class: Class) -> bool {

@@ -11,10 +11,11 @@ use crate::peer::{Class, Key};
 
 /// How long what is urgent may have a station's turns to itself.
 const URGENT_ALONE_FOR: Time = 5 * SECOND;
-/// About what a letter adds to its items, and what a hello, a card in a run and a short event take.
+/// About what a letter adds to its items, and what a hello, a card or receipts in a run, and a short event take.
 const LETTER_BYTES: usize = 20;
 const HELLO_BYTES: usize = 170;
 const CARD_BYTES: usize = 16;
+const RECEIPTS_BYTES: usize = 5;
 const EVENT_BYTES: usize = 50;
 /// With the letter's length.
 const ADDRESS_BYTES: usize = 4;
@@ -29,6 +30,8 @@ impl Framing<'_> {
         let (is_to_caller, is_whole) = (peers.contains(&caller), sending.grant.slot == Slot::Turn);
         if is_to_caller {
             self.give_up(caller);
+            // All else may be for a session that is gone, and could fill every turn.
+            self.add_hello(sending, caller);
         }
         let outbox = self.peers.get(&caller).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
         let is_urgent = outbox.is_some_and(|it| it.has_waiting(Class::Maydays) || it.has_waiting(Class::Urgent));
@@ -44,7 +47,10 @@ impl Framing<'_> {
         }
         self.add_handshakes(sending);
         // Until a move is known above, orders and roll calls have the device in its old crew. So no flood may hold it up.
-        if is_to_caller && is_urgent && is_whole {
+        // A probe that overtook this node's card would only find that the card is lacking.
+        let owes_card =
+            self.peers.exchange_mut(caller).is_some_and(|it| it.outbox.is_waiting(Class::Roster, Key::Card(self.me)));
+        if is_to_caller && (is_urgent || owes_card) && is_whole {
             self.add_letter(sending, caller, Takes::Roster, false);
         }
         // What is for the other unit is rare, and the caller's could fill every turn.
@@ -60,12 +66,16 @@ impl Framing<'_> {
         for &id in &peers {
             while self.add_due_letter(sending, id) {}
         }
-        let has_readings = peers.iter().any(|&id| self.has_fresh(id, Class::Readings));
+        let has_readings =
+            peers.iter().any(|&id| self.has_fresh(id, Class::Readings) && !self.is_being_reopened(sending, id));
         if is_whole && !has_readings {
             let (usual, had) = (sending.net.usual_bytes, sending.routine_bytes.min(2 * sending.net.item_bytes()));
             sending.net.usual_bytes = if had > usual { (usual + had).div_ceil(2) } else { (7 * usual + had) / 8 };
         }
-        is_gagged || has_readings || self.need_of_net(sending.net, false) > Need::Spare
+        // What waits for the other caller's rounds is no reason for a longer turn in this one's.
+        let has_rest =
+            |&id: &NodeId| self.need_towards(sending.net, id, false) > Need::Spare && !sending.dialled.contains(&id);
+        is_gagged || has_readings || !sending.net.answers.is_empty() || peers.iter().any(has_rest)
     }
 
     /// About how many bytes of letters the next turn will have to take.
@@ -75,7 +85,7 @@ impl Framing<'_> {
         let mut bytes = LETTER_BYTES.max(overhead + ADDRESS_BYTES) + 5 * net.usual_bytes / 4;
         bytes += net.answers.iter().map(|answer| answer.bytes.len() + ADDRESS_BYTES).sum::<usize>();
         for &id in &sending.peers {
-            let own = self.bytes_waiting_for(sending, id);
+            let own = if self.is_being_reopened(sending, id) { 0 } else { self.bytes_waiting_for(sending, id) };
             let is_other = id != sending.grant.caller;
             let owes_answer = self.endpoint.session(id).is_some_and(|session| session.ack_due().is_some());
             let key = if self.owes_net_key(sending, id) { 2 * LETTER_BYTES } else { 0 };
@@ -102,8 +112,13 @@ impl Framing<'_> {
             let keys = outbox.queued(class).filter(is_owed).filter(|&key| !(is_reserve && super::is_second_copy(key)));
             let (mut last, mut last_bytes) = (None, EVENT_BYTES);
             for key in keys {
-                let is_in_run = matches!((last.replace(key), key), (Some(Key::Card(_)), Key::Card(_)));
-                last_bytes = if is_in_run { CARD_BYTES } else { self.item_bytes(id, key) };
+                last_bytes = match (last.replace(key), key) {
+                    (Some(Key::Card(_)), Key::Card(_)) => CARD_BYTES,
+                    (Some(Key::Receipts(last, _)), Key::Receipts(next, _)) if last.stream == next.stream => {
+                        RECEIPTS_BYTES
+                    }
+                    _ => self.item_bytes(id, key),
+                };
                 bytes += last_bytes;
                 if bytes > BACKLOG_BYTES_MAX {
                     return bytes;

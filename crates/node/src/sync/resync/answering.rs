@@ -4,7 +4,7 @@ use echelon_incident::NodeId;
 
 use super::early::may_have_ended;
 use super::refill::{MANY_CARDS, pass_queued_roster};
-use crate::peer::{Class, Key, Part};
+use crate::peer::{Class, Exchange, Key, Part};
 use crate::sync::Replicating;
 use crate::sync::probe::{ANSWERS_MAX, Probe, mark_of};
 use crate::sync::repair::MANY_STARTS;
@@ -79,6 +79,8 @@ impl Replicating<'_> {
         if probe.span().is_empty() || (is_of_many_cards && cards().nth(MANY_CARDS).is_some()) {
             awaited.extend(cards());
         }
+        owed.retain(|record| !(matches!(record.key, Key::Mayday(_)) && exchange.was_just_given(self.now, record.key)));
+        self.offer_maydays_to_net(id, &owed);
         for record in owed {
             let keys = self.spell_out(id, record.key);
             keys.iter().for_each(|&key| self.repair(id, key));
@@ -95,6 +97,22 @@ impl Replicating<'_> {
             }
             pass_queued_roster(&mut exchange.outbox, &awaited);
             exchange.resync.answer_after(probe.section, awaited, Message::Verdict(verdict));
+        }
+    }
+
+    /// Those who catch up together on a net mostly lack the same, and one broadcast serves them all.
+    fn offer_maydays_to_net(&mut self, asker: NodeId, owed: &[Record]) {
+        let radio = |with: &Exchange| with.on_net.as_ref().filter(|it| it.is_crowded && with.awaits_word())?.heard_on;
+        let Some(net) = self.peers[&asker].exchange.as_deref().and_then(radio) else { return };
+        for with in self.peers.exchanges_mut().filter(|with| radio(with) == Some(net)) {
+            for record in owed {
+                if let Key::Mayday(id) = record.key
+                    && with.interest.wants_maydays_of(self.replica, id.device())
+                    && !with.outbox.has_held_mayday(id)
+                {
+                    with.outbox.owe_mayday(id);
+                }
+            }
         }
     }
 

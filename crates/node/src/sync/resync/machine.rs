@@ -268,7 +268,7 @@ impl Resync {
         let split = std::mem::take(&mut self.urgent) && !self.is_current;
         (self.due, self.is_wider, self.owes_tracks) = (None, false, upstream.is_being_introduced());
         let sections = sections_where(|rules| !(self.owes_tracks && rules.waits_for_introductions));
-        self.round = Some(Round::new(now, sections, split, split && self.period == Period::NONE));
+        self.round = Some(Round::new(now, sections, split));
     }
 
     /// While the link is not current: a record has not been pushed, so the roster must be compared after this moment.

@@ -62,11 +62,11 @@ pub(super) struct Round {
 }
 
 impl Round {
-    /// With `is_dense`, it spends bytes to save a round trip.
-    pub fn new(now: Time, sections: impl Iterator<Item = Section>, split: bool, is_dense: bool) -> Self {
+    /// With `split`, it spends bytes to save a round trip.
+    pub fn new(now: Time, sections: impl Iterator<Item = Section>, split: bool) -> Self {
         let unasked = sections
             .map(|section| Unasked {
-                is_dense: is_dense && section == Section::Orders,
+                is_dense: split && section == Section::Orders,
                 ..Unasked::new(section, &EVERYTHING, split)
             })
             .collect();
