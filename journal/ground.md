@@ -16,5 +16,14 @@ and a reader awaits the crews on the same ground (`client/ground.rs`). For an or
 
 None of these was built.
 
+## Suspicions that were refuted
+| suspicion | why it is no fault |
+| --- | --- |
+| A card keeps eight former crews, so an old stay drops out | It keeps 255, and forgets one only after a day, once every issuer has had time to hear of it (`crdt/src/visits.rs`) |
+| A message to `ic` is `received` when only the deputy has it | As a name, `ic` means command, and either post is that. Otherwise no message could be received while `ic` is dead |
+| A message that is closed after a day loses the names of those who lack it | Its receipts stay on disk, and `pending` is worked out from them at each read |
+
+These come from reading.
+
 ## What it does not do
 A crew that is retired and has gone home is on the ground, and is not awaited. That filter is on the reader's side, since a needless word costs nothing.

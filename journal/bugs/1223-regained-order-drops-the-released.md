@@ -14,6 +14,9 @@ An issuer listed a radio that leaves the roster only on orders that its disk had
 ## Fix
 It also lists it once it has heard the posts, or if a retirement's age shows that it was made after the start. Either way the order is the older, even if it comes back only afterwards.
 
+That left the case in which the issuer was dead as the other post released the radio, and came back with no disk. So the post that releases a radio now lists it on the other post's orders too.
+`roll_calls::lasting::a_target_that_one_post_revokes_stays_on_the_order_of_the_other_which_has_lost_its_disk` failed without that.
+
 ## What failed
 To put it under `maybe_left` in the other cases was weighed. But after a lost disk orders come before revocations, so every radio that was ever revoked would be named.
 

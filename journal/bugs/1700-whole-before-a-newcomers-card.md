@@ -15,7 +15,8 @@ A crew's answer and its watermark stood for the cards that it held. A session op
 A radio is *unplaced* while a crew has a session with it and can't yet say where it belongs (`peer/unplaced.rs`). Either it has not named its crew and its card is of another, or it
 names a crew that its card does not. The crew's watermark, and its own `targets_age_ms`, stop at when it first heard such a radio. Its answer to a command waits for those that it had heard by then.
 
-A radio that falls silent before its card has come counts for twice the time in which a link is given up, which is 20 s on a private link. It is then like one that was never heard.
+A radio that falls silent before its card has come counts for twice the time in which a link is given up, which is 20 s on a private link. If it had named this crew as its own, the crew then lists it as one that may be a target, so it is under `maybe_left` until its card comes. The crew does so for new orders too, until it restarts or has other news of the radio, or for a minute if that is of another division. One that had only opened a session is like one that was never heard,
+as every radio that searches for a crew does that. `roll_calls::lasting::a_newcomer_that_names_its_crew_and_falls_silent_before_its_card_is_named` shows the first. In 200 runs on private links, no real radio's advert came without its card.
 
 ## What failed
 These were weighed, and not built.

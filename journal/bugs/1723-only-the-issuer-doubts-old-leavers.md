@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 1723: An emptied issuer alone doubts radios that had long left
 
@@ -10,8 +10,18 @@ Status: open
 The three true targets were confirmed everywhere.
 
 ## Cause
-Not traced. The crew, its team and its division had each lost their disks since the moves, so `ic` may never have learned when those were made.
-A post keeps such a doubt to itself. The checker allows for that only if the post restarted after the order, or the radio has moved again.
+Two kinds of doubt lived on one node alone. An emptied issuer kept its possible targets in memory. And at each read a post or an issuer weighed every stay again, by whatever times it still had,
+so a restart made it doubt those whom it had ruled out.
+
+## Fix
+Possible targets are now two rungs, `POSSIBLE` and `RULED_OUT`, which are saved and replicated. The second weighing is deleted. A stay is weighed once, when the card or the order is news, and any doubt goes on `MAYBE` then.
+A roll call's names now follow from the records alone.
+
+## What failed
+Putting possible targets on `MAYBE` was weighed again. Every radio that had ever left the target would stay in doubt for good, and no wait on such an order could succeed.
+
+## Cost
+An order that is given on an old or empty disk sends the ids of those who had left its target, twice. An order to everyone sends none.
 
 ## Test
-None.
+`roll_calls::lasting::a_restart_gives_a_post_no_doubt_of_its_own` and `an_emptied_issuers_doubt_outlasts_its_restart_and_is_the_same_below` failed without the fix.

@@ -15,5 +15,7 @@ The checker allowed a post such a doubt after a move within 20 s of the issue, b
 ## Fix
 A start counts from 20 s before the issue, as a move does.
 
+The checker had been right. The node kept a doubt to itself, which bug 1723's fix has ended.
+
 ## Test
 Two more cases in the checker's `a_node_keeps_a_doubt_to_itself_only_after_a_restart_or_a_move_close_to_the_issue`. After a start 22 s before the issue, the doubt is still wrong.

@@ -21,7 +21,7 @@ Saving the name with the receipts was ruled out on paper. Every radio that had e
 Contact was first told by the time at which a radio was last heard. That moves only with its readings, so the doubt never ended for a radio that reports nothing. Unbroken presence now counts too.
 
 ## Cost
-Nothing on the air or on disk. A wait for an order that was given on an old or empty disk exits 3 while such a radio is silent. A restart of the issuer forgets the doubt.
+Nothing on the air or on disk. A wait for an order that was given on an old or empty disk exits 3 while such a radio is silent. A restart of the issuer forgot the doubt, until bug 1723's fix saved it with the receipts.
 
 ## Test
 `roll_calls::an_old_move_takes_no_name_off_the_roll_call_while_the_device_may_have_come_back` fails with the planted bug `drop-a-name-that-may-have-come-back`. The seed passes too, but other changes have redrawn its losses.

@@ -25,7 +25,7 @@ These were ruled out on paper.
 - **Doubt only the crews that this start has never heard.** That needs more state, and a node that has run all along lacks the newcomer just the same.
 
 ## What is left
-Like every list, the doubt begins only when the node notices the ridge. A crew or team that reads its division's roster does not give it for other teams.
+Like every list, the doubt begins only when the node notices the ridge. A node now gives it for the other teams of its division too, by whether their crews are in reach (`roll_calls::lasting::a_team_doubts_another_teams_crew_that_is_empty_and_out_of_reach`, which failed before).
 A dead relay whose devices all answer through other crews counts as heard, so a newcomer that hears only that relay has no doubt either. It shows as absent from its old crew.
 
 ## Cost

@@ -65,7 +65,11 @@ impl Receipts {
     pub const CARRIED_OFF: u8 = 46;
     /// Those who were in a reassignment's target when it was given, unknown to its issuer. It does not move them.
     pub const LEFT_BEHIND: u8 = 47;
-    pub const RUNGS: u8 = 48;
+    /// Those whom an issuer on an old disk had named, and whose cards then took them out before their crews were heard.
+    pub const POSSIBLE: u8 = 48;
+    /// Those of them that it has since found not to have come back.
+    pub const RULED_OUT: u8 = 49;
+    pub const RUNGS: u8 = 50;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.

@@ -6,7 +6,7 @@
 use echelon_crdt::{IdSet, Time};
 use echelon_incident::{NodeId, Topology};
 
-use super::{Class, DEAD_AFTER, Exchange, Key, Peer, Peers};
+use super::{Class, DEAD_AFTER, Exchange, Key, Peer, Peers, Sessions};
 use crate::period::Period;
 use crate::replica::Replica;
 
@@ -55,11 +55,15 @@ impl Peers {
         marked.chain(self.held_back_before.keys().copied().filter_map(with_peer))
     }
 
-    /// Drops the marks that were last seen before `since`, given when each neighbour was last heard. Returns whether there were any.
-    pub fn drop_held_back(&mut self, since: Time, heard_at: impl Fn(NodeId) -> Option<Time>) -> bool {
-        let lapsed: IdSet = self.holding_back.iter().filter(|&id| heard_at(NodeId(id)) < Some(since)).collect();
+    /// Drops those marks of dead links and earlier sessions that are needless, by when each was last seen. Returns whether there were any.
+    pub fn drop_held_back(&mut self, sessions: &Sessions, is_needless: impl Fn(NodeId, Time) -> bool) -> bool {
+        let has_lapsed = |id: NodeId| {
+            let is_alive = self.get(&id).is_some_and(|peer| peer.is_alive && !peer.is_spare());
+            sessions.session(id).is_none_or(|session| !is_alive && is_needless(id, session.heard_at()))
+        };
+        let lapsed: IdSet = self.holding_back.iter().filter(|&id| has_lapsed(NodeId(id))).collect();
         self.holding_back = self.holding_back.minus(&lapsed);
-        self.held_back_before.extract_if(.., |_, at| *at < since).count() > 0 || !lapsed.is_empty()
+        self.held_back_before.extract_if(.., |&id, at| is_needless(id, *at)).count() > 0 || !lapsed.is_empty()
     }
 
     /// Whether our next frame to a neighbour must say so.

@@ -42,12 +42,16 @@ impl Peer {
 }
 
 impl Peers {
-    /// Since when some radio has been unplaced. One that falls silent before its card has come is like one that was never heard.
+    /// Whether a radio has been heard so lately that its card is still awaited.
+    pub fn hears(&self, now: Time, id: NodeId, sessions: &Sessions) -> bool {
+        let link = self.get(&id).zip(sessions.session(id));
+        link.is_some_and(|(peer, session)| now - session.heard_at() < 2 * DEAD_AFTER.at(peer.period()))
+    }
+
+    /// Since when some such radio has been unplaced.
     pub fn unplaced_since(&self, now: Time, me: NodeId, replica: &Replica, sessions: &Sessions) -> Option<Time> {
-        let counts = |&(&id, peer): &(&NodeId, &Peer)| {
-            peer.is_unplaced(id, me, replica)
-                && sessions.session(id).is_some_and(|it| now - it.heard_at() < 2 * DEAD_AFTER.at(peer.period()))
-        };
+        let counts =
+            |&(&id, peer): &(&NodeId, &Peer)| peer.is_unplaced(id, me, replica) && self.hears(now, id, sessions);
         self.iter().filter(counts).map(|(_, peer)| peer.placing.since).min()
     }
 }

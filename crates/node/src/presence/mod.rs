@@ -125,9 +125,15 @@ impl Watching<'_> {
         self.presence.below.drop_before(self.now - PRESENT_FOR);
         let lasts = if self.is_device { PRESENT_ON_DEVICE_FOR } else { PRESENT_FOR };
         let gone = self.presence.all.drop_before(self.now - lasts);
-        // By then no node shows a caller as present by a frame that had the mark.
-        let heard_at = |id| Some(self.endpoint.session(id)?.heard_at());
-        let has_lapsed = self.peers.drop_held_back(self.now - PRESENT_ON_DEVICE_FOR, heard_at);
+        // A mark is needless once no node shows a caller as present by a frame that had it. A later sighting has its own mark.
+        let (replica, Presence { all, below, .. }) = (&*self.replica, &*self.presence);
+        let is_needless = |id, at| {
+            let near =
+                replica.members(id).intersection(&replica.members(replica.tree().team_of(replica.unit_of(self.me))));
+            at < self.now - PRESENT_ON_DEVICE_FOR
+                || IdSet::union([near, below.since(Time::MIN)]).minus(&all.since(at)).is_empty()
+        };
+        let has_lapsed = self.peers.drop_held_back(self.endpoint, is_needless);
         if self.replica.drop_present(self.now, &gone) || has_lapsed {
             self.changes.push_back(Change::Presence);
         }

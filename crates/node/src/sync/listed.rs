@@ -8,18 +8,17 @@ mod carried;
 mod contacts;
 mod latecomers;
 mod left_behind;
+mod lost_newcomers;
 mod possible;
 mod released;
 
 pub(super) use contacts::Contacts;
 use echelon_crdt::{CommandId, Entry, IdSet, IssuedAt, Receipts, Time, Visit};
 use echelon_incident::NodeId;
-pub(super) use possible::PossibleTargets;
 pub use released::to_list_on_release;
 
-use super::leavers::{Departure, Leavers};
 use super::spread::Way;
-use super::{Replicating, Replicator};
+use super::{Departure, Leavers, Replicating, Replicator};
 use crate::disk::Saver;
 use crate::peer::Class;
 use crate::replica::Replica;
@@ -39,7 +38,7 @@ impl Replicating<'_> {
     /// A command has been saved with its first list. Others may have come meanwhile.
     pub(crate) fn list_as_saved(&mut self, id: CommandId, listed: &IdSet) {
         self.merge_receipts(id, Receipts::LISTED, listed, None);
-        if let Some(entry) = self.replica.commands().get(&id) {
+        if let Some(entry) = self.replica.commands().get(&id).filter(|_| id.issuer() == self.me) {
             self.list_left_behind(id, entry.header.target);
             self.list_among(id, &self.progress.heard_for(self.replica, id).members(self.replica));
         }
@@ -113,8 +112,8 @@ impl Replicating<'_> {
             } else if self.incident.tree.has_moved(self.replica.crew_of(device)) {
                 // Its card was not held here until its crew came, so it has been named, and a cancellation must follow it.
                 self.merge_receipts(id, Receipts::MAYBE, &IdSet::of(device.0), None);
-            } else {
-                self.state.possible_targets.by_command.entry(id).or_default().insert(device.0);
+            } else if needs_list(self.replica, id, &self.replica.commands()[&id]) {
+                self.merge_receipts(id, Receipts::POSSIBLE, &IdSet::of(device.0), None);
             }
         }
     }

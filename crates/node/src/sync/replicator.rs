@@ -16,7 +16,7 @@ use super::custody::Custody;
 use super::early_cards::EarlyCards;
 use super::floods::Floods;
 use super::hearsay::Hearsay;
-use super::listed::PossibleTargets;
+use super::listed::Contacts;
 use super::maydays::MaydayWatch;
 use super::missing::{Missing, WordsAsked};
 use super::outstanding::Outstanding;
@@ -32,7 +32,6 @@ use crate::replica::Replica;
 use crate::router::Route;
 use crate::telemetry::Recent;
 use crate::wire::Section;
-use echelon_crdt::IdSet;
 use echelon_crdt::Incarnation;
 use echelon_crdt::TrackId;
 
@@ -50,7 +49,9 @@ pub struct Replicator {
     pub(super) outstanding: Outstanding,
     /// When each loosely dated command stops waiting for a closer date.
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
-    pub(super) possible_targets: PossibleTargets,
+    pub(super) possible_contacts: Contacts,
+    /// On a crew. Each is with when its link was found dead, and the version of the card that was held then.
+    pub(super) lost_newcomers: BTreeMap<NodeId, (Time, u64)>,
     /// On a crew, its own receipts that wait for a newcomer's card, by command and rung. Each is with since when.
     pub(super) held_answers: BTreeMap<(CommandId, u8), Time>,
     /// The last command that this start has issued.
@@ -92,7 +93,8 @@ impl Replicator {
             hearsay: Hearsay::of_disk(replica, now),
             outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
-            possible_targets: PossibleTargets::default(),
+            possible_contacts: Contacts::default(),
+            lost_newcomers: BTreeMap::new(),
             held_answers: BTreeMap::new(),
             last_issued: None,
             issued_on_disk: replica.own_commands().map(|(&id, _)| id).collect(),
@@ -116,10 +118,6 @@ impl Replicator {
     /// Whether this device has joined another strike team, and has yet to compare commands there.
     pub fn is_arriving(&self) -> bool {
         self.arrival.is_some()
-    }
-
-    pub fn possible_targets(&self, id: CommandId) -> Option<&IdSet> {
-        self.possible_targets.by_command.get(&id)
     }
 
     pub fn recent(&self) -> &Recent {
@@ -184,6 +182,7 @@ impl Replicating<'_> {
         if self.progress.ready {
             self.mend_own_tracks();
         }
+        self.list_lost_newcomers();
         self.publish_summaries();
         self.review_names();
         self.review_early_cards();

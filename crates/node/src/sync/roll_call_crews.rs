@@ -23,8 +23,13 @@ impl Replicating<'_> {
         }
         match self.unplaced_since() {
             Some(_) => _ = self.state.held_answers.entry((id, rung)).or_insert(self.now),
-            None => self.merge_receipts(id, rung, &IdSet::of(self.me.0), None),
+            None => self.give_answer(id, rung),
         }
+    }
+
+    fn give_answer(&mut self, id: CommandId, rung: u8) {
+        self.list_lost_newcomers();
+        self.merge_receipts(id, rung, &IdSet::of(self.me.0), None);
     }
 
     pub(super) fn unplaced_since(&self) -> Option<Time> {
@@ -39,7 +44,7 @@ impl Replicating<'_> {
         let placed_until = self.unplaced_since().unwrap_or(Time::MAX);
         for ((id, rung), _) in Vec::from_iter(self.state.held_answers.extract_if(.., |_, at| *at < placed_until)) {
             if self.replica.commands().contains_key(&id) {
-                self.merge_receipts(id, rung, &IdSet::of(self.me.0), None);
+                self.give_answer(id, rung);
             }
         }
     }

@@ -197,25 +197,25 @@ impl Replicating<'_> {
     /// A unit's word ends its old chain's evacuations, so it follows that of the new parent, whose evacuations take their place.
     pub(super) fn confirm_tree_changes(&mut self) {
         let (tree, me) = (self.replica.tree(), self.me);
-        let is_due = |held @ Held { change, saved_by }: &Held| {
-            let Some(parent) = change.parents().next().filter(|_| change.is_move()) else { return false };
+        let is_open = |held: &&Held| !self.is_device && held.change.is_move() && !held.saved_by.contains(me.0);
+        let (mut due, mut ours) = (Vec::from_iter(tree.retirements_of(me).map(|change| change.id())), Vec::new());
+        for held @ Held { change, saved_by } in tree.changes().iter().filter(is_open) {
+            let Some(parent) = change.parents().next().filter(|&parent| tree.is_placed(parent)) else { continue };
             let is_our_turn =
                 if change.unit == me { saved_by.contains(parent.0) } else { held.is_saved() && change.takes_along(me) };
-            !saved_by.contains(me.0)
-                && tree.is_placed(parent)
-                && (parent == me
-                    || (is_our_turn
-                        && (!tree.is_crew(me) || (self.has_given_old_orders() && self.has_heard_own_callers()))))
-        };
-        let moves = tree.changes().iter().filter(|held| !self.is_device && is_due(held)).map(|held| &held.change);
-        let own = moves.chain(tree.retirements_of(me)).map(|change| change.id());
-        for id in Vec::from_iter(own.filter(|&id| self.saver.has_saved_row(Row::TreeChange(id)))) {
-            self.merge_tree_saved(id, &IdSet::of(me.0), None);
+            due.extend((parent == me).then(|| change.id()));
+            ours.extend(is_our_turn.then(|| change.id()));
         }
+        if !ours.is_empty() && (!tree.is_crew(me) || (self.give_old_orders() && self.has_heard_own_callers())) {
+            due.extend(ours);
+        }
+        due.retain(|&id| self.saver.has_saved_row(Row::TreeChange(id)));
+        due.into_iter().for_each(|id| self.merge_tree_saved(id, &IdSet::of(me.0), None));
     }
 
-    /// Whether each radio in touch with this crew has the evacuations that have been waiting for it in another division.
-    fn has_given_old_orders(&self) -> bool {
+    /// Returns whether each radio in touch with this crew has the evacuations that have been waiting for it in another division.
+    /// One that has seen other changes than the crew may think that it has outgrown them, so the crew says that they follow it.
+    fn give_old_orders(&mut self) -> bool {
         let replica = &*self.replica;
         let in_touch = || self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&id, _)| id);
         let radios = Vec::from_iter(in_touch().filter(|&id| replica.parent_of(id) == Some(self.me)));
@@ -228,8 +228,9 @@ impl Replicating<'_> {
                     .iter()
                     .any(|&rung| replica.has_receipt(id, rung, radio))
         };
-        self.progress.ready
-            && self.peers.is_level_with_upstream()
-            && !replica.standing().any(|id| radios.iter().any(|&radio| waits_for(id, radio)))
+        let lacking = |id| radios.iter().filter(|&&radio| waits_for(id, radio)).map(|radio| radio.0).collect::<IdSet>();
+        let owed = Vec::from_iter(replica.standing().map(|id| (id, lacking(id))).filter(|(_, it)| !it.is_empty()));
+        owed.iter().for_each(|(id, radios)| self.merge_receipts(*id, Receipts::CARRIED_OFF, radios, None));
+        self.progress.ready && self.peers.is_level_with_upstream() && owed.is_empty()
     }
 }

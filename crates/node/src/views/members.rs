@@ -160,12 +160,12 @@ impl View<'_> {
     /// someone may have joined it there.
     fn doubt_of_empty_crews(&self, unit: NodeId) -> Option<api::Doubt> {
         let tree = &self.incident.tree;
-        let [listed, watched] =
-            [unit, tree.team_of(self.replica.unit_of(self.me))].map(|unit| tree.units_of_tier(unit, Tier::Crew));
-        let unseen = listed
-            .intersection(&watched)
-            .minus(tree.retired())
-            .minus(&self.progress.caught_up.intersection(self.replica.reach()));
+        let own = self.replica.unit_of(self.me);
+        let [listed, team, division] =
+            [unit, tree.team_of(own), tree.division_of(own)].map(|unit| tree.units_of_tier(unit, Tier::Crew));
+        // It is told who is in reach throughout its division, and whom it has caught up with only in its team.
+        let unseen = IdSet::union([team.minus(&self.progress.caught_up), division.minus(self.replica.reach())]);
+        let unseen = unseen.intersection(&listed).minus(tree.retired());
         let is_taken_for_empty =
             |&crew: &NodeId| crew != self.me && self.progress.heard.has(crew) && self.replica.members(crew).is_empty();
         let names = Vec::from_iter(unseen.iter().map(NodeId).filter(is_taken_for_empty).map(|crew| self.name(crew)));

@@ -5,7 +5,6 @@ use echelon_incident::NodeId;
 use serde::Serialize;
 
 use super::View;
-use crate::sync::{Departure, Leavers};
 
 #[derive(Default, Serialize)]
 pub(super) struct Roll {
@@ -114,7 +113,7 @@ impl View<'_> {
             false => on_roll(&IdSet::union([replica.amendments.successors_of(&listed), listed])),
         };
         // While it catches up, a device's old moves can reach the issuer before the latest, so it leaves no one out.
-        let possible = self.replicator.possible_targets(id).map(|all| replica.on_roster(all)).unwrap_or_default();
+        let possible = replica.possible_targets(id).map(|all| replica.on_roster(&all)).unwrap_or_default();
         if !possible.is_empty() && (entry.cancel.is_some() || self.staleness_of_order(id, entry).0) {
             bound.join(&possible.minus(&named));
         }
@@ -186,10 +185,8 @@ impl View<'_> {
         }
         roll.applied = roll.applied.minus(&unmoved);
         roll.released = released.intersection(&roll.targets);
-        roll.maybe_left = IdSet::union([maybe, possible, self.undated_leavers(id, entry)])
-            .minus(&roll.targets)
-            .minus(&roll.maybe_targets)
-            .minus(&roll.outside);
+        roll.maybe_left =
+            IdSet::union([maybe, possible]).minus(&roll.targets).minus(&roll.maybe_targets).minus(&roll.outside);
         if !replica.own_interest().holds_roll_call(replica, id) {
             roll.keep_only(&replica.placed_in(self.me));
         }
@@ -245,20 +242,5 @@ impl View<'_> {
                 || Receipts::MAY_HAVE.iter().any(|&rung| replica.has_receipt(id, rung, NodeId(radio)))
         };
         replica.shut_out_with_another().iter().filter(may_have).collect()
-    }
-
-    /// Those who were in the target at a time that no node can place before or after the issue. An issuer that has kept the
-    /// command knows which stays it had heard of, and so has listed the others, unless they are of a visitor.
-    fn undated_leavers(&self, id: CommandId, entry: &Entry) -> IdSet {
-        if entry.expired {
-            return IdSet::default();
-        }
-        let leavers = Leavers { replica: self.replica, me: self.me, started_at: self.started_at, now: self.now };
-        let is_kept = id.issuer() == self.me && self.replicator.has_kept(id, self.saver);
-        let is_unknown = |&radio: &NodeId| !is_kept || !leavers.keeps_card_of(radio);
-        let radios = leavers.all(id, Departure::MayHaveLeft);
-        let current =
-            radios.iter().map(NodeId).filter(is_unknown).map(|radio| self.replica.amendments.current_radio(radio));
-        current.filter(|&radio| !self.replica.lacks_enrolment(radio)).map(|radio| radio.0).collect()
     }
 }

@@ -150,11 +150,10 @@ impl View<'_> {
         let entry = id.and_then(|id| self.replica.commands().get(&id));
         let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
         let receipts: u64 = receipts.map(|(_, devices)| devices.len()).sum();
-        let possible = id.and_then(|id| self.replicator.possible_targets(id));
         let doubted = entry.filter(|entry| entry.area().is_some());
         let doubted = doubted.map(|entry| (self.replica.doubted_outsiders(), self.replica.takes_first_word(entry)));
         let counts = (self.replica.moves, self.revisions.status, self.revisions.roster, state, answers, receipts);
-        fingerprint(&(counts, possible, doubted, self.horizon()))
+        fingerprint(&(counts, doubted, self.horizon()))
     }
 
     /// With `may_wait`, gives `None` while it is the same as that of `query.after`, which it sets if there is none.

@@ -31,6 +31,8 @@ pub struct Place {
 struct Course {
     /// The last that was saved.
     saved: Option<Fix>,
+    /// The date of the first that had one.
+    since: Option<Time>,
     /// The newest by its date.
     last: Option<(Place, Time)>,
     /// One that was saved after it, with an earlier date or none. Others see this one, and it may be the truth.
@@ -58,6 +60,7 @@ impl Course {
         let at = at.filter(|&at| self.last.is_none_or(|(_, newest)| at >= newest));
         self.doubtful = at.is_none().then_some(place);
         let Some(at) = at else { return };
+        self.since.get_or_insert(at);
         let (from, since) = *self.mark.get_or_insert((point, at));
         if at - since >= BASELINE_MIN {
             self.metres_per_s = SPEED_MAX.min(Haversine.distance(from.into(), point.into()) / seconds(at - since));
@@ -135,7 +138,11 @@ impl Writing<'_> {
         let (before, mut outside) = (std::mem::take(&mut self.own.areas.verdicts), Vec::new());
         let Areas { course, verdicts } = &mut self.own.areas;
         for (id, entry, area) in replica.orders_to_areas() {
-            if entry.expired && before.get(&id) == Some(&false) && course.is_outside(area, now) {
+            // It may hear of the expiry long afterwards, and have been switched off at the time.
+            let life = Time::from(entry.header.expires_s.unwrap_or(0)) * SECOND;
+            let saw_the_end =
+                || course.since.is_some_and(|since| Some(since - life) <= id.earliest(replica.commands(), now));
+            if entry.expired && before.get(&id) == Some(&false) && saw_the_end() && course.is_outside(area, now) {
                 outside.push((id, Receipts::STAYED_OUTSIDE));
             }
             if !self.sync.is_device || entry.is_dead() || !replica.binds(id, entry, me) {

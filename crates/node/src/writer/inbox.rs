@@ -55,16 +55,7 @@ impl Drafting<'_> {
         let (mut drafted, mut awaited) = (Vec::new(), Numbers::new());
         let entries_max = (LOOKED_AT_MAX / (self.replica.commands().len() + 1)).clamp(1, BATCH_WRITES_MAX);
         self.await_hearsay();
-        let mut issuers: Vec<NodeId> = self.replica.superiors().collect();
-        let followers = self.replica.following(self.me).filter(|&id| self.replica.carried_off(id).contains(self.me.0));
-        for other in
-            self.replica.own_interest().other_chains(&self.incident.tree).chain(followers.map(|id| id.issuer()))
-        {
-            if !issuers.contains(&other) {
-                issuers.push(other);
-            }
-        }
-        'issuers: for &issuer in issuers.iter().rev() {
+        'issuers: for issuer in self.replica.issuers_over_us().into_iter().rev() {
             loop {
                 match self.next_to_show(issuer) {
                     Next::Enters(id, doubt) => {
@@ -119,7 +110,9 @@ impl Drafting<'_> {
         let has_gone = replica.tree().is_retired(self.me) && !replica.leaving().contains(self.me.0);
         let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
         let binds = |id, entry: &Entry| {
-            let is_spared = || self.own.is_spared(id, entry) || replica.has_outgrown(id, entry, self.me);
+            let has_outgrown =
+                || replica.has_outgrown(id, entry, self.me) && !replica.carried_off(id).contains(self.me.0);
+            let is_spared = || self.own.is_spared(id, entry) || has_outgrown();
             replica.binds(id, entry, self.me)
                 && !is_spared()
                 && !void.contains(&id)

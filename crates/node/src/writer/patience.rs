@@ -30,7 +30,7 @@ impl Writing<'_> {
     /// At every tick. With no one in reach, nothing is owed in time.
     pub(super) fn lose_patience(&mut self) {
         let (waits, replica) = (&mut self.own.patience.0, &self.sync.replica);
-        waits.retain(|&issuer, _| replica.superiors().any(|unit| unit == issuer));
+        waits.retain(|issuer, _| replica.issuers_over_us().contains(issuer));
         if self.sync.peers.live_upstreams().next().is_none() {
             return;
         }

@@ -40,6 +40,22 @@ impl Replica {
         self.leaving().iter().filter(|&radio| self.tree().may_contain(unit, self.crew_of(NodeId(radio)))).collect()
     }
 
+    pub fn other_post(&self) -> Option<NodeId> {
+        self.tree().other_post(self.me)
+    }
+
+    /// The units whose orders can bind this device, from the lowest of its own chain.
+    pub fn issuers_over_us(&self) -> Vec<NodeId> {
+        let (mut issuers, interest) = (Vec::from_iter(self.superiors()), self.own_interest());
+        let followers = self.standing().filter(|&id| self.carried_off(id).contains(self.me.0));
+        for other in interest.other_chains(self.tree()).chain(followers.map(|id| id.issuer())) {
+            if !issuers.contains(&other) {
+                issuers.push(other);
+            }
+        }
+        issuers
+    }
+
     /// Whether this node is one of the crews there.
     pub fn is_crew_of(&self, ground: &[NodeId]) -> bool {
         self.tree().is_crew(self.me) && ground.iter().any(|&unit| self.tree().contains(unit, self.me))

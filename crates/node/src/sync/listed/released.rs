@@ -22,11 +22,18 @@ fn to_list_for(replica: &Replica, id: CommandId, radio: NodeId) -> Option<IdSet>
     is_new.then(|| IdSet::of(last.0))
 }
 
-/// The same for each of this node's own commands, while the radios are still on the roster.
+/// The same for each of this node's own commands, while the radios are still on the roster. A post does it for the other's too, as that
+/// may lose its disk before it hears of the release.
 pub fn to_list_on_release(replica: &Replica, radios: &IdSet) -> Vec<(CommandId, IdSet)> {
     let radios = replica.on_roster(radios);
     let to_list = |id| IdSet::union(radios.iter().filter_map(|radio| to_list_for(replica, id, NodeId(radio))));
-    replica.own_commands().map(|(&id, _)| (id, to_list(id))).filter(|(_, radios)| !radios.is_empty()).collect()
+    let others = replica.other_post().into_iter().flat_map(|post| replica.commands().range(CommandId::all_of(post)));
+    replica
+        .own_commands()
+        .chain(others)
+        .map(|(&id, _)| (id, to_list(id)))
+        .filter(|(_, radios)| !radios.is_empty())
+        .collect()
 }
 
 impl Replicating<'_> {
@@ -65,7 +72,7 @@ impl Replicating<'_> {
             self.replica.amendments.revoked_here.insert_all(&ours);
         }
         for (id, radios) in to_list_on_release(self.replica, radios) {
-            if is_news || self.is_kept(id) {
+            if (is_news && id.issuer() == self.me) || self.is_kept(id) {
                 self.merge_receipts(id, Receipts::LISTED, &radios, None);
             }
         }

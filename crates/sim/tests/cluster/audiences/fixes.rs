@@ -1,7 +1,7 @@
 //! An area spares a radio only if all that the radio knows puts it outside.
 
-use echelon_api::NewEvent;
-use echelon_sim::SECOND;
+use echelon_api::{NewCommand, NewEvent};
+use echelon_sim::{SECOND, StartDisk};
 
 use super::{EDGE, FAR, INSIDE, drainage, outside, spared, stay};
 use crate::support::*;
@@ -74,4 +74,18 @@ fn an_outsider_that_is_released_stays_outside_only_if_it_was_in_contact() {
         let expected = if is_in_contact { (1, 1) } else { (2, 0) };
         assert_eq!((roll.targets, outside(&roll).len()), expected, "{release:?}");
     }
+}
+
+#[test]
+fn a_radio_that_was_off_at_the_expiry_never_says_that_it_stayed_outside() {
+    let (mut cluster, id) = spared(NewCommand { expires_s: Some(40), ..drainage("ic") });
+    cluster.run_for(5 * SECOND);
+    cluster.kill(DEVICE);
+    cluster.cut(DEVICE);
+    cluster.run_for(2 * MINUTE);
+    cluster.start(DEVICE, StartDisk::Kept);
+    stay(&mut cluster, DEVICE, FAR, 5 * SECOND);
+    cluster.heal();
+    stay(&mut cluster, DEVICE, FAR, MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
 }

@@ -1,6 +1,7 @@
 //! What keeps a reply from being an all-clear outlasts a restart, and a node does not vouch for what it is no longer told.
 
 use echelon_api::{NewMessage, Request, body_of};
+use echelon_node::wire::{Advert, Item};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::support::*;
@@ -73,4 +74,95 @@ fn a_repeated_message_has_its_true_age_and_receipt() {
     cluster.restart(DEVICE, StartDisk::Kept);
     let again = say(&mut cluster);
     assert_eq!((again.id, again.age_ms), (id, None));
+}
+
+#[test]
+fn a_target_that_one_post_revokes_stays_on_the_order_of_the_other_which_has_lost_its_disk() {
+    let mut cluster = Cluster::changing("2x1x1x2", true, &[], 1);
+    cluster.kill(DEVICE);
+    let id = cluster.at("ic2").evacuate("ic");
+    cluster.run_for(20 * SECOND);
+    cluster.kill("ic2");
+    revoke(&mut cluster, DEVICE);
+    cluster.start("ic2", StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    assert_eq!(["ic", "ic2"].map(|post| cluster.at(post).roll_call(&id).left), [[DEVICE]; 2]);
+}
+
+#[test]
+fn a_message_follows_its_sender_to_the_units_of_another_division() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("2x1x2x2", seed);
+        let message = NewMessage { to: CREW.into(), text: "Spot fire".into() };
+        let id = body_of!(Said)(cluster.call(DEVICE, Request::Say { message, key: None }).unwrap()).id;
+        cluster.run_for(10 * SECOND);
+        super::leave(&mut cluster, DEVICE);
+        cluster.run_for(MINUTE);
+        for node in ["d2", "d2-s1", "d2-s1-c1"] {
+            assert!(cluster.call(node, Request::Message { id: id.clone() }).is_ok(), "{node}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn an_emptied_issuers_doubt_outlasts_its_restart_and_is_the_same_below() {
+    let mut cluster = Cluster::ready("2x1x1x1", 18);
+    cluster.cut(CREW);
+    super::leave(&mut cluster, DEVICE);
+    cluster.run_for(MINUTE);
+    let ridges = ["d1", "d2"].map(|division| cluster.cut(division));
+    cluster.restart("ic", StartDisk::Empty);
+    let id = cluster.at("ic").evacuate("d1");
+    ridges.into_iter().for_each(|ridge| cluster.mend(ridge));
+    cluster.run_for(2 * MINUTE);
+    cluster.restart("ic", StartDisk::Kept);
+    for named in [&[DEVICE][..], &[]] {
+        cluster.run_for(MINUTE);
+        assert_eq!(["ic", "d1"].map(|node| cluster.at(node).roll_call(&id).maybe_left), [named; 2]);
+        cluster.heal();
+    }
+}
+
+#[test]
+fn a_restart_gives_a_post_no_doubt_of_its_own() {
+    let mut cluster = super::cluster(1);
+    let id = cluster.at(CREW).evacuate(CREW);
+    let visitor = "d2-s1-c1-u1";
+    for crew in [CREW, super::AWAY] {
+        cluster.walk(visitor, crew);
+        cluster.at(visitor).call(place(crew)).unwrap();
+        cluster.run_for(2 * MINUTE);
+    }
+    let later = cluster.at(CREW).evacuate(CREW);
+    cluster.run_for(MINUTE);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    for id in [id, later] {
+        assert_eq!(["ic", CREW].map(|node| cluster.at(node).roll_call(&id).maybe_left), [[""; 0]; 2]);
+    }
+}
+
+#[test]
+fn a_team_doubts_another_teams_crew_that_is_empty_and_out_of_reach() {
+    let mut cluster = Cluster::ready("2x2x2x1", 1);
+    super::leave(&mut cluster, DEVICE);
+    cluster.cut(CREW);
+    cluster.run_for(2 * MINUTE);
+    for node in ["d1-s2", "d1-s2-c1-u1"] {
+        let doubts = cluster.at(node).roster("d1").doubts;
+        assert_eq!(Vec::from_iter(doubts.into_iter().flat_map(|doubt| doubt.names)), [CREW], "{node}");
+    }
+}
+
+/// A private link takes both in one frame, and a net may not.
+#[test]
+fn a_newcomer_that_names_its_crew_and_falls_silent_before_its_card_is_named() {
+    let (mut cluster, newcomer) = (Cluster::ready("1x2x1x1", 1), "d1-s2-c1-u1");
+    let mut radio = Captured::take(&mut cluster, newcomer);
+    radio.link(&mut cluster, CREW);
+    let advert = Advert { crew: Some(cluster.id(CREW)), ..Advert::default() };
+    radio.say(&mut cluster, CREW, &[Item::Advert { version: 1, advert }]);
+    let id = cluster.at("ic").evacuate(CREW);
+    cluster.expect("it is whole", |cluster| cluster.at("ic").roll_call(&id).partial.is_none());
+    assert_eq!(cluster.at("ic").roll_call(&id).maybe_left, [newcomer]);
 }

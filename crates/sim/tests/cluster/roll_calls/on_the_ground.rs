@@ -209,3 +209,36 @@ fn a_warning_is_not_delivered_while_a_crew_of_its_team_is_hidden() {
         }
     }
 }
+
+#[test]
+fn a_radio_that_missed_a_move_that_was_undone_gets_the_evacuation_that_awaits_it() {
+    let mut cluster = running("2x2x1x2", false);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.relink(STRIKE, "d2");
+    cluster.run_for(MINUTE);
+    let id = cluster.at("ic").evacuate("d1");
+    let fade = cluster.cut(DEVICE);
+    cluster.set_disk_stalled(STRIKE, true);
+    for division in ["d1", "d2"] {
+        cluster.call("ic", transfer(STRIKE, division)).unwrap();
+        cluster.run_for(20 * SECOND);
+    }
+    cluster.mend(fade);
+    cluster.run_for(30 * SECOND);
+    cluster.set_disk_stalled(STRIKE, false);
+    cluster.expect_delivery(DEVICE, &id);
+    await_saved_moves(&mut cluster, "ic");
+}
+
+#[test]
+fn a_list_of_maydays_is_soon_whole_after_a_relay_that_held_some_back_has_restarted() {
+    let mut cluster = running("1x1x1x2", false);
+    let ridge = cluster.cut(CREW);
+    (0..30).for_each(|_| _ = cluster.at(DEVICE).emit(crate::maydays::critical("mayday", &"trapped ".repeat(100))));
+    cluster.run_for(20 * SECOND);
+    cluster.mend(ridge);
+    cluster.expect("the first have come", |cluster| maydays(cluster, STRIKE).total > 0);
+    cluster.restart(CREW, StartDisk::Kept);
+    cluster.expect("the list is whole", |cluster| maydays(cluster, STRIKE).partial.is_none());
+    assert_eq!(maydays(&mut cluster, STRIKE).total, 30);
+}
