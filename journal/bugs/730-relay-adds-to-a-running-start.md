@@ -26,3 +26,7 @@ One comparison for each new critical event. Nothing on the air or the disk.
 
 ## Test
 `a_crew_cannot_add_an_event_to_the_start_that_a_device_is_running` failed before the fix. The simulator now checks the invariant `SavedFirst` in every run.
+
+## The rest
+The false mayday was then tried, and was worse than had been read. It took the id of the device's next call, so the device listed the lie in place of its holder's true mayday.
+`receive_mayday` now refuses one of the running start that is neither open nor cleared. `nor_can_it_open_a_mayday_there_which_would_take_the_place_of_the_next_true_one` failed without that.

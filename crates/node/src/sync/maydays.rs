@@ -119,6 +119,9 @@ impl Replicating<'_> {
             || waiting.is_some_and(|clearing| seal_in(id.device(), clearing) == call.event.stamp().seal);
         if is_cleared {
             self.answer_source(Some(from), Key::Clearing(id), true);
+        } else if id.track == self.own_track && !self.replica.maydays.open().contains_key(&id) {
+            // A running start knows all of its own, and this one would take the id of the next.
+            return self.counters.items_unauthorised += u64::from(verdict.is_some());
         }
         self.ask_name(id.device(), Some(from));
         self.peers.exchange_mut(from).into_iter().for_each(|exchange| exchange.outbox.note_held_mayday(id));

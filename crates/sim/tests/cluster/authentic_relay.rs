@@ -180,3 +180,30 @@ fn a_crew_cannot_add_an_event_to_the_start_that_a_device_is_running() {
         assert_eq!(texts, [Some("trapped".to_owned())], "on {node}");
     }
 }
+
+/// The rest of bug 730.
+#[test]
+fn nor_can_it_open_a_mayday_there_which_would_take_the_place_of_the_next_true_one() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    let mut crew = Captured::take(&mut cluster, CREW);
+    crew.link(&mut cluster, DEVICE);
+    let adverts =
+        crew.heard.iter().find_map(|(_, it)| if let Item::Advert { advert, .. } = it { Some(advert) } else { None });
+    let id = TrackId { device: cluster.id(DEVICE), incarnation: adverts.unwrap().incarnation }.event(1);
+    let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), ..Default::default() };
+    let event = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
+    let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[&event]);
+    let (whereabouts, witness, background, moved, wants_confirmation) = Default::default();
+    crew.say(
+        &mut cluster,
+        DEVICE,
+        &[Item::Mayday { id, sample, whereabouts, witness, background, moved, wants_confirmation }],
+    );
+
+    cluster.at(DEVICE).emit(crate::maydays::critical("mayday", "trapped"));
+    cluster.run_for(MINUTE);
+    for node in [DEVICE, "ic"] {
+        let texts = Vec::from_iter(crate::maydays::list(&mut cluster, node).maydays.into_iter().map(|it| it.text));
+        assert_eq!(texts, ["trapped"], "on {node}");
+    }
+}
