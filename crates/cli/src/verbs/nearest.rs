@@ -1,7 +1,7 @@
 //! `nearest`
 
 use anyhow::{Context, Result};
-use echelon_api::{NEAREST_DEFAULT, Nearby, NearestQuery, Position, Request, Stale, UnitQuery};
+use echelon_api::{NEAREST_DEFAULT, NEAREST_MAX, Nearby, NearestQuery, Position, Request, Stale, UnitQuery};
 
 use super::StaleArg;
 use super::caveats::{warn_if_partial, warn_if_stale};
@@ -29,7 +29,8 @@ pub struct NearestArgs {
     session: SessionArgs,
 }
 
-fn locate(session: &Session, device: &str) -> Result<Position> {
+/// With its name as the incident spells it.
+fn locate(session: &Session, device: &str) -> Result<(String, Position)> {
     let all = call!(session, Request::Positions(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Positions)?;
     let named = all.features.iter().map(|feature| (feature, feature.properties.device.as_str()));
     let found = echelon_incident::name::matching(device, named).pop();
@@ -39,7 +40,7 @@ fn locate(session: &Session, device: &str) -> Result<Position> {
         line(format_args!("From the last position of {device}, whose age is {}.", age(found.properties.age_ms)))?;
     }
     let [lon, lat] = found.geometry.coordinates;
-    Ok(Position { lat, lon })
+    Ok((found.properties.device.clone(), Position { lat, lon }))
 }
 
 fn row(it: &Nearby) -> [String; 7] {
@@ -58,10 +59,15 @@ fn row(it: &Nearby) -> [String; 7] {
 
 pub fn nearest(args: NearestArgs) -> Result<()> {
     let session = args.session.open()?;
-    let Position { lat, lon } = args.position.map_or_else(|| locate(&session, &args.to.unwrap_or_default()), Ok)?;
-    let query =
-        NearestQuery { capability: args.capability, lat, lon, limit: Some(args.limit), stale: args.stale.query() };
-    session.show(&call!(session, Request::Nearest(query) => Nearest)?, |found| {
+    let (casualty, its_position) = args.to.map(|device| locate(&session, &device)).transpose()?.unzip();
+    let Position { lat, lon } = args.position.or(its_position).expect("one of the two is required");
+    // The casualty is no help to itself, and may take up a place.
+    let limit = args.limit + u32::from(casualty.is_some() && (1..NEAREST_MAX).contains(&args.limit));
+    let query = NearestQuery { capability: args.capability, lat, lon, limit: Some(limit), stale: args.stale.query() };
+    let mut found = call!(session, Request::Nearest(query) => Nearest)?;
+    found.devices.retain(|it| Some(&it.device) != casualty.as_ref());
+    found.devices.truncate(args.limit as usize);
+    session.show(&found, |found| {
         let head = ["DEVICE", "CREW", "DISTANCE", "BEARING", "POSITION'S AGE", "PRESENT", "AMOUNT"];
         table(head, found.devices.iter().map(row))?;
         let among = if found.partial.is_some() { "among those who work directly for" } else { "within" };

@@ -121,3 +121,25 @@ fn a_dozer_does_not_claim_to_have_searched_its_division() {
     assert_eq!(found("dozer")["partial"]["whole_on"], "Alpha");
     assert!(found("Alpha")["partial"].is_null() && found("a1")["partial"].is_null());
 }
+
+/// Bug 2063.
+#[test]
+fn a_host_counts_the_faults_of_its_hosted_stores() {
+    let mut ground = with_two_under_a_division(23_960);
+    ground.stop("Alpha", Signal::TERM);
+    for unit in fs::read_dir(ground.folder("Alpha").data().join("hosted")).unwrap() {
+        let files = fs::read_dir(unit.unwrap().path().join("store")).unwrap();
+        files.for_each(|file| fs::write(file.unwrap().path(), [7; 8192]).unwrap());
+    }
+    ground.start("Alpha");
+    ground.until("status --node Alpha", |status| status["counters"]["store_salvages"] == 2);
+}
+
+/// Bug 2076.
+#[test]
+fn the_nearest_help_to_a_lookout_is_not_the_lookout() {
+    let ground = with_two_under_a_division(23_980);
+    ground.until("nearest --position 39,-120", |found| found["unlocated"] == 0 && found["devices"][4].is_object());
+    assert_eq!(names(&ground.json("nearest --to LOOKOUT")["devices"], "device"), "a1 a2 b1 dozer");
+    assert_eq!(names(&ground.json("nearest --to a1 --limit 1")["devices"], "device"), "a2");
+}
