@@ -196,3 +196,20 @@ fn a_radio_that_is_left_in_a_retired_crew_is_not_in_that_crews_namesake() {
     ground.write_roster("Alpha,T1,Ash,a1,-,\nAlpha,T2,Birch,-,,");
     assert_eq!(changes(&ground, ""), "missing_device");
 }
+
+/// Bug 2215.
+#[test]
+fn a_roster_changes_nothing_while_two_units_have_one_name() {
+    let mut ground = Ground::new(21_230);
+    ground.ok(&format!("unit add ic2 --deputy --address {}:21239", host()));
+    ground.stop("Alpha", Signal::KILL);
+    ground.ok(&format!("unit add Oak --under T1 --address {}:21237", host()));
+    ground.stop("ic", Signal::KILL);
+    ground.start("ic2");
+    ground.until(&format!("unit add Oak --under T1 --address {}:21238 --node ic2 --out twin", host()), |_| true);
+    ground.start("ic Alpha");
+    ground.until("units", |list| list.to_string().contains("one_name_two_units") && list["stale"] != true);
+    ground.write_roster(&format!("{FOUNDERS}\nAlpha,T1,Ash,a3,-,\nAlpha,T1,Oak,o1,-,"));
+    ground.refused("enrol --roster roster.csv --apply", "more than one unit");
+    assert_eq!(names(&ground.json("roster")["members"], "device"), "a1 a2 b1");
+}

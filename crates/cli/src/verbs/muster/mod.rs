@@ -144,6 +144,8 @@ impl Muster<'_> {
                 )
             }));
         }
+        let twins = units.doubts.iter().filter(|doubt| doubt.code == "one_name_two_units" && !steps.is_empty());
+        problems.extend(twins.map(|doubt| doubt.text.clone()));
         steps.splice(..0, Pending::unfinished(self.dir).filter(|step| step.newcomer().is_some_and(is_in)));
         ensure!(
             problems.is_empty(),
