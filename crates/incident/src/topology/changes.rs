@@ -185,7 +185,7 @@ impl Topology {
     }
 
     /// What a revoked post has signed may never come, though an honest change names it.
-    fn may_name_void_changes(&self) -> bool {
+    pub fn may_name_void_changes(&self) -> bool {
         self.posts().iter().any(|post| self.was_robbed(NodeId(post)))
     }
 

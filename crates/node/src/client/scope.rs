@@ -43,7 +43,9 @@ impl Lookup<'_> {
 
     /// Whether this node knows that it lacks something which bears on the unit.
     fn lacks_records_of(&self, unit: NodeId) -> bool {
-        self.saver.unread.is_some() || self.incident.tree.lacks_a_move_in(unit)
+        let tree = &self.incident.tree;
+        let may_lack_radios = || !tree.is_post(unit) && !tree.is_crew(unit) && !self.replica.in_void_units().is_empty();
+        self.saver.unread.is_some() || tree.lacks_a_move_in(unit) || may_lack_radios()
     }
 
     fn units_of_order(&self, id: CommandId, entry: &Entry) -> IdSet {

@@ -120,6 +120,12 @@ impl Lookup<'_> {
                 "They stay on the roster. Move each to another crew.",
             ),
             (
+                "needs_crew",
+                self.replica.in_void_units(),
+                "These are in crews that have no place in the tree, as a revoked post added them or a unit above them",
+                "Only an order to everyone, or to one of these by name, binds them. Move each to another crew.",
+            ),
+            (
                 "needs_parent",
                 tree.stranded().filter(is_ours).map(|unit| unit.0).collect(),
                 "These are under units that were retired without them",

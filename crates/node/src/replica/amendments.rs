@@ -39,6 +39,10 @@ pub struct Amendments {
     retired_by: BTreeMap<NodeId, Time>,
     /// On `ic`, the radios that this start has enrolled, each with when.
     pub enrolled_here: Vec<(Time, NodeId)>,
+    /// On a post, a time by which the other had enrolled a radio that [may be revoked](Self::maybe_revoked).
+    pub enrolled_there_by: BTreeMap<NodeId, Time>,
+    /// On a post, when this start saved each of its revocations of a name.
+    pub revoked_at: BTreeMap<AmendmentId, Time>,
     /// On `ic`, the radios that this start has revoked.
     pub revoked_here: IdSet,
     /// The radios whose events came ahead of their enrolment: when first, and when we last asked for it.

@@ -176,6 +176,23 @@ impl Replica {
         candidates.iter().filter(is_left).collect()
     }
 
+    /// The radios on the roster that are in no known unit, as theirs was added by a post that has been revoked. Any unit's order may be
+    /// meant for them. It leaves out those of whose next move this node would not hear.
+    pub fn in_void_units(&self) -> IdSet {
+        if !self.tree().may_name_void_changes() {
+            return IdSet::default();
+        }
+        let (tree, view) = (self.tree(), self.own_interest());
+        let away = IdSet::from_iter(self.away.keys().map(|device| device.0));
+        let placed = IdSet::union(tree.children(tree.top()).map(|division| self.placed_in(division)));
+        let is_followed =
+            |&device: &u32| tree.is_post(self.me) || device == self.me.0 || view.wants_roster_of(tree, NodeId(device));
+        self.on_roster(&IdSet::union([&away, self.amendments.enrolled()]).minus(&placed))
+            .iter()
+            .filter(is_followed)
+            .collect()
+    }
+
     /// The history of units that have gone home from other divisions, unless an order or a roll call here names them. Sorted.
     pub fn needless_tree_changes(&self, side: &Interest) -> Vec<TreeChangeId> {
         let tree = self.tree();

@@ -13,6 +13,7 @@ mod compact;
 mod custody;
 mod dates;
 mod early_cards;
+mod enrolment_ages;
 mod floods;
 mod gaps;
 mod handover;

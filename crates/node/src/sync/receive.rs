@@ -266,6 +266,7 @@ impl Replicating<'_> {
             Message::AskWords(id) => self.tell_words(id, origin.peer),
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
+            Message::EnrolledAgo(radio, age) => self.date_enrolment(radio, origin.built_by - age.span(), origin.peer),
             Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
             Message::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
             Message::Forgery(forgery) => self.report_forgery(*forgery, Some(origin.peer)),

@@ -242,6 +242,8 @@ pub enum Message {
     AskWords(CommandId),
     /// For a radio's crew: the IP address and port at which another crew has heard it.
     HeardAt(NodeId, String),
+    /// From one post to the other: it enrolled this radio at least so long ago.
+    EnrolledAgo(NodeId, Age),
 }
 
 /// Who says that a command stands.

@@ -221,16 +221,25 @@ impl Drafting<'_> {
     }
 
     /// Revoking a name again in one start signs the same record, and so changes nothing. One that has a key is a record of its own.
+    /// So is each with a deputy, as the other post may have given the name a radio that overrules the last.
     pub(super) fn draft_revocation(&self, draft: &mut Draft, Revocation { device }: &Revocation) -> Outcome<Revoked> {
         let radios = self.radios_named(device)?;
         let last = *radios.last().ok_or_else(|| self.unknown_radio(device))?;
         let name = self.name_as(last, device);
         let last = self.draft_stand_in(draft, &name, radios.clone()).unwrap_or(last);
-        for radio in radios.into_iter().filter(|&radio| radio != last && self.replica.is_on_roster(radio)) {
+        // What another relay has signed may yet be voided as a thief's.
+        let amendments = radios.iter().flat_map(|&radio| self.replica.amendments.of(radio));
+        let own = amendments.filter(|amendment| amendment.is_under(&self.credentials.public_key()));
+        let ended = Vec::from_iter(own.flat_map(|amendment| amendment.retires()).copied().chain([last]));
+        let is_shared = |radio: NodeId| self.replica.amendments.contested().contains(radio.0);
+        let may_work = |&radio: &NodeId| self.replica.is_on_roster(radio) || !is_shared(radio);
+        for radio in radios.iter().copied().filter(|radio| !ended.contains(radio)).filter(may_work) {
             self.draft_amendment(draft, Edit::Revoke(radio), &[]);
         }
         // It stays open for good. A lost disk's enrolment may be in that radio's folder alone, so to hear every unit proves nothing.
-        let mark = if draft.mark.is_empty() { self.incarnation.into() } else { draft.mark.clone() };
+        let time = self.incident.tree.deputy().into_iter().flat_map(|_| self.now.to_be_bytes());
+        let mark =
+            if draft.mark.is_empty() { self.incarnation.into_iter().chain(time).collect() } else { draft.mark.clone() };
         let revocation = self.draft_amendment(draft, Edit::RevokeName(last, name.clone()), &mark);
         let open = OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes() };
         draft.own.writes.push(put(open_revocation(last), &open));
@@ -257,14 +266,19 @@ impl Drafting<'_> {
         Ok(radios)
     }
 
-    /// An enrolment names the revocations of its call sign that its signer knew of. So any radio that turns up under the name of an
-    /// open revocation, and does not name that, is from before it, and was meant.
+    /// An enrolment names the revocations of its call sign that its signer knew of. So a radio of this post's that turns up under the
+    /// name of an open revocation, and does not name that, is from before it, and was meant. The other post's needs its age.
     pub(super) fn review_open_revocations(&mut self, draft: &mut Draft) {
         let Ok(open) = self.open_revocations() else { return };
         for OpenRevocation { radio, tag } in open {
-            let came_later = |heir| self.replica.amendments.came_after(heir, tag);
+            let amendments = &self.replica.amendments;
+            let revoked_at = amendments.revoked_at.get(&AmendmentId { device: radio, tag: u32::from_be_bytes(tag) });
+            let is_dated_earlier =
+                |heir| amendments.enrolled_there_by.get(&heir).is_some_and(|by| Some(by) < revoked_at);
+            let may_be_later =
+                |heir| amendments.came_after(heir, tag) || (self.is_other_posts(heir) && !is_dated_earlier(heir));
             let heirs = self.replica.amendments.named(&self.name(radio));
-            for heir in heirs.filter(|&heir| self.replica.is_on_roster(heir) && !came_later(heir)) {
+            for heir in heirs.filter(|&heir| self.replica.is_on_roster(heir) && !may_be_later(heir)) {
                 self.draft_amendment(draft, Edit::Revoke(heir), &[]);
             }
         }
@@ -274,6 +288,11 @@ impl Drafting<'_> {
         }
         // Clients' writes need not wait for these, as no enrolment is among them.
         draft.amends = false;
+    }
+
+    fn is_other_posts(&self, radio: NodeId) -> bool {
+        let is_by = |post| self.replica.amendments.of(radio).any(|enrolment| enrolment.is_by(self.incident, post));
+        self.incident.tree.other_post(self.me).is_some_and(is_by)
     }
 
     fn draft_amendment(&self, draft: &mut Draft, change: Edit, mark: &[u8]) -> Arc<Amendment> {

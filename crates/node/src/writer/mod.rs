@@ -92,7 +92,11 @@ impl Writing<'_> {
             Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
             Effect::Answer(id, is_unable, reason) => self.sync.own_answer_was_saved(id, is_unable, &reason),
             Effect::Memo(memo) => self.sync.own_memo_was_saved(memo),
-            Effect::Amendment(amendment) => self.sync.merge_amendment(&amendment, None),
+            Effect::Amendment(amendment) => {
+                let revocation = amendment.revoked_name().map(|_| (amendment.id(), self.sync.now));
+                self.sync.replica.amendments.revoked_at.extend(revocation);
+                self.sync.merge_amendment(&amendment, None);
+            }
             Effect::TreeChange(change) => self.sync.merge_tree_change(&change, Some(self.sync.now), None),
             Effect::Inbox(line) => {
                 if line.kind.is_order() && self.sync.saver.has_unsaved_line(line.id) {
@@ -120,10 +124,14 @@ impl Writing<'_> {
         self.judge_areas();
         self.lose_patience();
         self.outrun_lost_cards();
+        self.outrun_unheard_shifts(false);
         self.seek_proof();
         self.review_stays();
+        self.sync.tell_ages_of_doubted_enrolments();
+        let amendments = &self.sync.replica.amendments;
+        let is_any_dated = amendments.enrolled_there_by.keys().any(|&radio| self.sync.replica.is_on_roster(radio));
         self.own.reviews_revocations = self.sync.incident.tree.is_post(self.sync.me)
-            && self.own.amendments_reviewed != self.sync.replica.amendments.records().len();
+            && (self.own.amendments_reviewed != amendments.records().len() || is_any_dated);
     }
 
     /// Every arm that does not return has the inbox looked at again, and the empty ones do no more than that.

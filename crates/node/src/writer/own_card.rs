@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use echelon_crdt::{
-    Card, CommandId, Duty, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values,
+    Card, CommandId, Duty, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Shift, Span, Time, Values,
     fingerprint, store_version,
 };
 use echelon_incident::NodeId;
@@ -14,6 +14,7 @@ use super::duty::DutySource;
 use super::reassigned::Backlog;
 use super::stays::Stays;
 use crate::disk::{CardParts, InboxLine};
+use crate::peer::Key;
 use crate::period::Timer;
 use crate::replica::{LastMove, Replica};
 
@@ -40,6 +41,7 @@ pub struct OwnCard {
     pub(super) stays: Stays,
     pub(super) duty: DutySource,
     has_duty_leapt: bool,
+    is_newly_on_shift: bool,
     /// A digest of what it has last seen of its call sign's earlier radios.
     evidence: u64,
     /// What it has set aside, of two disks' writes that can't be put in order.
@@ -151,7 +153,7 @@ impl Writing<'_> {
             capabilities: written.capabilities && held.capabilities_rank() > card.capabilities_rank(),
         };
         self.overrule(&mut card, &held, beaten);
-        let saved_duty = card.past.duty;
+        let (saved_duty, has_last_left) = (card.past.duty, !self.sync.peers.is_pending(Key::Card(self.sync.me)));
         card.past.duty = self.own.card.duty.rule(saved_duty, held.past.duty);
         let moved = LastMove { by: now, is_exact: true, slack: 0 };
         if beaten.any() || card.past.duty != saved_duty {
@@ -159,6 +161,10 @@ impl Writing<'_> {
         } else {
             self.sync.merge_card(self.sync.me, &card, moved, None)
         }
+        if saved_duty > held.past.duty {
+            self.own.card.is_newly_on_shift = saved_duty.shift() == Shift::On;
+        }
+        self.outrun_unheard_shifts(has_last_left);
     }
 
     fn rewrite_own_card(&mut self, mut card: Card, moved: LastMove) {
@@ -306,6 +312,19 @@ impl Writing<'_> {
             card.past.set_by.sign(self.sync.incarnation);
         }
         self.rewrite_own_card(card, self.sync.replica.last_move(self.sync.me));
+    }
+
+    /// After a write, and at every tick. Another disk may hold more words than this one that never left it, and be put back. So the
+    /// word that its holder is on shift is raised above those, once it has left. If the link is idle that is done at once, to save a second card.
+    pub(super) fn outrun_unheard_shifts(&mut self, has_last_left: bool) {
+        let own = &mut self.own.card;
+        let (peers, key) = (&self.sync.peers, Key::Card(self.sync.me));
+        if own.is_newly_on_shift && peers.is_level_with_upstream() && (has_last_left || !peers.is_pending(key)) {
+            own.is_newly_on_shift = false;
+            let mut card = self.sync.replica.card(self.sync.me);
+            card.past.duty = card.past.duty.leap();
+            self.rewrite_own_card(card, self.sync.replica.last_move(self.sync.me));
+        }
     }
 
     /// A device that has caught up and hears its crew knows where it is, whatever a relay says. But a move with its own tag

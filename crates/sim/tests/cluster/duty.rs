@@ -208,3 +208,18 @@ fn no_story_of_ridges_and_lost_disks_marks_one_whose_last_word_was_on() {
         assert!(shown == (!is_on, false) || (has_lost_disk && shown == UNSURE), "{story:?} gave {shown:?}");
     }
 }
+
+/// Bug 2036.
+#[test]
+fn a_disk_that_is_put_back_with_words_that_never_left_it_marks_no_one_off_shift() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    let copy = cluster.snapshot(DEVICE);
+    cluster.cut(DEVICE);
+    [false, true, false].into_iter().for_each(|on| set_duty(&mut cluster, on));
+    let first_disk = cluster.snapshot(DEVICE);
+    cluster.restart(DEVICE, copy);
+    set_duty(&mut cluster, true);
+    assert_settles_as(&mut cluster, ON);
+    cluster.restart(DEVICE, first_disk);
+    assert_settles_as(&mut cluster, UNSURE);
+}

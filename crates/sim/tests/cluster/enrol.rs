@@ -1,6 +1,7 @@
 //! Adding devices to a running incident, and replacing lost radios.
 
 mod clashes;
+mod two_posts;
 
 use crate::support::*;
 use echelon_api::{Answer, EntryType, ErrorCode, EventsQuery, NewDevice, Reply, Request};

@@ -1,0 +1,95 @@
+//! A post's word on the roster neither undoes the other's later one, nor leans on one that may be a thief's.
+
+use echelon_incident::NodeId;
+use echelon_sim::{Cluster, SECOND};
+
+use crate::support::*;
+
+/// Bug 2201.
+#[test]
+fn a_revocation_that_was_cut_off_spares_the_radio_that_the_other_post_has_given_out() {
+    let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
+    cluster.partition([&["ic"], &["ic2", "d1"]]);
+    revoke(&mut cluster, DEVICE);
+    cluster.run_for(MINUTE);
+    let key = key_from(&mut cluster, "ic2", enrolment(replacement(DEVICE)));
+    cluster.start_new(DEVICE, &key);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    for post in ["ic", "ic2"] {
+        assert!(cluster.at(post).status().doubts.iter().any(|doubt| doubt.code == "maybe_revoked"), "{post}");
+    }
+    cluster.expect_service(DEVICE);
+    revoke(&mut cluster, DEVICE);
+    cluster.expect("it is shut out", |cluster| cluster.at(DEVICE).status().revoked);
+}
+
+/// Bug 2205.
+#[test]
+fn what_the_deputy_has_ended_stays_so_when_the_same_deed_of_a_thief_is_voided() {
+    for (misdeed, deed) in
+        [(enrolment(replacement(DEVICE)), revocation(DEVICE)), (retirement(CREW, true), retirement(CREW, true))]
+    {
+        let mut cluster = Cluster::changing("1x1x2x1", true, &[], 1);
+        cluster.kill(DEVICE);
+        cluster.call("ic", misdeed).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.call("ic2", deed.clone()).unwrap();
+        for part in cluster.authority().revoke_post(NodeId::IC, 0, &[]) {
+            cluster.call("ic2", warrant(&part)).unwrap();
+        }
+        cluster.run_for(MINUTE);
+        let order = cluster.at("ic2").evacuate("d1");
+        assert_eq!(cluster.at("ic2").roll_call(&order).targets, 1, "{deed:?}");
+    }
+}
+
+/// Bug 2216.
+#[test]
+fn a_second_revocation_is_not_overruled_by_an_enrolment_that_knew_only_of_the_first() {
+    let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
+    revoke(&mut cluster, DEVICE);
+    cluster.run_for(20 * SECOND);
+    cluster.partition([&["ic"], &["ic2", "d1"]]);
+    key_from(&mut cluster, "ic2", enrolment(replacement(DEVICE)));
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.call("ic", revocation(DEVICE)).map(echelon_api::body_of!(Revoked)).unwrap().only_here);
+    cluster.heal();
+    cluster.run_for(30 * SECOND);
+    for post in ["ic", "ic2"] {
+        assert_eq!((cluster.at(post).summary("ic").devices, cluster.at(post).status().doubts), (1, vec![]), "{post}");
+    }
+}
+
+/// Bug 2035.
+#[test]
+fn an_honest_radio_in_a_crew_that_the_thief_added_is_not_dropped_in_silence() {
+    let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
+    cluster.call("ic", addition("Ghosts", STRIKE)).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.at(DEVICE).call(place("Ghosts")).unwrap();
+    cluster.expect("the deputy hears of the move", |cluster| cluster.at("ic2").member(DEVICE).crew == "Ghosts");
+    for part in cluster.authority().revoke_post(NodeId::IC, 0, &[]) {
+        cluster.call("ic2", warrant(&part)).unwrap();
+    }
+    cluster.run_for(MINUTE);
+    let order = cluster.at("ic2").evacuate("d1");
+    cluster.run_for(MINUTE);
+    for node in ["ic2", "d1"] {
+        assert!(cluster.at(node).roll_call(&order).stale, "{node}");
+    }
+    for node in ["ic2", DEVICE] {
+        assert!(
+            cluster.at(node).status().doubts.iter().any(|it| it.code == "needs_crew" && it.names == [DEVICE]),
+            "{node}"
+        );
+    }
+    cluster.at("ic2").issue(reassignment(DEVICE, CREW));
+    cluster.expect_delivery(DEVICE, &order);
+    for node in ["ic2", "d1"] {
+        cluster.expect(
+            node,
+            |cluster| matches!(cluster.at(node).roll_call(&order), roll if roll.applied == 2 && !roll.stale),
+        );
+    }
+}
