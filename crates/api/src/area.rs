@@ -2,7 +2,9 @@
 
 use geojson::{GeoJson, Geometry, GeometryValue, PolygonType};
 use schemars::JsonSchema;
+use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 
 /// A GeoJSON polygon. A feature or a collection that has just one stands for it.
 #[derive(Debug, Clone, PartialEq, Serialize, JsonSchema)]
@@ -49,8 +51,25 @@ impl TryFrom<GeoJson> for Area {
 
 impl<'de> Deserialize<'de> for Area {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        GeoJson::deserialize(deserializer)?.try_into().map_err(serde::de::Error::custom)
+        let given = Value::deserialize(deserializer)?;
+        if let Some(crs) = foreign_crs(&given) {
+            return Err(D::Error::custom(format!("the area's crs is {crs}; export it in WGS 84 (EPSG:4326)")));
+        }
+        GeoJson::deserialize(given).map_err(D::Error::custom)?.try_into().map_err(D::Error::custom)
     }
+}
+
+/// WGS 84, and the forms of NAD 83, which are within about 2 m of it.
+const NEAR_WGS_84: [&str; 6] = ["CRS84", "4326", "4979", "CRS83", "4269", "6318"];
+
+/// The first GeoJSON let any object name its own datum. Another one can shift an area by hundreds of metres.
+fn foreign_crs(object: &Value) -> Option<&Value> {
+    let is_near = |crs: &Value| {
+        let code = crs["properties"]["name"].as_str().and_then(|name| name.rsplit([':', '/']).next());
+        crs.is_null() || code.is_some_and(|code| NEAR_WGS_84.contains(&code))
+    };
+    let lists = ["features", "geometries"].into_iter().filter_map(|list| object[list].as_array()).flatten();
+    object.get("crs").filter(|crs| !is_near(crs)).or_else(|| lists.chain(object.get("geometry")).find_map(foreign_crs))
 }
 
 /// How many of a list's names a line of text gives.

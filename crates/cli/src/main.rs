@@ -195,15 +195,15 @@ enum Command {
         /// The folder of `ic`. The nodes below take its word
         folder: std::path::PathBuf,
     },
-    /// Run a scenario on real processes, and check every promise
+    /// Run a scenario on real processes, and check its history against the promises
     #[command(after_help = examples!("drill scenarios/ridge.toml", "drill scenarios/division.toml --report report.json"))]
     #[cfg(feature = "test-bench")]
     Drill(echelon_drill::DrillArgs),
-    /// Check every promise on the histories that a drill wrote
+    /// Check the histories that a drill wrote against the promises
     #[command(after_help = examples!("check histories --report report.json", "check history.jsonl"))]
     #[cfg(feature = "test-bench")]
     Check(echelon_drill::CheckArgs),
-    /// Run a scenario in virtual time, and check every promise
+    /// Run a scenario in virtual time, and check its history against the promises
     #[command(after_help = examples!("sim scenarios/faults.toml --seed 7 --history history.jsonl", "sim --swarm 1..100"))]
     #[cfg(feature = "test-bench")]
     Sim(echelon_sim::Args),

@@ -78,3 +78,18 @@ fn a_name_that_may_be_one_more_target_is_not_taken_for_an_orders_words() {
     let given = incident.json("orders --stale");
     assert_eq!(Vec::from_iter(given["commands"].as_array().unwrap().iter().map(|order| &order["text"])), texts);
 }
+
+#[test]
+fn an_area_in_another_datum_is_refused() {
+    let mut incident = Incident::new();
+    incident.start("ic");
+    for (crs, is_taken) in [("urn:ogc:def:crs:EPSG::4267", false), ("urn:ogc:def:crs:OGC:1.3:CRS84", true)] {
+        let crs = format!(r#""crs": {{"type": "name", "properties": {{"name": "{crs}"}}}}"#);
+        let area = format!(
+            r#"{{"type": "Polygon", {crs}, "coordinates": [[[-121, 39], [-120.9, 39], [-121, 39.1], [-121, 39]]]}}"#
+        );
+        std::fs::write(incident.path("area.json"), area).unwrap();
+        let ran = incident.run("order evacuate ic --area area.json");
+        assert_eq!((ran.code == Some(0), ran.err.contains("WGS 84")), (is_taken, !is_taken), "{}", ran.err);
+    }
+}

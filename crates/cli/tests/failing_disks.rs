@@ -339,6 +339,35 @@ fn a_salvage_with_no_room_for_telemetry_keeps_the_orders_and_the_record() {
 }
 
 #[test]
+fn open_a_record_that_is_larger_than_the_reserve_outlasts_a_salvage_on_a_full_disk() {
+    if !may_mount() {
+        return;
+    }
+    let mut incident = Incident::new();
+    mount_small_disk(&incident, "ic");
+    incident.start("ic");
+    incident.ok("order evacuate ic south");
+    incident.stop("ic", Signal::TERM);
+    let data = incident.folder("ic").data();
+    let (mut store, _) = Store::open(&data, Load::Unit).unwrap();
+    for place in 0..25u64 {
+        // Rows of the record's index, on a shelf that no read looks at.
+        store
+            .commit(&[Write::Put { key: [&b"en\xff"[..], &place.to_be_bytes()].concat(), value: vec![0; 40_000] }])
+            .unwrap();
+        store.tidy();
+    }
+    drop(store);
+    fs::File::options().write(true).open(data.join("store/node.sqlite")).unwrap().write_all(&[0; 16]).unwrap();
+    take_all_room(&incident, "ic");
+    incident.start("ic");
+    assert!(data.join("damaged-1").exists());
+    assert_eq!(count(&incident, "orders --stale", "commands"), 1);
+    // It runs in a process of its own, where `should_panic` would not reach.
+    assert!(!incident.ok("record").contains("south"), "bug 2065 is fixed, so assert that the line is there");
+}
+
+#[test]
 fn a_salvage_on_a_full_disk_leaves_room_for_maydays() {
     if !may_mount() {
         return;

@@ -57,7 +57,9 @@ fn new_fix(report: &Tpv, before: &[Tpv]) -> Option<Position> {
         |it: &Tpv| !matches!(it.mode, Mode::NoFix) && !UNMEASURED.contains(&it.status.unwrap_or_default());
     let position = Position { lat: report.lat?, lon: report.lon? };
     // Between two sentences of a receiver that has no fix, gpsd can show one for a moment.
-    (is_measured(last) && is_measured(report) && report.time.is_some() && report.time != last.time).then_some(position)
+    let is_new =
+        if report.time.is_some() { report.time != last.time } else { (report.lat, report.lon) != (last.lat, last.lon) };
+    (is_measured(last) && is_measured(report) && is_new).then_some(position)
 }
 
 /// The least by which the node's uptime has been ahead of one receiver's clock. A fix that comes with more has waited in some buffer.
@@ -67,7 +69,9 @@ struct Lag(HashMap<Option<String>, (i64, i64)>);
 impl Lag {
     /// The uptime by which the report had been made.
     fn made_by(&mut self, report: &Tpv, now: u64) -> Option<u64> {
-        let time = report.time.as_ref()?.parse::<jiff::Timestamp>().ok()?.as_millisecond();
+        // A receiver that sends only GGA gives no date, so nothing shows how long its fix has waited.
+        let Some(time) = &report.time else { return Some(0) };
+        let time = time.parse::<jiff::Timestamp>().ok()?.as_millisecond();
         let ahead = now.cast_signed() - time;
         let (last, least) = self.0.entry(report.device.clone()).or_insert((time, ahead));
         // Clocks drift, and one that goes back has been set.
@@ -89,6 +93,29 @@ mod tests {
             let report = serde_json::json!({"mode": 3, "time": format!("2026-08-14T12:00:{second:02}Z")});
             assert_eq!(lag.made_by(&serde_json::from_value(report).unwrap(), now), Some(made_by));
         }
+    }
+
+    fn poll(reports: &mut GpsReports, report: serde_json::Value, now: u64) -> Option<(Position, u64)> {
+        reports.read(&serde_json::json!({"class": "POLL", "tpv": [report]}).to_string(), now).unwrap().unwrap().fix
+    }
+
+    #[test]
+    fn a_receiver_with_no_date_gives_undated_fixes_as_it_moves() {
+        let mut reports = GpsReports::default();
+        let fixes = [39.7, 39.8, 39.8]
+            .map(|lat| poll(&mut reports, serde_json::json!({"mode": 3, "lat": lat, "lon": -121.5}), 50_000));
+        assert_eq!(fixes, [None, Some((Position { lat: 39.8, lon: -121.5 }, 0)), None]);
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 2075")]
+    fn open_a_clock_that_is_corrected_while_the_fix_is_lost_leaves_fixes_fresh() {
+        let mut reports = GpsReports::default();
+        let [.., last] = [(3, 18, 0), (3, 19, 1), (1, 20, 2), (3, 26, 26), (3, 27, 27)].map(|(mode, second, now)| {
+            let time = format!("2026-08-14T12:00:{second}Z");
+            poll(&mut reports, serde_json::json!({"mode": mode, "time": time, "lat": 39.7, "lon": -121.5}), now * 1_000)
+        });
+        assert!(last.unwrap().1 > 26_000, "bug 2075");
     }
 
     #[test]

@@ -233,3 +233,17 @@ fn the_id_of_a_voided_radio_is_not_given_out_again() {
     let keys = Vec::from_iter((0..300).map_while(&mut next).map(|reply| body_of!(Enrolled)(reply).key));
     assert!(keys.len() > 100 && keys.iter().all(|key| Credentials::from_text(key).unwrap().node != spy));
 }
+
+#[test]
+#[should_panic(expected = "bug 2217")]
+fn open_a_post_that_missed_the_first_of_a_thiefs_two_moves_lists_both() {
+    let mut cluster = Cluster::changing("3x1x1x1", true, &[], 1);
+    cluster.kill("ic2");
+    ["d2", "d3"].into_iter().for_each(|parent| _ = cluster.call("ic", transfer(STRIKE, parent)).unwrap());
+    cluster.run_for(MINUTE);
+    cluster.start("ic2", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    let listed = deeds(&mut cluster, "ic2", "ic", 0).deeds.len();
+    assert!(listed > 0);
+    assert_eq!(listed, 2, "bug 2217");
+}
