@@ -35,4 +35,18 @@ The figures are the seconds until the slowest restarted unit was current: the me
 
 The cost is that a routine order, a cancellation or an old mayday that is lost on such a link waits until that is known, or for a second.
 
+## A second look
+
+With that rule, 33312 was late in none of 40 redraws, and 8529 in 3. In the worst, fades took a third of the time, and a log of its frames showed four more wastes. These are the same figures for 8529, on a later commit.
+
+| | mean, worst |
+| --- | --- |
+| the rule alone | 44.1, 70.5 |
+| and a muster's card does not go again in the roster's class, or back to where it came from | 41.0, 70.6 |
+| **and no advert or critical event rides again, and the ancestors' copies lead one frame in 4 s until we are informed** | **37.0, 60.3** |
+| and a mayday is exempt for 1 s, not 5 | 36.6, 51.7 |
+
+Twelve draws leave each mean uncertain by about 3 s. The last row is out, as it takes copies from new maydays for little. The other two scenarios did not change.
+One waste is left. For up to 3 s after a long fade, a sound link still counts as one that loses most frames, and sends each record three times.
+
 We expected to restore the limit on asking again for confirmations, and found it already back.

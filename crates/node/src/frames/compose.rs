@@ -8,6 +8,7 @@ use echelon_incident::NodeId;
 use echelon_link::Ask;
 
 use super::records::Records;
+use super::turn::Turn;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Outbox, Part};
 use crate::replica::Replica;
@@ -217,13 +218,14 @@ impl<'a> Composer<'a> {
     }
 
     /// On a lossy link, copies of what is periodic would make every frame longer, and so the tries fewer.
-    pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool, is_lossy: bool) {
+    pub fn fill(&mut self, lead: Option<Class>, &Turn { repeats_criticals, is_lossy, is_sparing, .. }: &Turn) {
         // An order's roll call waits for a muster, so that rides on the next frames too.
         let (outbox, has_muster) = (&self.exchange.outbox, self.exchange.ours.1.word.muster.is_some());
         let has_ridden = || {
             outbox.first_sent_before(Class::Roster, self.frame.saturating_sub(MUSTER_RIDES)).next() == Some(Key::Advert)
         };
         if has_muster
+            && !is_sparing
             && outbox.is_queued(Class::Roster, Key::Advert)
             && !has_ridden()
             && !outbox.is_in_pieces(Key::Advert)
@@ -459,6 +461,11 @@ impl<'a> Composer<'a> {
                 outbox.carried(class, key, self.frame);
                 self.exchange.scheduler.deadlines.went(class, key);
                 self.sent.push(Sent::Key(class, key));
+                // An urgent card is mostly queued in its usual class too, and need not go twice.
+                if class == Class::Urgent && matches!(key, Key::Card(_)) && outbox.is_queued(Class::Roster, key) {
+                    outbox.carried(Class::Roster, key, self.frame);
+                    self.sent.push(Sent::Key(Class::Roster, key));
+                }
             }
             (Placed::InPieces, Item::Receipts { id, rung, devices }) => outbox.receipts_delivered(id, rung, &devices),
             (Placed::InPieces, _) => outbox.forget(key),

@@ -41,7 +41,7 @@ impl Exchange {
     }
 
     /// A verdict vouches for its records, so it waits for their acknowledgment. On a frame that has all the rest of them, it need not.
-    fn add_riding_verdicts(&self, sent: &[Sent], payload: &mut Vec<u8>, room_bytes: usize) {
+    pub(super) fn add_riding_verdicts(&self, sent: &[Sent], payload: &mut Vec<u8>, room_bytes: usize) {
         let carries = |key: Key, sent: &Sent| match *sent {
             Sent::Key(_, carried) => carried == key,
             Sent::Receipts(_, id, rung, ref devices) if key == Key::Receipts(id, rung) => {
@@ -181,7 +181,7 @@ impl<'a> Framing<'a> {
             Carries::All(lead) => composer.add_all(lead),
             Carries::Deadlines => composer.add_by_deadline(),
             Carries::Probe => composer.probe(is_alive),
-            Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_lossy),
+            Carries::Records(lead) => composer.fill(lead, &turn),
         }
         let (mut payload, ask, token) = composer.finish(turn.is_bulk);
         self.counters.items_too_long += u64::from(exchange.outbox.take_too_long());

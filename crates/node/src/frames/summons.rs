@@ -16,7 +16,8 @@ use crate::period::{Period, Timer};
 use crate::wire::Message;
 
 const SUMMONS_PERIOD: Timer = Timer::new(5 * SECOND, 20);
-const TOLD_AGAIN_EVERY_S: Time = 120;
+const TOLD_OFTEN_FOR: Time = 15 * SECOND;
+const TOLD_AGAIN_EVERY: Time = 120 * SECOND;
 
 impl Framing<'_> {
     /// At every tick. Each child has its own second.
@@ -59,15 +60,26 @@ impl Framing<'_> {
         Some(self.endpoint.address_of(radio).filter(|address| may_be_lost && address.station().is_none())?.to_string())
     }
 
-    /// A radio that sends up through this crew may never have been heard by its own.
+    /// A radio that sends up through this crew, or has left it, may never have been heard by its own.
     fn tell_crews_of_guests(&mut self) {
-        let attached = self.peers.iter().filter(|&(&id, peer)| peer.is_attached() && self.incident.tree.is_device(id));
-        let guests = attached.map(|(&id, peer)| (id, self.replica.crew_of(id), peer.is_alive));
-        for (radio, crew, is_alive) in Vec::from_iter(guests.filter(|&(_, crew, _)| crew != self.me)) {
-            let Some((address, with)) = self.address_for(crew, radio).zip(self.peers.exchange_mut(radio)) else {
+        let has_left = |radio| self.replica.card(radio).past.visits.0.iter().any(|visit| visit.crew == self.me);
+        let others = self
+            .peers
+            .iter()
+            .filter(|&(&id, _)| self.incident.tree.is_device(id) && self.replica.crew_of(id) != self.me);
+        let with_address =
+            others.filter_map(|(&id, peer)| Some((id, peer, self.address_for(self.replica.crew_of(id), id)?)));
+        let guests = with_address.filter(|(id, peer, _)| peer.is_attached() || has_left(*id));
+        for (radio, address) in Vec::from_iter(guests.map(|(id, _, address)| (id, address))) {
+            let Some((session, with)) = self.endpoint.session(radio).zip(self.peers.exchange_mut(radio)) else {
                 continue;
             };
-            let has_turn = is_alive && (self.now / SECOND + Time::from(radio.0)) % TOLD_AGAIN_EVERY_S == 0;
+            // The first word may have overtaken the radio's card, and gone to the wrong crew.
+            let is_new = self.now - self.replica.last_move(radio).by < TOLD_OFTEN_FOR;
+            let period = if is_new { SUMMONS_PERIOD.at(Period::NONE) } else { TOLD_AGAIN_EVERY };
+            let has_turn = (self.now / SECOND + Time::from(radio.0)) % (period / SECOND) == 0
+                && self.now - session.heard_at() < TOLD_AGAIN_EVERY;
+            let crew = self.replica.crew_of(radio);
             if with.address_told_to.replace(crew) != Some(crew) || has_turn {
                 for upstream in Vec::from_iter(self.peers.live_upstreams().map(|(id, _)| id)) {
                     self.peers.post(

@@ -27,6 +27,7 @@ const LOSSY_PROBE_PERIOD: Time = 40 * MILLISECOND;
 const REPEAT_PERIOD: Time = 400 * MILLISECOND;
 /// While copies would take the air from a side that is catching up, each class sends a frame of them this often at most.
 const SPARING_PERIOD: Time = SECOND;
+const SPARED_ARCHIVE_PERIOD: Time = 4 * SECOND;
 /// For this long a new order disregards the channel's caution. A backlog must not, or a queue would never drain.
 const PRESSING_FOR: Time = SECOND;
 /// For this long it is repeated back to back, however long the round trip.
@@ -138,6 +139,8 @@ pub struct Turn {
     pub carries: Carries,
     /// Whether the leading class may send again what is still on its way.
     pub may_repeat: bool,
+    /// Whether copies would take the air from a side that is catching up.
+    pub is_sparing: bool,
     /// Whether critical events may, as riders.
     pub repeats_criticals: bool,
     /// Whether the roster class was due at once, rather than riding along.
@@ -202,6 +205,12 @@ impl Turn {
         // While an order waits behind one that is on its way, each frame is a copy of that.
         let orders = Class::Orders as usize;
         agenda[orders] = agenda[orders].map(|at| at.max(not_before[orders]));
+        // Our own picture does not wait for the ancestors' copies.
+        if is_sparing && role.is_upstream && !exchange.resync.is_informed() {
+            let archive = Class::Archive as usize;
+            agenda[archive] =
+                agenda[archive].map(|at| at.max(exchange.scheduler.sent_at[archive] + SPARED_ARCHIVE_PERIOD));
+        }
         let (probe_at, unconfirmed_at) = exchange.probe_times(role, session, is_silent.then_some(&agenda), is_lossy);
         if is_silent {
             agenda = ByClass::default();
@@ -271,10 +280,12 @@ impl Turn {
                 () => Carries::Records(lead),
             },
             may_repeat: lead.is_some_and(|lead| has_come(repeats[lead as usize])),
-            repeats_criticals: session
-                .estimate()
-                .round_trip()
-                .is_some_and(|trip| now - exchange.scheduler.sent_at[Class::Urgent as usize] >= trip / 3),
+            is_sparing,
+            repeats_criticals: !is_sparing
+                && session
+                    .estimate()
+                    .round_trip()
+                    .is_some_and(|trip| now - exchange.scheduler.sent_at[Class::Urgent as usize] >= trip / 3),
             is_bulk,
             is_lossy: is_lossy || is_silent,
             has_presence: role.tells_presence && (is_lossy || !is_lean),

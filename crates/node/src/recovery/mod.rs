@@ -223,10 +223,12 @@ impl Recovering<'_> {
         let may_show = self.saver.meta.filled
             || self.is_helped()
             || now - self.progress.watch.since > GRACES_IF_EMPTY * GRACE.at(path);
-        let has_summaries = self
-            .replica
-            .units_above()
-            .all(|unit| self.replica.summaries.contains_key(&unit) || !self.replica.reach().contains(unit.0));
+        // A comparison can end before the advert comes that says what is in reach.
+        let is_in_reach = |unit: NodeId| {
+            self.replica.reach().contains(unit.0) || self.peers.live_upstreams().any(|(id, _)| id == unit)
+        };
+        let has_summaries =
+            self.replica.units_above().all(|unit| self.replica.summaries.contains_key(&unit) || !is_in_reach(unit));
         let is_told = if stands_by { self.progress.heard.is_told } else { has_summaries || waited };
         self.progress.has_been_informed |= self.is_informed() && is_told;
         if (self.progress.has_been_informed || (is_root && is_told)) && gathered && may_show {

@@ -48,7 +48,11 @@ impl Recovering<'_> {
         moves.sort_unstable_by_key(|&it| Reverse(it));
         let new = moves.iter().take_while(|(at, _)| offered.as_ref().is_some_and(|offered| at > offered.end())).count();
         for (at, radio) in moves.into_iter().take((new + batch).min(LATER_BATCH)) {
-            self.peers.queue(id, Class::Urgent, Key::Card(radio));
+            // One that has come since is on its way already, unless it came from this neighbour.
+            let is_new = offered.as_ref().is_some_and(|offered| at > *offered.end());
+            if !is_new || self.peers.exchange_mut(id).is_some_and(|with| with.is_pending(Key::Card(radio))) {
+                self.peers.queue(id, Class::Urgent, Key::Card(radio));
+            }
             if let Some(with) = self.peers.exchange_mut(id) {
                 let offered = with.fence.muster.moves_offered.get_or_insert(Box::new(at..=at));
                 **offered = at.min(*offered.start())..=at.max(*offered.end());

@@ -29,7 +29,7 @@ fn a_crew_that_heard_it_before_its_own_restart_summons_it() {
 fn a_crew_that_has_never_heard_it_gets_its_address_from_the_crew_that_it_left() {
     let mut cluster = with_added_crew();
     cluster.at(FAR).call(place(ADDED)).unwrap();
-    cluster.expect("ic has the move", |cluster| cluster.at("ic").roster(ADDED).members.len() == 2);
+    cluster.expect("it has left", |cluster| cluster.at("d2-s1-c1").roster("d2-s1-c1").members.is_empty());
     cluster.walk(FAR, ADDED);
     cluster.restart(FAR, StartDisk::Empty);
     cluster.expect_service(FAR);
