@@ -56,7 +56,7 @@
 //! which links exist from the tree, the devices' moves and [`Entry::Stays`]. [`Entry::Link`] speaks of a pair of nodes
 //! whether or not they have a link just then, so when a device moves, record which of its new links are down.
 
-use echelon_api::{ApiError, Command, Reply, Request};
+use echelon_api::{ApiError, Command, Partial, Reply, Request};
 use echelon_incident::{Catalogue, Duplex, Shape, Tier};
 use serde::{Deserialize, Serialize};
 
@@ -300,8 +300,10 @@ pub struct RollCallChange {
     /// Whether the reply named those who applied and accepted. If not, those two lists have no changes.
     pub named: bool,
     pub stale: bool,
-    #[serde(default)]
-    pub partial: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub targets_age_ms: Option<u64>,
     pub changes: Vec<ListChange>,
 }
 

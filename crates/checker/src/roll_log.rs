@@ -49,7 +49,8 @@ impl RollLog {
             outside: roll.outside,
             named: roll.applied_names.is_some(),
             stale: roll.stale,
-            partial: roll.partial.is_some(),
+            partial: roll.partial.clone(),
+            targets_age_ms: roll.targets_age_ms,
             changes: changes.collect(),
         }
     }

@@ -8,6 +8,8 @@ pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
 /// How long a path must stay up, and how long the incident must be quiet, before a promise falls due.
 pub const GRACE: Micros = 60 * SECOND;
+/// How long a node may take to notice that it has lost a path, or that what comes by one is held up.
+pub const NOTICED_WITHIN: Micros = 75 * SECOND;
 /// How long before an issue a device must have been in touch, to be held to the usual standard.
 pub const SETTLING: Micros = 10 * SECOND;
 

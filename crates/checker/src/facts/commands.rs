@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use echelon_api::{self as api, Answer, Command, CommandKind, CommandState, NewCommand};
+use echelon_api::{self as api, Answer, Command, CommandKind, CommandState, NewCommand, Partial};
 use echelon_incident::NodeId;
 
 use super::{Call, Read, Setup, Write};
@@ -78,7 +78,8 @@ pub struct Roll {
     pub outside: u64,
     pub named: bool,
     pub stale: bool,
-    pub partial: bool,
+    pub partial: Option<Partial>,
+    pub targets_age_ms: Option<u64>,
     /// Since this node's last roll call of the command: each device added to a list (1) or taken from it (-1).
     pub changes: Vec<(NodeId, RollList, i8)>,
 }
@@ -202,9 +203,10 @@ impl Commands {
                 }
             }
         }
-        let RollCallChange { targets, applied, accepted, named, stale, partial, .. } = *roll;
-        let (state, outside) = (roll.command.state, roll.outside.unwrap_or(0));
-        let roll = Roll { read, state, targets, applied, accepted, outside, named, stale, partial, changes };
+        let RollCallChange { targets, applied, accepted, named, stale, targets_age_ms, .. } = *roll;
+        let (state, outside, partial) = (roll.command.state, roll.outside.unwrap_or(0), roll.partial.clone());
+        let roll =
+            Roll { read, state, targets, applied, accepted, outside, named, stale, partial, targets_age_ms, changes };
         self.rolls.entry((id, read.node)).or_default().push(roll);
     }
 }

@@ -64,7 +64,7 @@ impl Setup {
     }
 
     /// The units that a reply names as out of reach, or as behind.
-    fn unseen(&self, partial: Option<&Partial>) -> Vec<NodeId> {
+    pub fn unseen(&self, partial: Option<&Partial>) -> Vec<NodeId> {
         let names = partial.into_iter().flat_map(|partial| partial.out_of_reach.iter().chain(&partial.behind));
         names.filter_map(|name| self.tree.find(name)).collect()
     }

@@ -24,6 +24,7 @@ mod totals;
 mod tree;
 mod units;
 mod usage;
+mod wholeness;
 
 use crate::findings::Findings;
 use crate::history::Micros;
@@ -70,6 +71,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     report.repeats = inbox::judge(truth, findings);
     delivery::judge(truth, &confirmations, findings, report);
     command_lists::judge(truth, findings);
+    wholeness::judge(truth, findings);
     messages::judge(truth, findings);
     moves::judge(truth, findings);
     names::judge(truth, findings);

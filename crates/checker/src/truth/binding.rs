@@ -16,17 +16,19 @@ use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
 
 impl Truth<'_> {
-    /// The parts of an order that can ever be for this device.
+    /// The parts of an order that can ever be for this device, or crew.
     pub fn parts_for<'a>(&self, order: &Order<'a>, device: NodeId) -> impl Iterator<Item = Order<'a>> {
-        order
-            .parts()
-            .filter(move |part| part.target == device || self.placements.of(device).units.contains(&part.target))
+        order.parts().filter(move |part| match self.tree.is_device(device) {
+            true => part.target == device || self.placements.of(device).units.contains(&part.target),
+            false => self.units_above(device).contains(&part.target),
+        })
     }
 
     fn by_any_part(&self, order: &Order, device: NodeId, when: fn(&Self, &Order, NodeId) -> Spans) -> Spans {
         self.parts_for(order, device).fold(Spans::default(), |all, part| all.or(&when(self, &part, device)))
     }
 
+    /// For a crew, that is when it would bind a newcomer there.
     pub fn surely_bound(&self, order: &Order, device: NodeId) -> Spans {
         if !order.list.is_empty() {
             return self.by_any_part(order, device, Self::surely_bound);
@@ -123,7 +125,10 @@ impl Truth<'_> {
     }
 
     fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {
-        let inside = self.placements.inside(device, self.reach(order), certainty, paper);
+        let inside = match self.tree.is_device(device) {
+            true => self.placements.inside(device, self.reach(order), certainty, paper),
+            false => self.chains().chain(device, self.reach(order), certainty, paper),
+        };
         if self.tree.is_device(order.target) || self.chains().has_stayed(order.target, NEVER) {
             return inside;
         }
@@ -171,7 +176,7 @@ impl Truth<'_> {
 
     pub(super) fn date_retirements(&self) -> FxHashMap<NodeId, Micros> {
         let date = |device| Some((device, self.first_word(self.chains().retirement(device)?, device)));
-        self.devices().filter_map(date).collect()
+        self.tree.nodes().filter_map(date).collect()
     }
 
     /// The earliest time at which a node can have what a call saved. Or else when it was switched off, or the history ends.

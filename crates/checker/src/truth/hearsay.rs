@@ -4,6 +4,7 @@ use echelon_incident::{NodeId, Tier};
 
 use super::Truth;
 use super::orders::Order;
+use crate::facts::Read;
 use crate::history::Micros;
 use crate::report::Direction;
 use crate::spans::{NEVER, Spans};
@@ -32,6 +33,14 @@ impl Truth<'_> {
         let started = self.facts.faults.of(unit).last_start(at).unwrap_or(0);
         let steady = self.steady(device, unit).within(started, at);
         steady.iter().filter(|(start, end)| end - start >= GRACE).last().map_or(0, |(_, end)| end - GRACE)
+    }
+
+    /// Whether a reader surely has each change so far that added or moved a unit, or one above it.
+    pub fn knows_place_of(&self, unit: NodeId, read: Read) -> bool {
+        let chains = self.chains();
+        let calls = |unit| chains.transfers(unit).iter().map(|moved| moved.call).chain(chains.addition(unit));
+        let mut made = chains.ever_above(unit).into_iter().flat_map(calls).filter(|call| call.sent <= read.at);
+        made.all(|call| self.heard_of(call, read.node) < read.sent)
     }
 
     /// When a device was surely in a crew that had heard it join.

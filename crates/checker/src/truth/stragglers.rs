@@ -42,12 +42,15 @@ impl Truth<'_> {
         shown.map_or(NEVER, |list| list.read.at).min(self.heard_by(crew, unit, saved))
     }
 
-    /// Until when a move had surely not been saved, by its unit or else by any crew of this device.
-    pub(super) fn unsaved_until(&self, moved: &Transfer, device: NodeId) -> Micros {
-        let crews = self.placements.of(device).crews_within(moved.call.sent, NEVER);
+    /// Until when a move had surely not been saved, by its unit or else by this crew, or any crew of this device.
+    pub(super) fn unsaved_until(&self, moved: &Transfer, node: NodeId) -> Micros {
         let lag = |crew| self.lags.get(&(moved.unit, moved.call.sent, crew)).map_or(0, |lag| lag[0]);
+        let least = match self.tree.is_device(node) {
+            true => self.placements.of(node).crews_within(moved.call.sent, NEVER).map(lag).min(),
+            false => Some(lag(node)),
+        };
         // One that the unit never saves has lost to another.
-        crews.map(lag).min().filter(|_| moved.saved != NEVER).unwrap_or(0).max(moved.unsaved_until)
+        least.filter(|_| moved.saved != NEVER).unwrap_or(0).max(moved.unsaved_until)
     }
 
     /// By when its unit and each of its crews had saved a move. That may be [`NEVER`].

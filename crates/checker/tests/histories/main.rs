@@ -19,6 +19,7 @@ mod repeats;
 mod reshaping;
 mod roll_calls;
 mod seeming;
+mod sight;
 mod thefts;
 mod units;
 mod verdicts;

@@ -372,13 +372,14 @@ impl Model {
             devices.map(|&device| self.tree.name(device)).collect()
         };
         let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
+        let is_unanswered = targets.iter().any(|&device| self.is_hidden(device, at));
         let roll = RollCall {
             targets_age_ms: None,
             released: released.collect(),
             shown_unsaved: Vec::new(),
             maybe_left: Vec::new(),
             maybe_targets: Vec::new(),
-            partial: None,
+            partial: is_unanswered.then(|| Partial { out_of_reach: vec!["d1-s1".into()], ..Partial::default() }),
             command: command.clone(),
             targets: targets.len() as u64,
             applied: names(true).len() as u64,

@@ -68,6 +68,7 @@ fn a_revoked_target_is_released_and_no_one_else_is() {
         history.add([roll_call(s(112), "ic", &command, [&[], &TEAM, &[]])]);
         history.add(revocation(s(115), HIDDEN).into_iter().filter(|_| is_revoked));
         let later = roll_call(s(116), "ic", &command, [&[], &TEAM[1..], left]);
+        let later = changed(later, |roll| roll.partial = Some(Partial::default()));
         history.add([changed(later, |roll| roll.released = left.iter().copied().map(released).collect())]);
         history
     };

@@ -7,6 +7,7 @@ mod reshaped;
 mod sight;
 mod standing;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use echelon_api::{Answer, CommandState, EntryType};
@@ -65,13 +66,15 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
     let mut confirmations = Confirmations::new();
     let commands = &truth.facts.commands;
     for order in truth.orders.iter() {
-        let (mut replays, on_paper) = (Vec::new(), reshaped::bound_on_paper(truth, order));
+        let (on_paper, ground) = (reshaped::bound_on_paper(truth, order), OnceCell::new());
+        let mut replays = Vec::new();
         for (_, rolls) in commands.rolls.range((order.id, NodeId::MIN)..=(order.id, NodeId(u32::MAX))) {
             let mut replay = Replay {
                 truth,
                 deeds: &deeds,
                 order,
                 on_paper: &on_paper,
+                ground: &ground,
                 names: BTreeMap::new(),
                 named_at: HashMap::new(),
                 listed_at: HashMap::new(),
@@ -101,6 +104,7 @@ struct Replay<'a> {
     deeds: &'a Deeds<'a>,
     order: &'a Order<'a>,
     on_paper: &'a [(NodeId, Spans)],
+    ground: &'a OnceCell<sight::Ground>,
     names: BTreeMap<NodeId, Counts>,
     /// The first read that named each device, and the last that is known to have.
     named_at: HashMap<NodeId, (Micros, Micros)>,
@@ -241,6 +245,9 @@ impl<'a> Replay<'a> {
         }
         self.judge_counts(roll, findings);
         self.judge_sight(roll, findings);
+        if roll.read.is_final {
+            self.judge_last_sight(roll, findings);
+        }
 
         let is_cancelled = roll.state == CommandState::Cancelled;
         self.is_complete = roll.named && from_issuer && !roll.stale && roll.state == CommandState::Standing;
