@@ -122,3 +122,18 @@ fn presence_settles_in_a_division_that_moves_have_shuffled() {
 fn the_whole_counts_no_event_twice_while_a_division_has_yet_to_hear_of_a_move() {
     assert_no_fault(1..=40, |seed| once_failed("8273").replace("seed = 8273", &format!("seed = {seed}")));
 }
+
+/// Bug 2115.
+#[test]
+fn a_message_that_is_saved_while_reads_of_the_disk_fail_is_still_sent() {
+    let scenario = r#"
+        shape = "1x1x1x2"
+        duration_s = 20
+        step = [
+            { at_s = 1, do = "disk_unreadable", nodes = "d1-s1-c1-u1", share = 1, for_s = 5 },
+            { at_s = 2, do = "say", nodes = "d1-s1-c1-u1", to = "crew" },
+        ]
+    "#;
+    let report = run(&scenario.parse().unwrap(), &Options::default()).unwrap();
+    assert!(report.ok, "{:?}", report.promises);
+}

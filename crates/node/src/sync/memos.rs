@@ -56,8 +56,8 @@ impl Replicating<'_> {
             return self.counters.items_unauthorised += 1;
         }
         let is_open = memos.open.contains_key(&id);
-        // What is not taken now comes again with a comparison.
-        let filed = match self.saver.memo(memos, &self.incident.tree, id) {
+        // What is not taken now comes again with a comparison. Our own new one would not, and needs no read.
+        let filed = match source.map_or(Ok(None), |_| self.saver.memo(memos, &self.incident.tree, id)) {
             Err(_) => return self.counters.disk_errors += 1,
             Ok(Some(filed)) if filed.is_closed => {
                 return self.answer_source(source, Key::MemoClosed(id), !self.is_device);
