@@ -2,11 +2,12 @@
 
 use echelon_api::EntryType::Applied;
 use echelon_api::{Area, Command, NewCommand, Reply, Request};
+use echelon_checker::chart::TreeChange;
 use echelon_checker::history::{Entry, Micros, Outcome};
 use echelon_incident::Tree;
 
 use crate::History;
-use crate::model::{HIDDEN, WITNESS, entry, s};
+use crate::model::{HIDDEN, WITNESS, entry, s, tree_call};
 use crate::roll_calls::roll_call;
 
 const OTHER: &str = "d2-s1-c2-u1";
@@ -58,4 +59,15 @@ fn no_one_is_outside_against_its_fixes_or_after_a_minute_of_silence() {
     let mut shown = named_as_outside(OTHER, s(180));
     shown.deliver(OTHER, s(90), entry(Applied, "x"));
     assert!(says(&shown, "long after it was shown the order"));
+}
+
+#[test]
+fn a_retired_radio_stays_outside_in_silence_only_if_it_can_know_of_its_retirement() {
+    let is_wrong = |retired_at| {
+        let mut history = named_as_outside(HIDDEN, s(180));
+        let change = TreeChange::Retire { unit: "d1-s1-c1".into() };
+        history.add(tree_call(retired_at, "ic", change, vec![HIDDEN.to_owned()]));
+        says(&history, "as outside, with no word of it")
+    };
+    assert_eq!([s(99), s(110)].map(is_wrong), [false, true]);
 }

@@ -29,8 +29,9 @@ impl Replay<'_> {
     pub(super) fn judge_outside(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
         let (truth, read) = (self.truth, roll.read);
         if roll.state == CommandState::Standing {
-            // No more is heard of a retired radio, so its word holds if it did then.
-            let retired = truth.chains().retirement(device).map_or(NEVER, |call| call.sent);
+            // No more is heard of a retired radio, so its word holds if it did then. One that can't know is still on the ground.
+            let retirement = truth.chains().retirement(device).filter(|_| truth.may_know_retired(device) <= read.at);
+            let retired = retirement.map_or(NEVER, |call| call.sent);
             let since = read.sent.min(retired).saturating_sub(GRACE);
             let fault = format!("with no word of it since {}", Secs(since));
             self.check_outside(truth.has_news(device, read.node, since, read.at), roll, device, &fault, findings);
