@@ -236,8 +236,7 @@ impl Look<'_> {
         }
         let is_own =
             node == case.device && case.sample.done() < sent && is_durable(&case.sample, truth.facts.faults.of(node));
-        let had_shown = self.before.is_some_and(|before| self.is_unbroken(before.shown))
-            && !truth.may_seem_gone(case.device, self.scope, self.list.read);
+        let had_shown = self.before.is_some_and(|before| self.is_unbroken(before.shown));
         findings.check(Promise::Critical, !is_own && !had_shown, || format!("{}, which it had", self.what("hid")));
 
         let witness = witnesses.iter().find(|earlier| !self.list.stale && self.since == 0 && earlier.has(case.id));

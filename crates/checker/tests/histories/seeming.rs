@@ -121,7 +121,7 @@ fn a_newcomer_may_take_the_old_divisions_evacuation_until_it_must_know_that_its_
 
 /// Bug 1748.
 #[test]
-fn a_mayday_may_seem_to_leave_with_its_callers_former_crew_only_until_the_callers_move_is_known() {
+fn a_mayday_never_leaves_with_its_callers_former_crew() {
     let is_wrong = |crew, at| {
         let mut history = with_move(s(80), crew, "d1-s2");
         let placement = Placement { crew: "d2-s2-c1".into() };
@@ -131,7 +131,7 @@ fn a_mayday_may_seem_to_leave_with_its_callers_former_crew_only_until_the_caller
         history.report().promises[&Critical].examples.iter().any(|it| it.contains(&format!("{}.000 s hid", at / s(1))))
     };
     let verdicts = [is_wrong("d2-s1-c1", s(85)), is_wrong("d2-s1-c2", s(85)), is_wrong("d2-s1-c1", s(140))];
-    assert_eq!(verdicts, [false, true, true]);
+    assert_eq!(verdicts, [true; 3]);
 }
 
 /// Bug 2004.
