@@ -288,7 +288,8 @@ impl Look<'_> {
         let may_have = |is_stolen| {
             calls.clone().any(|it| it.is_stolen == is_stolen && truth.may_have_word(it, self.list.read.node, dropped))
         };
-        let is_refilling = || !was_reopened && calls.clone().any(|call| self.may_have_lost_theft(&call, dropped));
+        let is_refilling =
+            || self.list.stale && !was_reopened && calls.clone().any(|call| self.may_have_lost_theft(&call, dropped));
         let may_be_thiefs = || may_have(true) && (!may_have(false) || is_refilling());
         dropped != NEVER && case.true_clearing_sent <= dropped && !may_be_thiefs()
     }

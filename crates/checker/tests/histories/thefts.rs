@@ -132,7 +132,7 @@ fn a_thief_can_carry_a_radio_s_news_only_until_that_radio_knows() {
 /// Bug 1744. It gets the thief's clearing, the theft and the post's clearing again, in any order.
 #[test]
 fn a_node_on_an_empty_disk_may_undo_a_thiefs_clearing_once_and_only_until_it_must_know_of_the_theft() {
-    let is_wrong = |started, reopenings: usize| {
+    let is_wrong = |started, reopenings: usize, stale| {
         let mut history = with_theft();
         for (at, clearer) in [(s(62), THIEF), (s(63), "ic")] {
             let request = Request::ClearMayday { id: mayday_id(WITNESS), clearing: Clearing::default(), key: None };
@@ -141,9 +141,11 @@ fn a_node_on_an_empty_disk_may_undo_a_thiefs_clearing_once_and_only_until_it_mus
         history.restart("d2", started - s(1), started, Disk::Empty);
         let lists = [&[WITNESS][..], &[]].into_iter().cycle().take(1 + 2 * reopenings);
         history.add((140..).zip(lists).map(|(at, callers)| maydays(s(at), "d2", callers)));
+        alter!(history, "d2", s(140)..s(150), Maydays(list) => list.stale = stale);
         history.report().promises[&Promise::Critical].examples.iter().any(|it| it.contains("after its clearing"))
     };
-    assert_eq!([is_wrong(s(135), 1), is_wrong(s(135), 2), is_wrong(s(75), 1)], [false, true, true]);
+    assert_eq!([is_wrong(s(135), 1, true), is_wrong(s(135), 2, true), is_wrong(s(75), 1, true)], [false, true, true]);
+    assert!(is_wrong(s(135), 1, false));
 }
 
 /// Bug 2112.
