@@ -161,7 +161,7 @@ fn no_list_gives_an_all_clear_while_a_node_cannot_read_its_store() {
         put_card_back(&incident);
         node.until(&incident, "maydays", |list| is_whole(list) && list["doubts"].is_null());
         incident.until("maydays", is_whole);
-        incident.until("orders", |list| list["partial"].is_null());
+        incident.until("orders", |list| list["stale"] != true && list["partial"].is_null());
     }
 }
 

@@ -110,6 +110,7 @@ fn move_into_a_cancelled_order_on_nets(shape: &str, cancel_share: f64, duration_
 fn radios_that_join_the_target_of_a_cancelled_order_on_a_net_confirm_that_in_a_minute() {
     for seed in 1..=6 {
         let report = move_into_a_cancelled_order_on_nets("2x1x3x5", 0.0, 130, seed);
+        assert!(!report.has_lasting_wrong(), "seed {seed}: {report}");
         let mut others = report.promises.iter().filter(|(promise, _)| **promise != Promise::CaughtUp);
         assert!(others.all(|(_, it)| it.examples.is_empty()), "bug 820, seed {seed}: {report}");
     }
