@@ -1,0 +1,35 @@
+# Judging replies that claim to be whole
+
+## The problem
+Outside tests found several false all-clears, and the swarm had passed with all of them. The checker skipped every unit that had moved, allowed any crew 75 s of silence, and read neither `targets_age_ms` nor messages.
+Nor did it ever require a reply to become whole, so a node that always said `partial` would have passed.
+
+## What we chose
+Each claim gets one rule for being false and one for never coming. [The checker's page](../docs/dev/checker.md#whole-replies) has them.
+
+| option | why, or why not |
+| --- | --- |
+| Ask only whether a roll call lacks a real newcomer | It needs a seed in which someone joins the very crew that was forgotten |
+| Ask whether word can have come from each crew in which a newcomer would be bound | Chosen. It fails whether or not anyone has joined, and reuses the checker's binding of devices for crews |
+| Require the age to cover only crews that the reader knows of | The manual promises every crew of the target, and bug 2003 is just the crew that it does not know of |
+
+Messages, shifts and retirements as gone are drawn by `--extras`, from random numbers of their own. So no earlier seed or pinned scenario plays anything new.
+
+## What the rules found on the node of `a63f5bab`
+
+| rule | scenarios that failed | bug |
+| --- | --- | --- |
+| a crew's answer, and the age | seeds 66 and 99 of the first 100 | [2001](bugs/2001-all-clear-past-a-moving-crew.md) |
+| roll calls and lists of orders become whole | 4 of 268 pinned. Two were only late, on bad links | [2116](bugs/2116-a-word-that-is-never-offered-again.md) |
+| messages | 5 of 250 seeds | [2115](bugs/2115-message-saved-and-never-sent.md) |
+| lists of maydays become whole | about 15 of the first 100, with no bad link. Each was whole after 300 quiet seconds | 2014 |
+
+## Wrong guesses
+The first rule on a sender's wait blamed about ten seeds of 100, in which the sender's radio had been replaced. The new radio is only a reader of that message.
+The checker's own ideal history gave a roll call as whole past a ridge, and had to be mended.
+
+## Still not judged or drawn
+- A list of maydays is not required to become whole. The rule waits for bug 2014, as it would fail the gate. Nor is its `absent` judged.
+- Single resources. The checker's tree gives each unit a process and links of its own, and a hosted unit has neither.
+- New addresses, a replaced post and a later deputy.
+- Two radios with one name ([1583](bugs/1583-six-more-wrong-seeds.md)).
