@@ -12,11 +12,15 @@ A division evacuated while one radio was out of range. Its crew was moved on pap
 [1220](1220-cut-off-crew-left-by-its-teams-move.md) made a crew wait only for the radios that it hears. A crew that was itself the moved unit waited for no one, nor for its comparison of orders.
 
 ## Fix
-Such a radio goes on a rung of its own, `CARRIED_OFF`. The order then binds it wherever it is, is sent after it, and awaits it, until it confirms or finds itself outside the area. A new radio of that name inherits this.
+Such a radio goes on a rung of its own, `CARRIED_OFF`. The order then binds it wherever it is for as long as it stands, is sent after it, and awaits it. A new radio of that name inherits this.
+One that is outside the order's area goes on judging, and the old chain is told whether it is present.
 
 The crew writes the rung as it gives its word, for every evacuation that it holds. The issuer writes it too, for an order that it gave before the move was made, as it may have been cut off from the crew all along. A moved crew now waits as the crews of a moved team do.
 
 ## What failed
+The first version stopped following a radio once it had confirmed, or had said that it was outside, and worked out its heirs at each use. A model that tested it from outside found three faults. The order left the radio's list as soon as it was shown.
+An outsider that was switched off, and came back inside the area, was never told. A new radio got nothing, as no node sent the old one's rung its way. Each now has a test that failed first.
+
 These were weighed, and not built.
 
 | option | why not |

@@ -14,6 +14,10 @@ The doubt of bug 1361 was worked out at each read, from the time of the move, wh
 ## Fix
 The device goes on a rung, `LEFT_BEHIND`, as soon as a node has both the card and the order. That is saved and replicated, so every node with the roll call names the same people. An issuer that has kept the order also lists a newcomer whose move has no exact time.
 
+## What failed
+The first fix missed a radio that the other post had enrolled, as a model that tested it from outside found. An enrolment has no date. The issuer now lists each that reaches it after the order,
+and a post that had the order as it enrolled the radio rules that out.
+
 ## Cost
 One who joined after the order is named too, if a restart on the way lost the time of the move. The doubt's text says "may".
 

@@ -17,6 +17,8 @@ It counts once the radio has confirmed its retirement, which follows any receipt
 ## What failed
 Taking every released radio's word would clear one that had fallen silent, and may have gone in.
 
+The first fix kept a radio outside for good though it was retired as gone and then joined a serving crew. A model that tested it from outside found that.
+
 ## Cost
 A few bytes for each such release.
 

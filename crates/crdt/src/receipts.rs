@@ -67,15 +67,15 @@ impl Receipts {
     pub const LEFT_BEHIND: u8 = 47;
     /// Those whom an issuer on an old disk had named, and whose cards then took them out before their crews were heard.
     pub const POSSIBLE: u8 = 48;
-    /// Those of them that it has since found not to have come back.
+    /// Those of them that it has since found not to have come back. Also those whom a post enrolled after a reassignment.
     pub const RULED_OUT: u8 = 49;
     pub const RUNGS: u8 = 50;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.
     pub const MAY_HAVE: [u8; 5] = [Self::APPLIED, Self::LISTED, Self::MAYBE, Self::SHOWN, Self::CARRIED_OFF];
-    /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.
-    pub const OUTCOMES: [u8; 2] = [Self::OVERRULED, Self::MOVED];
+    /// These are matters of the call sign, so a new radio inherits them.
+    pub const INHERITED: [u8; 3] = [Self::OVERRULED, Self::MOVED, Self::CARRIED_OFF];
 
     /// All other rungs hold devices.
     pub fn is_of_crews(rung: u8) -> bool {

@@ -216,7 +216,7 @@ impl Replicating<'_> {
         let was_shown = |all: &Receipts| SHOWN.iter().filter_map(|&rung| all.rung(rung)).any(|by| by.meets(&replaced));
         let shown = Vec::from_iter(self.replica.receipts.iter().filter(|(_, all)| was_shown(all)).map(|(&id, _)| id));
         shown.into_iter().for_each(|id| self.list_heirs_of(id, &replaced));
-        for rung in Receipts::LISTS.into_iter().chain(Receipts::OUTCOMES) {
+        for rung in Receipts::LISTS.into_iter().chain(Receipts::INHERITED) {
             let was_there = |&(&id, receipts): &(&CommandId, &Receipts)| {
                 self.speaks_for_heirs(id) && receipts.rung(rung).is_some_and(|radios| radios.meets(&earlier))
             };
@@ -228,7 +228,7 @@ impl Replicating<'_> {
 
     /// These radios are new on a rung, and some may have been replaced already.
     pub(super) fn pass_outcome_to_heirs(&mut self, id: CommandId, rung: u8, radios: &IdSet) {
-        if Receipts::OUTCOMES.contains(&rung) && self.speaks_for_heirs(id) {
+        if Receipts::INHERITED.contains(&rung) && self.speaks_for_heirs(id) {
             self.merge_receipts(id, rung, &self.replica.amendments.successors_of(radios), None);
         } else if SHOWN.contains(&rung) {
             self.list_heirs_of(id, radios);

@@ -142,8 +142,8 @@ impl View<'_> {
         if entry.area().is_some() {
             let unshown = bound.minus(&roll.applied).minus(&rung(Receipts::SHOWN));
             let said = rung(Receipts::OUTSIDE).intersection(&unshown);
-            let gone_home = replica.confirmed_retirees(&said).minus(&replica.staying_on());
-            let stayed = IdSet::union([rung(Receipts::STAYED_OUTSIDE), gone_home]);
+            let stayed = IdSet::union([rung(Receipts::STAYED_OUTSIDE), replica.confirmed_retirees(&said)])
+                .minus(&replica.staying_on());
             // Until it has a cancellation, it may still go in and be shown the order.
             let beyond_it = IdSet::union([rung(Receipts::ENDED), stayed.intersection(&released)]);
             roll.outside = match entry.cancel {

@@ -199,6 +199,10 @@ impl View<'_> {
         followed.for_each(|unit| _ = sources.insert_all(&tree.units_in(unit)));
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         let mut behind = self.behind(&sources, self.progress.caught_up_for(self.replica, id));
+        // A list can overtake the enrolment of a radio that it names.
+        let is_unknown = |radio| tree.is_device(radio) && self.replica.lacks_enrolment(radio);
+        let mut serving = entry.targets().filter(|radio| !self.replica.amendments.retired().contains(radio.0));
+        awaited.extend((issuer != self.me && serving.any(is_unknown)).then_some(issuer));
         awaited.extend(self.doubted_units().contains(issuer.0).then_some(issuer));
         awaited.extend(self.progress.late_copies.below.contains(issuer.0).then_some(issuer));
         for name in awaited.into_iter().map(|unit| self.name(unit)) {

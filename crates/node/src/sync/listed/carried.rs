@@ -31,7 +31,8 @@ impl Replicating<'_> {
     pub(in crate::sync) fn list_carried_off(&mut self, evacuees: Vec<(CommandId, IdSet)>) {
         for (id, radios) in evacuees {
             let gone = radios.minus(&self.replica.addressed_by(id, &self.replica.commands()[&id]));
-            self.merge_receipts(id, Receipts::CARRIED_OFF, &self.replica.yet_to_have(id, gone), None);
+            let lacking = gone.iter().filter(|&radio| !self.replica.has_receipt(id, Receipts::APPLIED, NodeId(radio)));
+            self.merge_receipts(id, Receipts::CARRIED_OFF, &lacking.collect(), None);
         }
     }
 }

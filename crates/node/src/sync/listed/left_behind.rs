@@ -1,17 +1,33 @@
 //! A reassignment moves only those whom its issuer listed, and news of an earlier move into its target may come after that. The times
 //! that show it are in memory alone, so such a device is recorded with the receipts as soon as both are known.
 
-use echelon_crdt::{CommandId, Receipts};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts};
 use echelon_incident::NodeId;
 
+use crate::peer::Source;
 use crate::sync::Replicating;
 
 impl Replicating<'_> {
+    /// The standing reassignments of a device's units that do not list it.
+    fn reassignments_without(&self, device: NodeId) -> Vec<CommandId> {
+        let (replica, units) = (&*self.replica, self.incident.tree.lineage(self.replica.crew_of(device)));
+        let lacks_it = |entry: &Entry| entry.movers().is_some() && !replica.movers_of(entry).contains(device.0);
+        units.flat_map(|unit| replica.standing_for(unit)).filter(|id| lacks_it(&replica.commands()[id])).collect()
+    }
+
     /// A card has moved the device.
     pub(in crate::sync) fn list_if_left_behind(&mut self, device: NodeId) {
-        let (replica, units) = (&*self.replica, self.incident.tree.lineage(self.replica.crew_of(device)));
-        for id in Vec::from_iter(units.flat_map(|unit| replica.standing_for(unit))) {
-            self.list_left_behind(id, device);
+        self.reassignments_without(device).into_iter().for_each(|id| self.list_left_behind(id, device));
+    }
+
+    /// An enrolment has no date. So an issuer names the radio, unless the post that made it says that it had the order by then.
+    pub(in crate::sync) fn weigh_enrolment_against_reassignments(&mut self, device: NodeId, source: Source) {
+        for id in self.reassignments_without(device) {
+            if source.is_none() && self.incident.tree.is_post(self.me) {
+                self.merge_receipts(id, Receipts::RULED_OUT, &IdSet::of(device.0), None);
+            } else if self.is_kept(id) {
+                self.merge_receipts(id, Receipts::LEFT_BEHIND, &IdSet::of(device.0), None);
+            }
         }
     }
 

@@ -113,7 +113,9 @@ impl View<'_> {
         let (replica, target) = (self.replica, entry.header.target);
         let radios =
             replica.receipts.get(&id).filter(|_| !entry.is_dead() && !self.is_device)?.rung(Receipts::LEFT_BEHIND)?;
-        let radios = IdSet::union([&replica.amendments.successors_of(radios), radios]);
+        let radios =
+            radios.iter().filter(|&radio| !replica.has_receipt(id, Receipts::RULED_OUT, NodeId(radio))).collect();
+        let radios = IdSet::union([replica.amendments.successors_of(&radios), radios]);
         let names = self.sorted_names(&replica.members(target).intersection(&radios));
         let text = format!(
             "This order does not move {}. They are in {}, and may have been there before it was given, unknown to {}. Reassign them too \

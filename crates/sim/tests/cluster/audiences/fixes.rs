@@ -1,7 +1,7 @@
 //! An area spares a radio only if all that the radio knows puts it outside.
 
 use echelon_api::{NewCommand, NewEvent};
-use echelon_sim::{SECOND, StartDisk};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use super::{EDGE, FAR, INSIDE, drainage, outside, spared, stay};
 use crate::support::*;
@@ -87,5 +87,37 @@ fn a_radio_that_was_off_at_the_expiry_never_says_that_it_stayed_outside() {
     stay(&mut cluster, DEVICE, FAR, 5 * SECOND);
     cluster.heal();
     stay(&mut cluster, DEVICE, FAR, MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
+}
+
+fn outsider_in(shape: &str) -> (Cluster, String) {
+    let mut cluster = Cluster::changing(shape, false, &[], 1);
+    stay(&mut cluster, DEVICE, FAR, 20 * SECOND);
+    let id = cluster.at("d1").issue(drainage("d1"));
+    stay(&mut cluster, DEVICE, FAR, 20 * SECOND);
+    (cluster, id)
+}
+
+#[test]
+fn an_outsider_whose_crew_is_moved_goes_on_judging() {
+    let (mut cluster, id) = outsider_in("2x1x2x1");
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.relink(CREW, "d2-s1");
+    stay(&mut cluster, DEVICE, FAR, 3 * MINUTE);
+    for node in ["d1", "ic"] {
+        assert_eq!(outside(&cluster.at(node).roll_call(&id)), [DEVICE], "{node}");
+    }
+    stay(&mut cluster, DEVICE, INSIDE, SECOND);
+    cluster.expect_delivery(DEVICE, &id);
+}
+
+#[test]
+fn an_outsider_that_was_said_to_be_gone_and_serves_on_is_pending_when_it_falls_silent() {
+    let (mut cluster, id) = outsider_in("1x1x2x1");
+    cluster.call("ic", retirement(CREW, true)).unwrap();
+    cluster.call(DEVICE, place("d1-s1-c2")).unwrap();
+    stay(&mut cluster, DEVICE, FAR, 20 * SECOND);
+    cluster.kill(DEVICE);
+    cluster.run_for(2 * MINUTE);
     assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
 }

@@ -166,3 +166,37 @@ fn a_newcomer_that_names_its_crew_and_falls_silent_before_its_card_is_named() {
     cluster.expect("it is whole", |cluster| cluster.at("ic").roll_call(&id).partial.is_none());
     assert_eq!(cluster.at("ic").roll_call(&id).maybe_left, [newcomer]);
 }
+
+#[test]
+fn a_reassignment_names_a_radio_that_the_other_post_had_enrolled() {
+    let mut cluster = Cluster::changing("1x2x1x1", true, &[], 1);
+    cluster.partition([&["ic"], &["ic2", "d1"]]);
+    cluster.call("ic2", enrolment(newcomer("Rookie", CREW))).unwrap();
+    cluster.run_for(30 * SECOND);
+    let id = cluster.at("ic").issue(reassignment(CREW, "d1-s2-c1"));
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    cluster.call("ic2", enrolment(newcomer("Latecomer", CREW))).unwrap();
+    cluster.run_for(MINUTE);
+    assert_eq!(named_by(&mut cluster, "ic", &id, "left_behind").unwrap_or_default(), ["Rookie"]);
+}
+
+#[test]
+fn a_list_that_overtakes_an_enrolment_is_not_whole_without_that_radio() {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::changing("1x1x1x1", true, &[], seed);
+        cluster.run_for(20 * SECOND);
+        cluster.partition([&["ic"], &["ic2", "d1"]]);
+        cluster.call("ic", enrolment(newcomer("Rookie", CREW))).unwrap();
+        let targets = [DEVICE, "Rookie"].map(String::from).into();
+        let id = cluster.at("ic").issue(echelon_api::NewCommand { targets, ..evacuation("") });
+        cluster.run_for(2 * SECOND);
+        cluster.heal();
+        for _ in 0..1_000 {
+            cluster.run_for(SECOND / 200);
+            let read = cluster.call("ic2", Request::RollCall { id: id.clone(), query: Default::default() });
+            let roll = read.ok().map(body_of!(RollCall));
+            assert!(roll.is_none_or(|roll| roll.targets == 2 || roll.partial.is_some()), "seed {seed}");
+        }
+    }
+}

@@ -242,3 +242,32 @@ fn a_list_of_maydays_is_soon_whole_after_a_relay_that_held_some_back_has_restart
     cluster.expect("the list is whole", |cluster| maydays(cluster, STRIKE).partial.is_none());
     assert_eq!(maydays(&mut cluster, STRIKE).total, 30);
 }
+
+#[test]
+fn an_evacuation_follows_a_new_radio_of_the_same_name_and_stays_on_its_list() {
+    let mut cluster = running("2x1x2x1", false);
+    cluster.kill(DEVICE);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.run_for(20 * SECOND);
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.relink(CREW, "d2-s1");
+    cluster.run_for(MINUTE);
+    let key = key_from(&mut cluster, "ic", enrolment(replacement(DEVICE)));
+    cluster.start_new(DEVICE, &key);
+    cluster.expect_delivery(DEVICE, &id);
+    expect_all_clear(&mut cluster, "d1", &id);
+    cluster.run_for(20 * SECOND);
+    assert!([CREW, DEVICE].iter().all(|node| cluster.at(node).standing().contains(&id)));
+}
+
+#[test]
+fn a_radio_does_not_await_a_crew_of_its_team_that_has_gone_home() {
+    let mut cluster = running("1x1x2x2", false);
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.switch_off(CREW);
+    cluster.run_for(2 * MINUTE);
+    let id = warn(&mut cluster, TEAM_MATE, STRIKE);
+    cluster.expect("all have it", |cluster| receipt(cluster, TEAM_MATE, &id).is_delivered());
+    assert_eq!(maydays(&mut cluster, TEAM_MATE).partial, None);
+}
