@@ -97,9 +97,11 @@ impl Surroundings<'_> {
         }
     }
 
-    /// Of those who have saved a change, the ones that this side needs to know of. Any unit may have a retired radio on a roll call.
+    /// Of those who have saved a change, the ones that this side needs to know of. Any unit may have a retired radio on a roll call,
+    /// and a device awaits its team-mates' maydays and receipts.
     pub fn share_of(&self, Held { change, saved_by }: &Held) -> IdSet {
-        if change.is_move() || !self.side.is_device() {
+        let is_in_team = |place| change.changes_any(&self.tree.units_in(self.tree.team_of(place)));
+        if change.is_move() || !self.side.is_device() || self.side.places().any(is_in_team) {
             return saved_by.clone();
         }
         IdSet::union(self.side.served().map(|served| saved_by.intersection(served)))
