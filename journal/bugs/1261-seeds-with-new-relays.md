@@ -32,4 +32,4 @@ Nothing else was tried.
 None.
 
 ## Test
-`units::open::open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute` plays [1261-12149.toml](1261-12149.toml). It tries four seeds.
+`units::open::open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute` plays [1261-12149.toml](1261-12149.toml). It tries seeds until one fails. Since links [send fewer copies](../copies-while-catching-up.md), the first four can all pass, though 5 of 12 redraws of 12149 still fail.

@@ -13,8 +13,8 @@ fn assert_kept(bug: &str, promise: Promise, words: &str, text: &str) {
 #[test]
 #[should_panic(expected = "bug 1261")]
 fn open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute() {
-    for seed in ["12149", "1", "2", "3"] {
-        let text = include_str!("../../../../../journal/bugs/1261-12149.toml").replace("12149", seed);
+    for seed in [12_149].into_iter().chain(1..=30) {
+        let text = include_str!("../../../../../journal/bugs/1261-12149.toml").replace("12149", &seed.to_string());
         assert_kept("1261", Promise::CaughtUp, "was still catching up", &text);
     }
 }
