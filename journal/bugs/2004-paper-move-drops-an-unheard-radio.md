@@ -19,7 +19,7 @@ The crew writes the rung as it gives its word, for every evacuation that it hold
 
 ## What failed
 The first version stopped following a radio once it had confirmed, or had said that it was outside, and worked out its heirs at each use. A model that tested it from outside found three faults. The order left the radio's list as soon as it was shown.
-An outsider that was switched off, and came back inside the area, was never told. A new radio got nothing, as no node sent the old one's rung its way. Each now has a test that failed first.
+An outsider that was switched off, and came back inside the area, was never told. A new radio got nothing, as no node sent the old one's rung its way. Each now has a test that failed first. Following every outsider then broke an older test, in which one that is in contact leaves with its crew. So only a silent one is followed.
 
 These were weighed, and not built.
 

@@ -31,8 +31,16 @@ impl Replicating<'_> {
     pub(in crate::sync) fn list_carried_off(&mut self, evacuees: Vec<(CommandId, IdSet)>) {
         for (id, radios) in evacuees {
             let gone = radios.minus(&self.replica.addressed_by(id, &self.replica.commands()[&id]));
-            let lacking = gone.iter().filter(|&radio| !self.replica.has_receipt(id, Receipts::APPLIED, NodeId(radio)));
-            self.merge_receipts(id, Receipts::CARRIED_OFF, &lacking.collect(), None);
+            let is_in_touch = |radio| match self.incident.tree.is_crew(self.me) {
+                true => self.peers.get(&radio).is_some_and(|peer| peer.is_alive),
+                false => self.replica.is_present(radio),
+            };
+            let is_settled = |radio| {
+                let has = |rung| self.replica.has_receipt(id, rung, radio);
+                has(Receipts::APPLIED) || (has(Receipts::OUTSIDE) && is_in_touch(radio))
+            };
+            let lacking = gone.iter().filter(|&radio| !is_settled(NodeId(radio))).collect();
+            self.merge_receipts(id, Receipts::CARRIED_OFF, &lacking, None);
         }
     }
 }

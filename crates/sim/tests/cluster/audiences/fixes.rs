@@ -99,10 +99,14 @@ fn outsider_in(shape: &str) -> (Cluster, String) {
 }
 
 #[test]
-fn an_outsider_whose_crew_is_moved_goes_on_judging() {
+fn an_outsider_that_is_out_of_range_as_its_crew_is_moved_goes_on_judging() {
     let (mut cluster, id) = outsider_in("2x1x2x1");
+    let ridge = cluster.cut(DEVICE);
+    stay(&mut cluster, DEVICE, FAR, MINUTE);
     cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
     cluster.relink(CREW, "d2-s1");
+    stay(&mut cluster, DEVICE, FAR, MINUTE);
+    cluster.mend(ridge);
     stay(&mut cluster, DEVICE, FAR, 3 * MINUTE);
     for node in ["d1", "ic"] {
         assert_eq!(outside(&cluster.at(node).roll_call(&id)), [DEVICE], "{node}");
