@@ -24,12 +24,28 @@ Messages, shifts and retirements as gone are drawn by `--extras`, from random nu
 | messages | 5 of 250 seeds | [2115](bugs/2115-message-saved-and-never-sent.md) |
 | lists of maydays become whole | about 15 of the first 100, with no bad link. Each was whole after 300 quiet seconds | 2014 |
 
+Once 2001, 2115 and 2116 were fixed, none was wrong of the first 100 seeds, the 24 with areas and the 4,000 with bad links. Of the last, 474 were late.
+Two pinned scenarios with bad links, 699 and 2303, were still partial at the check.
+
+## Planted bugs
+Each was switched on in a scenario that passes without it. Three of those were written for the bug, and the directed suites were not run with them.
+
+| bug in `scripts/planted_bugs.toml` | scenario | the checker said |
+| --- | --- | --- |
+| `whole-past-a-moving-crew` | seed 66 | passed for whole, with no answer from a crew |
+| `whole-as-of-now` | a crew is cut off, and then two pending radios of another return one by one | was whole as of a moment with no word since |
+| `crew-never-answers-an-order-to-itself` | an evacuation of one crew | was still partial |
+| `message-awaits-no-one` | a warning to a crew with a dead radio | said that everyone had it |
+
+The second got past 13 seeds and our first written scenarios. The bench reads roll calls by long-polls, which may show any moment since they were sent, and stops once no one is pending.
+So a false age is seen only in a poll that begins after the crew has fallen silent. Plain reads of whole roll calls every few seconds would make that rule much sharper.
+
 ## Wrong guesses
 The first rule on a sender's wait blamed about ten seeds of 100, in which the sender's radio had been replaced. The new radio is only a reader of that message.
 The checker's own ideal history gave a roll call as whole past a ridge, and had to be mended.
 
 ## Still not judged or drawn
-- A list of maydays is not required to become whole. The rule waits for bug 2014, as it would fail the gate. Nor is its `absent` judged.
+- A list of maydays is not required to become whole. The rule failed the gate before bug 2014 was fixed, and has not been tried since. It is `judge_awaited`, on each final list. Nor is its `absent` judged.
 - Single resources. The checker's tree gives each unit a process and links of its own, and a hosted unit has neither.
 - New addresses, a replaced post and a later deputy.
 - Two radios with one name ([1583](bugs/1583-six-more-wrong-seeds.md)).

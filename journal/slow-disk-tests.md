@@ -27,3 +27,8 @@ One more, in which a revoked handset was not shut out after its units had been p
 
 ## What changed
 `scripts/test` repeats each failed stage's errors at its end. A failed test in `interop/` reports each process's status and last log lines.
+
+## A second look at `direwolf`
+Its two tests passed three runs of three at a load of 94 to 110 on 32 cores, in about 20 s a run. With the whole module at the lowest priority on one core, beside eight busy loops, five of six failed.
+In the run that we read, a link lost 63% to 76% of its frames, and `--wait` exited 3. So what fails them is a lack of CPU for their own processes, and not the load as such.
+The modems and the nets keep real time, so we found no sound change to the test. `scripts/test` already runs the simulations at the lowest priority.

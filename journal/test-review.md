@@ -213,3 +213,24 @@ A doubt is the safe answer only if those who act on it see it, and if it lasts u
 
 To see the last, take the test `a_copy_that_is_older_than_the_card_remembers` in `two_disks`, and make its first write out of reach, just before the copy.
 The oldest of six writes then holds on `ic`. The device asks, and after one more restart it no longer does.
+
+## Changes to existing tests after `a63f5bab`
+
+A model that wrote none of them read each change that took a line out of a test, a judge or the bench, up to `52dfaa85`. Its own changes to the checker, for bugs 1583, 2004 and 2110 to 2114, are not judged here.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `7a055d5d` | a post's list of maydays names the dead post | As strict. It is still an exact match, and the old value was bug 2003 |
+| `7dcdfb1b` | a radio whose crew was moved in and out is pending, and not in doubt | Stricter. It must now get the order too |
+| `13ec9afb` | a refused fix may bind a radio to an area | Sound, and the safe side. It also covers a fix of unknown outcome. It has no history of its own |
+| `13ec9afb` | a retired radio stays `outside` in silence | Too wide: it held for a radio that can't know of its retirement, and is still on the ground. It is narrowed, with a history |
+| `13ec9afb` | a unit may list an evacuation that may follow one of its radios | Sound, as it shows more and hides nothing. It has no history of its own |
+| `60baded6` | the deputy is paused, where its links were cut for good | Sound. The old test never let it return |
+| `8a3ee420` | bug 1580's open test must pass | Stricter |
+| `03d4a2f1` | a mayday's record begins with a gap | As strict. It is still an exact match |
+| `aaecaacd` | the upgrade test skips `targets_age_ms`, and expects outsiders as pending on a node that runs alone | Sound. The first follows the clock, and the manual requires the second |
+| `05ff2ae4` | the net tests' stations skip a frame that they refuse | Needed for two incidents on one channel, but it is skipped in the older tests too, which no longer assert that every frame is understood |
+| `597df198` | the test of 1003 waits for the old crew to know of the move, and not `ic` | Sound. That is the premise in its name, and it leaves the node no more time |
+| `78aa44d3`, `99a8552b` | new console tests wait for a move to settle, and cancel their order | Sound. No assertion changed |
+| `c04b5acd`, `db7796a0`, `f225cb31` | the simulator can redraw losses, misstate modems and host units | Sound. The new settings are off by default |
+| `2c327a06`, `8266ba15`, `aecdf8e1` | new names and fields | No check is lost |
