@@ -49,3 +49,4 @@ The checker's own ideal history gave a roll call as whole past a ridge, and had 
 - Single resources. The checker's tree gives each unit a process and links of its own, and a hosted unit has neither.
 - New addresses, a replaced post and a later deputy.
 - Two radios with one name ([1583](bugs/1583-six-more-wrong-seeds.md)).
+- A link that neither end has an address for, which is the limit in bug 1003. The checker counts it as a path, and so blames seed 91002762.
