@@ -16,7 +16,7 @@ The device goes on a rung, `LEFT_BEHIND`, as soon as a node has both the card an
 
 ## What failed
 The first fix missed a radio that the other post had enrolled, as a model that tested it from outside found. An enrolment has no date. The issuer now lists each that reaches it after the order,
-and a post that had the order as it enrolled the radio rules that out.
+and a post that had the order as it enrolled the radio rules that out. Reading then showed the same for a crew that a post had moved into the target, which has the same fix. Each has a test that failed first.
 
 ## Cost
 One who joined after the order is named too, if a restart on the way lost the time of the move. The doubt's text says "may".

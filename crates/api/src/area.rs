@@ -108,6 +108,9 @@ pub struct Preview {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
+    /// The units of the target that are out of reach, and may have newcomers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<crate::Partial>,
 }
 
 #[cfg(test)]

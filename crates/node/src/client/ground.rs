@@ -1,5 +1,6 @@
 //! Which parts of a reply's ground (`replica/targets/ground.rs`) this node can't hear, and which have yet to give their word.
 
+use echelon_api::Partial;
 use echelon_crdt::IdSet;
 use echelon_incident::{NodeId, Tier};
 
@@ -77,6 +78,12 @@ impl Lookup<'_> {
             is_lost.then_some(unit).into_iter().chain(self.hiding_radios_within(unit))
         };
         ground.iter().flat_map(of_unit).collect()
+    }
+
+    /// For a reply that awaits no one's word.
+    pub fn sight_of(&self, ground: &[NodeId]) -> Partial {
+        let out_of_reach = self.hiding_radios_on(ground).into_iter().map(|unit| self.name(unit)).collect();
+        Partial { out_of_reach, ..Partial::default() }
     }
 
     /// The crews there that seem to be in reach, but have not `answered`. A unit stands for its crews if that is true of them all.

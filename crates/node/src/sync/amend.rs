@@ -104,7 +104,7 @@ impl Replicating<'_> {
         if let Some(newcomer) = amendment.newcomer() {
             newcomer.replaces.iter().for_each(|&radio| self.send_card_after_heir(radio));
             self.bequeath_bans(newcomer.device);
-            self.weigh_enrolment_against_reassignments(id.device, source);
+            self.list_if_brought_in_unknown(id.device, None, source);
         }
         if amendment.newcomer().is_some() && source.is_none() && self.incident.tree.is_post(self.me) {
             self.note_late_enrolment(id.device);

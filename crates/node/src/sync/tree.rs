@@ -102,6 +102,10 @@ impl Replicating<'_> {
             && self.progress.ready
             && self.progress.heard.lacking(self.replica).minus(&before.posts()).is_empty();
         self.reshape(change.clone().into(), made_since.or(is_new.then_some(self.started_at)));
+        if change.is_move() && !self.is_device {
+            let movers = self.replica.members(change.unit);
+            movers.iter().for_each(|device| self.list_if_brought_in_unknown(NodeId(device), Some(&before), source));
+        }
         self.each_onward(source, |replica, _, way, exchange| {
             let class = match way {
                 Way::Up => Class::Roster,

@@ -54,7 +54,7 @@ impl View<'_> {
             amount: amount(device).map(i64::from),
         });
         let (stale, unheard) = self.staleness(unit);
-        let partial = Partial { whole_on: self.larger_host(unit), ..Partial::default() }.if_any();
+        let partial = Partial { whole_on: self.larger_host(unit), ..self.sight_of(&[unit]) }.if_any();
         Ok(Nearest { unit: self.name(unit), devices: devices.collect(), unlocated, stale, unheard, partial })
     }
 }

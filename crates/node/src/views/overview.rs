@@ -129,7 +129,7 @@ impl View<'_> {
             _ => 2,
         });
         let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
-        let (stale, unheard) = self.staleness(node);
+        let (stale, unheard) = self.staleness_of_commands(node);
         let tally = |&(id, entry, body): &(CommandId, &Entry, &Body)| {
             let roll = self.roll(id, entry);
             let said = self.replica.receipts.get(&id).and_then(|receipts| receipts.said(self.me));

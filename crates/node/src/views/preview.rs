@@ -50,7 +50,8 @@ impl View<'_> {
         let others = area.as_ref().map(|_| self.replica.members(self.me));
         let devices = IdSet::union(others.iter().chain([&in_target]));
         let (stale, unheard) = self.staleness_of_order(id, &entry);
-        let preview = Preview { stale, unheard, ..Preview::default() };
+        let partial = self.sight_of(&self.replica.ground_of(id, &entry)).if_any();
+        let preview = Preview { stale, unheard, partial, ..Preview::default() };
         Ok(Read::listing(Lane::RollCall, devices, PreviewRows { preview, in_target, area }))
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use echelon_api::{Area, NewCommand, Preview};
 
 use crate::output::{line, lines};
-use crate::verbs::caveats::warn_if_stale;
+use crate::verbs::caveats::{warn_if_partial, warn_if_stale};
 
 #[derive(clap::Args)]
 pub struct AudienceArgs {
@@ -59,5 +59,6 @@ pub fn show(preview: &Preview, command: &NewCommand) -> Result<()> {
     names(if command.area.is_some() { "Last seen in the area, or near it" } else { "Devices" }, &preview.inside)?;
     names("May be in it, with no position from the last minute", &preview.maybe_inside)?;
     warn_of_others(&preview.others_inside, &command.target)?;
+    warn_if_partial(preview.partial.as_ref(), "arrivals", None)?;
     warn_if_stale(preview.stale, &preview.unheard)
 }

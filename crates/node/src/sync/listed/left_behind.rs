@@ -2,7 +2,7 @@
 //! that show it are in memory alone, so such a device is recorded with the receipts as soon as both are known.
 
 use echelon_crdt::{CommandId, Entry, IdSet, Receipts};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Topology};
 
 use crate::peer::Source;
 use crate::sync::Replicating;
@@ -10,7 +10,7 @@ use crate::sync::Replicating;
 impl Replicating<'_> {
     /// The standing reassignments of a device's units that do not list it.
     fn reassignments_without(&self, device: NodeId) -> Vec<CommandId> {
-        let (replica, units) = (&*self.replica, self.incident.tree.lineage(self.replica.crew_of(device)));
+        let (replica, units) = (&*self.replica, self.replica.tree().lineage(self.replica.crew_of(device)));
         let lacks_it = |entry: &Entry| entry.movers().is_some() && !replica.movers_of(entry).contains(device.0);
         units.flat_map(|unit| replica.standing_for(unit)).filter(|id| lacks_it(&replica.commands()[id])).collect()
     }
@@ -20,13 +20,23 @@ impl Replicating<'_> {
         self.reassignments_without(device).into_iter().for_each(|id| self.list_left_behind(id, device));
     }
 
-    /// An enrolment has no date. So an issuer names the radio, unless the post that made it says that it had the order by then.
-    pub(in crate::sync) fn weigh_enrolment_against_reassignments(&mut self, device: NodeId, source: Source) {
+    /// A post has enrolled the device, or moved its crew from where it was `before`. No node may know when. So an issuer names the
+    /// device, unless that post says that it had the order by then.
+    pub(in crate::sync) fn list_if_brought_in_unknown(
+        &mut self,
+        device: NodeId,
+        before: Option<&Topology>,
+        source: Source,
+    ) {
+        let (crew, one) = (self.replica.crew_of(device), IdSet::of(device.0));
         for id in self.reassignments_without(device) {
+            if before.is_some_and(|tree| tree.contains(self.replica.commands()[&id].header.target, crew)) {
+                continue;
+            }
             if source.is_none() && self.incident.tree.is_post(self.me) {
-                self.merge_receipts(id, Receipts::RULED_OUT, &IdSet::of(device.0), None);
+                self.merge_receipts(id, Receipts::RULED_OUT, &one, None);
             } else if self.is_kept(id) {
-                self.merge_receipts(id, Receipts::LEFT_BEHIND, &IdSet::of(device.0), None);
+                self.merge_receipts(id, Receipts::LEFT_BEHIND, &one, None);
             }
         }
     }

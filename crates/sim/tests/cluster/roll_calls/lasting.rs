@@ -200,3 +200,17 @@ fn a_list_that_overtakes_an_enrolment_is_not_whole_without_that_radio() {
         }
     }
 }
+
+#[test]
+fn a_reassignment_names_a_crew_that_had_been_moved_into_its_target() {
+    let mut cluster = Cluster::changing("2x2x1x1", false, &[], 1);
+    cluster.cut("d2");
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.run_for(30 * SECOND);
+    let id = cluster.at("d2").issue(reassignment("d2-s1", "d2-s2-c1"));
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    cluster.call("ic", transfer("d1-s2-c1", "d2-s1")).unwrap();
+    cluster.run_for(MINUTE);
+    assert_eq!(named_by(&mut cluster, "d2", &id, "left_behind").unwrap_or_default(), [DEVICE]);
+}

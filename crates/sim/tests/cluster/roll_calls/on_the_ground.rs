@@ -271,3 +271,15 @@ fn a_radio_does_not_await_a_crew_of_its_team_that_has_gone_home() {
     cluster.expect("all have it", |cluster| receipt(cluster, TEAM_MATE, &id).is_delivered());
     assert_eq!(maydays(&mut cluster, TEAM_MATE).partial, None);
 }
+
+#[test]
+fn a_preview_and_a_search_for_help_name_a_hidden_crew() {
+    let mut cluster = running("1x1x2x1", false);
+    hide_relay(&mut cluster);
+    cluster.run_for(2 * MINUTE);
+    let near = serde_json::from_str(r#"{"lat": 40, "lon": -112}"#).unwrap();
+    for request in [Request::Preview(evacuation("d1")), Request::Nearest(near)] {
+        let reply = serde_json::to_string(&cluster.call("ic", request).unwrap()).unwrap();
+        assert!(reply.contains(&format!(r#""out_of_reach":["{CREW}"]"#)), "{reply}");
+    }
+}
