@@ -19,7 +19,7 @@ A summary passed for word from a relay, though the unit's team had gone round it
 
 ## Fix
 A device counts as ordered to a crew only if every order that may be its latest leads there. Otherwise it is ordered again.
-A unit is matched first by its parent and its devices together, then by its devices, and only then by its parent. A higher unit must be in reach.
+A unit is matched first by its parent and its devices together, then by its devices ([2265](2265-roster-swaps-two-relays.md) narrows that), and only then by its parent. A higher unit must be in reach.
 A dash within or behind quotation marks is refused with its row. So is a device that is named by a dash or a word such as `N/A`, which another outside case, `typographic_dash_becomes_a_device`, showed.
 
 ## What failed

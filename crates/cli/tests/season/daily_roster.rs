@@ -213,3 +213,16 @@ fn a_roster_changes_nothing_while_two_units_have_one_name() {
     ground.refused("enrol --roster roster.csv --apply", "more than one unit");
     assert_eq!(names(&ground.json("roster")["members"], "device"), "a1 a2 b1");
 }
+
+/// Bug 2265.
+#[test]
+fn namesakes_stay_where_they_are_when_only_their_people_change_places() {
+    let units = [",,", "A,,", "A,T1,", "A,T2,", "A,T1,Crew", "A,T2,Crew"];
+    let mut ground = Ground::made(21_220, &units, "A,T1,Crew,a1,-,\nA,T2,Crew,b1,-,", "");
+    ground.start("ic A T1 T2 T1-Crew T2-Crew a1 b1");
+    ground.until("summary", |summary| summary["present"] == 2);
+    ground.write_roster("A,T1,Crew,b1,-,\nA,T2,Crew,a1,-,");
+    assert_eq!(changes(&ground, ""), "reassign reassign");
+    ground.write_roster(&format!("A,T1,Crew,,relay,{}:21224\nA,T1,Crew,b1,-,\nA,T2,-,-,,", host()));
+    assert_eq!(changes(&ground, ""), "awaits_moves missing_device reassign");
+}

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use echelon_api::{Member, Unit};
+use echelon_daemon::folder::SharedFiles;
 use echelon_incident::name::{self, spoken};
 use echelon_incident::{NodeId, Roster, Tier};
 
@@ -54,7 +55,7 @@ pub struct Matches<'a> {
 }
 
 impl<'a> Matches<'a> {
-    pub fn find(file: &Roster, present: &Present<'a>) -> Self {
+    pub fn find(file: &Roster, present: &Present<'a>, shared: &SharedFiles) -> Self {
         let (tree, mut matches, mut taken) = (&file.tree, Self::default(), HashSet::new());
         let qualified: HashSet<_> = file.qualified.iter().collect();
         let staffed: HashSet<_> =
@@ -70,29 +71,40 @@ impl<'a> Matches<'a> {
             let units = members.flat_map(|member| present.units_of(member));
             BTreeSet::from_iter(units.filter(|unit| unit.tier == tree.tier(node).name()).map(|unit| unit.name.as_str()))
         };
+        // The units of its name that are under its parent now.
+        let in_its_place = |node: NodeId, matches: &Self| -> Vec<&'a Unit> {
+            let Some(parent) = tree.named_parent(node).and_then(|parent| matches.units.get(&parent)) else {
+                return Vec::new();
+            };
+            let spellings = [tree.name(node), format!("{}-{}", parent.name, as_written(node)), as_written(node)];
+            let alike = spellings.iter().flat_map(|name| present.sounding_like(name));
+            alike.filter(|unit| unit.parent.as_ref() == Some(&parent.name)).collect()
+        };
+        let has_its_address = |node: NodeId, unit: &Unit| {
+            let given = file.named.get(&node).cloned().or_else(|| Some((*file.addresses.get(&node)?).into()));
+            given.zip(shared.address_of(unit)).is_some_and(|(given, known)| given.meets(&known))
+        };
         matches.units.extend(present.unit("ic").map(|ic| (NodeId::IC, ic)));
         for tier in [Tier::Division, Tier::Strike, Tier::Crew] {
-            for evidence in [Evidence::Both, Evidence::Devices, Evidence::Parent, Evidence::NameAlone] {
+            let placed = tree.below(NodeId::IC, tier).flat_map(|node| in_its_place(node, &matches));
+            let placed: HashSet<&str> = placed.map(|unit| unit.name.as_str()).collect();
+            for evidence in Evidence::ALL {
                 for node in tree.below(NodeId::IC, tier) {
                     if matches.units.contains_key(&node) || tree.is_hosted(node) {
                         continue;
                     }
                     let (name, written) = (tree.name(node), as_written(node));
                     let candidates: Vec<&Unit> = match evidence {
-                        Evidence::Both | Evidence::Parent => {
-                            let Some(parent) = tree.named_parent(node).and_then(|parent| matches.units.get(&parent))
-                            else {
-                                continue;
-                            };
-                            let spellings = [&name, &format!("{}-{written}", parent.name), &written];
-                            let alike = spellings.into_iter().flat_map(|name| present.sounding_like(name));
-                            let homes = (evidence == Evidence::Both).then(|| homes(node));
-                            let fits = |unit: &&Unit| homes.as_ref().is_none_or(|homes| homes.contains(&*unit.name));
-                            alike.filter(|unit| unit.parent.as_ref() == Some(&parent.name)).filter(fits).collect()
+                        Evidence::ParentAndMore => {
+                            let homes = homes(node);
+                            let fits = |unit: &&Unit| homes.contains(&*unit.name) || has_its_address(node, unit);
+                            in_its_place(node, &matches).into_iter().filter(fits).collect()
                         }
-                        Evidence::Devices => {
+                        Evidence::Parent => in_its_place(node, &matches),
+                        Evidence::DevicesAndNoPlace | Evidence::Devices => {
                             let homes = homes(node).into_iter().filter(|home| ends_as(home, &written));
-                            homes.map(|home| present.by_name[home]).collect()
+                            let free = homes.filter(|&home| evidence == Evidence::Devices || !placed.contains(home));
+                            free.map(|home| present.by_name[home]).collect()
                         }
                         Evidence::NameAlone => present.sounding_like(&name).collect(),
                     };
@@ -122,10 +134,17 @@ impl<'a> Matches<'a> {
 /// What two units have in common beside a name, strongest first.
 #[derive(Clone, Copy, PartialEq)]
 enum Evidence {
-    Both,
-    Devices,
+    /// Its parent, and a device or its address.
+    ParentAndMore,
+    /// A device, while the file has no unit of that name where it is now.
+    DevicesAndNoPlace,
     Parent,
+    Devices,
     NameAlone,
+}
+
+impl Evidence {
+    const ALL: [Self; 5] = [Self::ParentAndMore, Self::DevicesAndNoPlace, Self::Parent, Self::Devices, Self::NameAlone];
 }
 
 /// Whether a name is the written one, perhaps after that of a parent.

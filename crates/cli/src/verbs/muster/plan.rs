@@ -98,7 +98,7 @@ impl<'a> Planner<'a> {
         post: &str,
         bound_for: &BoundFor,
     ) -> Self {
-        let Matches { units: matched, problems } = Matches::find(file, present);
+        let Matches { units: matched, problems } = Matches::find(file, present, shared);
         let mut planner = Self { file, present, shared, matched, steps: Vec::new(), problems };
         planner.plan_units(post);
         planner.plan_devices(bound_for);
