@@ -120,6 +120,9 @@ pub enum Recorded {
 pub struct Archiving {
     /// The caller has a copy of the lines before this time, which is over a day ago.
     pub to: String,
+    /// It also has those from this time on. Only those over a day ahead count, which a wrong clock has dated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

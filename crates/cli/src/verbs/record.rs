@@ -6,6 +6,7 @@ use std::path::{self, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use echelon_api::{Archiving, RecordFormat, RecordQuery, Request};
+use jiff::{SignedDuration, Timestamp};
 
 use crate::output::{file_text, line};
 use crate::session::{SessionArgs, call};
@@ -56,20 +57,29 @@ pub fn archive(ArchiveArgs { file: path, to, session }: ArchiveArgs) -> Result<(
     let (session, name) = (session.open()?, path.display());
     let format = session.json.then_some(RecordFormat::Jsonl);
     let query = RecordQuery { to: Some(to.clone()), format, ..RecordQuery::default() };
+    let from = Some((Timestamp::now() + SignedDuration::from_hours(24)).to_string());
     ensure!(!path.exists(), "can't make the new file {name}, as it exists");
     let draft = path.with_added_extension("unfinished");
     let mut file = File::create(&draft).with_context(|| format!("can't make the new file {name}"))?;
     let mut copy = || {
         session.download_record(&query, |text| Ok(file.write_all(text.as_bytes())?))?;
+        // Lines that a wrong clock has put in the future would otherwise hold up all that come after them.
+        let mut has_header = !session.json;
+        session.download_record(&RecordQuery { from: from.clone(), to: None, ..query.clone() }, |text| {
+            let lines = text.split_inclusive('\n').skip_while(|_| std::mem::take(&mut has_header));
+            Ok(file.write_all(String::from_iter(lines).as_bytes())?)
+        })?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;
         anyhow::Ok(File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()?)
     };
     copy().inspect_err(|_| _ = fs::remove_file(&draft)).context("nothing has been archived")?;
-    let archived = call!(session, Request::Archive(Archiving { to }) => Archived);
+    let archived = call!(session, Request::Archive(Archiving { to, from }) => Archived);
     let archived = archived.with_context(|| format!("{name} has the lines, but the node may still have them too"))?;
     session.show(&archived, |archived| match &archived.through {
         Some(time) => line(format_args!("Saved {name}. The node has dropped its lines up to {time}.")),
-        None => line(format_args!("Saved {name}. The node keeps its lines, as they are too few to make room.")),
+        None => {
+            line(format_args!("Saved {name}. The node keeps its lines, as its first block of them has a later one."))
+        }
     })
 }

@@ -8,7 +8,7 @@ use crate::client::{Outcome, bad_request};
 
 impl Drafting<'_> {
     /// The last day's lines stay, so none can come between a client's copy and this call, and a slip can't erase a fresh accident.
-    pub(super) fn draft_archiving(&self, draft: &mut Draft, Archiving { to }: &Archiving) -> Outcome<Archived> {
+    pub(super) fn draft_archiving(&self, draft: &mut Draft, Archiving { to, from }: &Archiving) -> Outcome<Archived> {
         let (record, before) = (self.own_record()?, parse_time("to", to, DAY_MS)?);
         let latest = record.wall(self.now) - DAY_MS;
         if before > latest {
@@ -17,7 +17,8 @@ impl Drafting<'_> {
                 time_text(latest)
             )));
         }
-        let (write, through) = record.archive(before)?.unzip();
+        let from = from.as_ref().map_or(Ok(i64::MAX), |from| parse_time("from", from, 0))?;
+        let (write, through) = record.archive(before..from.max(record.wall(self.now) + DAY_MS))?.unzip();
         draft.own.writes.extend(write);
         Ok(Archived { through: through.map(time_text) })
     }

@@ -202,7 +202,7 @@ fn archiving_drops_only_lines_that_the_copy_has_and_leaves_a_gap_and_no_rows() {
         cluster.at("ic").issue(long_notice(DEVICE, number));
         cluster.run_for(if number % 20 == 0 { 2 * MINUTE } else { SECOND });
     }
-    let archiving = Request::Archive(Archiving { to: "2027-08-14T00:18".to_owned() });
+    let archiving = Request::Archive(Archiving { to: "2027-08-14T00:18".to_owned(), from: None });
     assert_eq!(cluster.at("ic").refusal(archiving.clone()), ErrorCode::BadRequest, "they are not a day old");
     cluster.set_wall_clock("ic", 2 * 86_400);
     let (all, copy) =
@@ -241,4 +241,28 @@ fn a_name_gives_the_lines_of_its_earlier_radios_after_those_have_left_memory() {
     assert!(cluster.at("ic").counter("held_amendments") < 2);
     let lines = read(&mut cluster, "ic", json!({"device": "Engine 7"}));
     assert_eq!(whats(&lines).iter().filter(|&&what| what == Enrolled).count(), 2, "{lines:?}");
+}
+
+/// Bug 2211.
+#[test]
+fn lines_of_a_clock_that_was_years_ahead_are_archived_with_those_around_them() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    for (days, notices) in [(3_000, 5), (0, 100), (5, 1)] {
+        cluster.set_wall_clock("ic", days * 86_400);
+        for number in 0..notices {
+            cluster.run_for(SECOND);
+            cluster.at("ic").issue(long_notice(DEVICE, number));
+        }
+    }
+    cluster.run_for(10 * MINUTE);
+    let [all, old, ahead] = [json!({}), json!({"to": "2027-08-15"}), json!({"from": "2027-08-25"})]
+        .map(|filters| read(&mut cluster, "ic", filters));
+    for (copied, drops) in
+        [(json!({"to": "2027-08-15"}), false), (json!({"to": "2027-08-15", "from": "2027-08-25"}), true)]
+    {
+        cluster.call("ic", Request::Archive(serde_json::from_value(copied).unwrap())).unwrap();
+        let dropped = all.len() + 1 - read(&mut cluster, "ic", json!({})).len();
+        assert_eq!(dropped > all.len() / 2, drops, "{dropped} of {}", all.len());
+        assert!(all[..dropped].iter().all(|line| old.contains(line) || ahead.contains(line)));
+    }
 }

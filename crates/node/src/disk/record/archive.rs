@@ -1,6 +1,8 @@
 //! Drops the start of the record, once a client has a copy. One row says where the record now begins, and the rows before that go
 //! a few spans at a time.
 
+use std::ops::Range;
+
 use super::facts::{Fact, GapCause, Noted, WallMs};
 use super::index::{Indexing, SPAN_BYTES, Span, archive_key, scan, span_key};
 use super::search::Record;
@@ -18,15 +20,29 @@ impl Record<'_> {
         self.recorder.wall(self.recorder.ms(now))
     }
 
-    /// The row that drops as many spans as have no line at `before` or later, and the time of the last line in those.
-    pub fn archive(self, before: WallMs) -> Result<Option<(Write, WallMs)>, DiskError> {
-        let (mut whole, mut last) = (None::<Span>, None);
-        let first = archived(self.disk)?.map_or(0, |gap| gap.number.saturating_add(1));
+    /// The row that drops as many spans as have no line of the times that are `kept`, and the last time before those that they have.
+    pub fn archive(self, kept: Range<WallMs>) -> Result<Option<(Write, WallMs)>, DiskError> {
+        let (mut spans, mut whole, mut last) = (Vec::new(), None, None);
+        let mut first = archived(self.disk)?.map_or(0, |gap| gap.number.saturating_add(1));
         scan(self.disk, [first, u64::MAX].map(span_key), |span: Span, _| {
-            let latest = whole.map_or(span.latest, |earlier| earlier.latest.max(span.latest));
-            (latest < before).then(|| whole = Some(Span { latest, ..span })).is_some()
+            (!kept.contains(&span.latest)).then(|| spans.push(span)).is_some()
         })?;
-        let Some(Span { last: number, latest: wall, .. }) = whole else { return Ok(None) };
+        let mut latest = None;
+        for span in spans {
+            if span.latest < kept.start {
+                latest = latest.max(Some(span.latest));
+            } else if span.earliest < kept.end {
+                super::index::scan_log(self.disk, first, |entry, _| {
+                    latest = latest.max(Some(entry.wall).filter(|&wall| wall < kept.end));
+                    entry.number < span.last
+                })?;
+            }
+            if latest >= Some(kept.start) {
+                break;
+            }
+            (whole, first) = (latest.map(|wall| (span.last, wall)), span.last.saturating_add(1));
+        }
+        let Some((number, wall)) = whole else { return Ok(None) };
         super::index::scan_log(self.disk, number, |entry, _| last.replace(entry).is_some())?;
         let (fact, nodes) = (Fact::Gap { cause: GapCause::Archived, since: WallMs::MIN }, Default::default());
         Ok(last.map(|last| (put(archive_key(), &Noted { number, wall, fact, nodes, ..last }), wall)))
