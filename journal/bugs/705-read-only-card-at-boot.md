@@ -34,7 +34,7 @@ These were ruled out on paper.
 - **Open the store with SQLite's `immutable`.** That ignores the log, which after a power cut has the newest commits.
 
 ## What is left
-A disk whose reads fail is still given 20 s to recover before the node starts, which is bug 216. A read that never returns holds a start up for as long as it hangs.
+A disk whose reads fail is still given 20 s to recover before the node starts, which is bug 216.
 A damaged store on a read-only card is not salvaged into memory, so its rows wait for the card. The node's keys and settings must be readable, or it does not know who it is.
 
 ## Cost
@@ -43,3 +43,8 @@ Nothing on a sound disk. While it waits, a node has one more thread. At the mome
 ## Test
 `crates/cli/tests/failing_disks/at_boot.rs` runs real processes on a read-only mount, a damaged store on one, a full disk, a missing one and one whose reads all fail.
 The outside case gave 0 of 2 radios on `ab17874`, and gives 2 of 2.
+
+## A read that never returns
+That held a start up for as long as it hung. The store is now opened on a thread of its own. After 30 s the node starts as on an empty disk, with `store_unread`, and the first start takes over when it ends.
+`a_read_that_never_returns_does_not_keep_a_node_from_starting` failed without that. An idle device had 1,840 to 1,916 kB of anonymous memory with the thread, and 1,848 to 1,892 without, in three starts each.
+A read that hangs while the node runs still stops it.

@@ -2,6 +2,7 @@
 //
 // While the file $FAULT exists, it has two numbers: how many reads pass first, and how many then fail. With two more, an
 // inode and an offset, only reads of that place count. The file is removed when they have all failed.
+// While the file $HANG exists, no read of the store returns.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -49,6 +50,7 @@ static int fails(int fd, off64_t offset, size_t length) {
 }
 
 ssize_t pread64(int fd, void *into, size_t length, off64_t offset) {
+    while (getenv("HANG") && strstr(path_of(fd), "/store/") && access(getenv("HANG"), F_OK) == 0) usleep(100000);
     if (!fails(fd, offset, length)) return syscall(SYS_pread64, fd, into, length, offset);
     errno = EIO;
     return -1;

@@ -439,3 +439,16 @@ fn init_and_enrol_sync_every_key_and_each_folder_above_it() {
         }
     }
 }
+
+/// The rest of bug 705.
+#[test]
+fn a_read_that_never_returns_does_not_keep_a_node_from_starting() {
+    let mut incident = with_a_mayday(Signal::KILL);
+    fs::write(incident.path("hang"), "").unwrap();
+    let mut command = with_shim(&incident, "node incident/nodes/d1-s1-c1-u1 --listen 127.0.0.1:0 --api 127.0.0.1:0");
+    command.env("HANG", incident.path("hang")).env("FAULT", incident.path("none"));
+    incident.start_with(DEVICE, command);
+    assert!(incident.json(&format!("maydays --node {DEVICE}")).to_string().contains("store_unread"));
+    fs::remove_file(incident.path("hang")).unwrap();
+    incident.until(&format!("maydays --node {DEVICE}"), |list| list["total"] == 1 && list["doubts"].is_null());
+}

@@ -6,6 +6,7 @@ mod tests;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use echelon_incident::{Credentials, Incident};
@@ -23,6 +24,8 @@ const TRIES: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(200);
 /// A salvage loses what it can't read, so a disk that fails its reads gets this long to recover first.
 const DISK_PATIENCE: Duration = Duration::from_secs(20);
+/// A read may never return, so after this long the node relays without its store.
+const START_PATIENCE: Duration = Duration::from_secs(30);
 /// The node starts after this long, even if the check of every row has yet to end.
 const CHECK_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -55,7 +58,15 @@ impl Boot {
     }
 
     fn start_within(&self, patience: Option<Duration>) -> Result<(Node, Storage), FolderError> {
-        match self.recover(self.open_patiently(patience)) {
+        let (boot, (sender, outcome)) = (self.clone(), mpsc::sync_channel(1));
+        // No one listens once the node is stopping.
+        let open = move || _ = sender.send(boot.recover(boot.open_patiently(patience)));
+        std::thread::Builder::new().name("open".into()).spawn(open).at(&self.data)?;
+        let opened = match outcome.recv_timeout(START_PATIENCE) {
+            Err(RecvTimeoutError::Timeout) => return self.start_ahead_of(outcome).at(&self.data),
+            opened => opened.expect("the store was opened without a panic"),
+        };
+        match opened {
             Ok((node, store, losses)) => Ok((node, Storage::Open(Writer::start(store, losses).at(&self.data)?))),
             Err(error) if error.is_refusal() => Err(error).at(&self.data),
             Err(cause) => self.start_with_stopgap(&cause).at(&self.data),

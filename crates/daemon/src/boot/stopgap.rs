@@ -4,21 +4,24 @@
 //! relays as any node with a failing disk does, and confirms nothing. Meanwhile a thread tries a whole start again and again.
 //! Once one works, the node carries on with that store if it has the rows that the node began with. If not, that start takes over.
 
+use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use echelon_node::{Disk, DiskError, Node, Visit};
-use echelon_store::{Contents, Reader, StoreError};
+use echelon_store::{Contents, Reader, Store, StoreError};
 use tokio::sync::oneshot;
 use tracing::warn;
 
 use super::{Boot, BootError, CHECK_PATIENCE};
-use crate::writer::{Storage, Writer};
+use crate::writer::{Losses, Storage, Writer};
 
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 /// A try may copy the whole store, so the pause after it is this many times as long as it took, up to `PAUSE_MAX`.
 const PAUSE_PER_TRY: u32 = 10;
 const PAUSE_MAX: Duration = Duration::from_secs(30);
+
+type Started = Result<(Node, Store, Losses), BootError>;
 
 pub struct Stopgap {
     /// Why the store can't be written.
@@ -50,7 +53,7 @@ impl Stopgap {
 
 impl Boot {
     pub(super) fn start_with_stopgap(&self, cause: &BootError) -> Result<(Node, Storage), BootError> {
-        let (mut node, contents) = match self.open_to_read() {
+        let (node, contents) = match self.open_to_read() {
             Ok((node, contents)) => (node, Some(contents)),
             Err(error) if error.is_refusal() => return Err(error),
             Err(error) => {
@@ -58,13 +61,29 @@ impl Boot {
                 (self.node_on(NoRows)?, None)
             }
         };
+        self.stand_in(node, contents, cause, None)
+    }
+
+    /// For a start that has yet to end. Any other read of that disk might hang too.
+    pub(super) fn start_ahead_of(&self, start: Receiver<Started>) -> Result<(Node, Storage), BootError> {
+        let cause = StoreError::Disk("it is taking long to open".into()).into();
+        self.stand_in(self.node_on(NoRows)?, None, &cause, Some(start))
+    }
+
+    fn stand_in(
+        &self,
+        mut node: Node,
+        contents: Option<Contents>,
+        cause: &BootError,
+        under_way: Option<Receiver<Started>>,
+    ) -> Result<(Node, Storage), BootError> {
         warn!(error = %cause, "the store can't be written; the node relays, and saves nothing until it can");
         node.expect_refusals();
         if contents.is_none() {
             node.note_unread_store(cause.to_string());
         }
         let (boot, (sender, opened)) = (self.clone(), oneshot::channel());
-        let retry = move || boot.open_when_able(contents.unwrap_or_default(), sender);
+        let retry = move || boot.open_when_able(contents.unwrap_or_default(), under_way, sender);
         thread::Builder::new().name("reopen".into()).spawn(retry).map_err(StoreError::from)?;
         Ok((node, Storage::Awaited(Stopgap { cause: cause.to_string(), opened })))
     }
@@ -76,7 +95,12 @@ impl Boot {
         Ok((self.node_on(reader)?, contents))
     }
 
-    fn open_when_able(&self, began_with: Contents, sender: oneshot::Sender<Opened>) {
+    fn open_when_able(
+        &self,
+        began_with: Contents,
+        mut under_way: Option<Receiver<Started>>,
+        sender: oneshot::Sender<Opened>,
+    ) {
         let mut pause = PAUSE_MIN;
         loop {
             thread::sleep(pause);
@@ -84,7 +108,9 @@ impl Boot {
                 return;
             }
             let since = Instant::now();
-            if let Ok(opened) = self.open_again(began_with) {
+            let started = under_way.take().and_then(|start| start.recv().ok());
+            let started = started.unwrap_or_else(|| self.recover(self.open_patiently(Some(CHECK_PATIENCE))));
+            if let Ok(opened) = self.take_over(started, began_with) {
                 // No one listens once the node is stopping.
                 let _ = sender.send(opened);
                 return;
@@ -93,8 +119,8 @@ impl Boot {
         }
     }
 
-    fn open_again(&self, began_with: Contents) -> Result<Opened, BootError> {
-        let (node, store, losses) = self.recover(self.open_patiently(Some(CHECK_PATIENCE)))?;
+    fn take_over(&self, started: Started, began_with: Contents) -> Result<Opened, BootError> {
+        let (node, store, losses) = started?;
         let (reader, successor) = (store.reader(self.load())?, (store.contents() != began_with).then_some(node));
         Ok(Opened { writer: Writer::start(store, losses).map_err(StoreError::from)?, reader, successor })
     }

@@ -87,6 +87,8 @@ fn keep_token(path: &Path, token: String) -> Result<(), FolderError> {
 /// Makes a node's `data/`, unless it is there.
 pub fn make_data_folder(data: &Path) -> io::Result<()> {
     if !data.is_dir() {
+        // A hosted unit's is in a folder that may be new too.
+        data.parent().filter(|above| !above.as_os_str().is_empty()).map(make_data_folder).transpose()?;
         fs::DirBuilder::new().recursive(true).mode(0o700).create(data)?;
         File::open(data.join(".."))?.sync_all()?;
     }
