@@ -80,6 +80,9 @@ pub struct Unit {
     /// For a unit that was added, the code that the ids of its orders start with. It serves as a name too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub code: Option<String>,
+    /// If its first relay has been replaced, the start of the public key of each that may serve now.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<String>,
     /// Where it is dialled, if a post has said so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,

@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, local_deputy};
-use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Roster, Settings, Shape, Tree, Worst};
+use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Roster, Settings, Shape, Tree, Worst, address};
 
 use crate::nets::NetArgs;
 use crate::{HAS_TEST_BENCH, output, parse, roster_file};
@@ -144,6 +144,13 @@ pub fn run(args: InitArgs) -> Result<()> {
             given.is_some() || is_local,
             "ic is not on loopback, so the deputy needs an address too, and nothing was made; give --deputy=ADDRESS"
         );
+        if let Some(given) = given {
+            let refusal = |problem| anyhow!("{given} can't be the deputy's address, and nothing was made; {problem}");
+            given.to_string().parse::<address::Addresses>().map_err(refusal)?;
+            if let Some((&node, _)) = addresses.iter().find(|&(_, &taken)| taken == given) {
+                return Err(refusal(format!("{} has it", tree.name(node))));
+            }
+        }
         addresses.insert(deputy, given.unwrap_or(local));
     }
     settings.net.iter().try_for_each(|net| net.check_room(&tree))?;

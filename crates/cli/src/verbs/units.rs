@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use echelon_api::{NewUnit, NodeState, Request, Retirement, Unit, UnitAdded, UnitChange, UnitRetired};
 use echelon_daemon::folder::{NodeFolder, SharedFiles, SpareFolder};
-use echelon_incident::name;
+use echelon_incident::{Credentials, name};
 
 use super::KeyArg;
 use super::enrol::{FolderPlace, require_same_incident};
@@ -172,6 +172,15 @@ pub(super) fn add_with_folder(
         let is_live =
             new.stolen || namesakes.iter().any(|unit| unit.code.is_none() || unit.code == spare.code(&added.key));
         ensure!(is_live, "{unit:?} was {done} by this request, but is no longer in the tree; nothing was changed");
+        let key = Credentials::from_text(&added.key).map(|it| hex::encode(it.public_key())).unwrap_or_default();
+        let has_another = |it: &Unit| !it.relays.is_empty() && !it.relays.iter().any(|relay| key.starts_with(relay));
+        let mut own = units
+            .iter()
+            .filter(|it| if it.code.is_some() { it.code == spare.code(&added.key) } else { it.name == *unit });
+        ensure!(
+            !own.any(has_another),
+            "{unit:?} was {done} by this request, but has had another relay since; nothing was changed"
+        );
         added
     } else {
         require_same_incident(session, spare.shared(), place.dir, &refusal)?;

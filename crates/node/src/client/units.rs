@@ -55,6 +55,7 @@ impl Lookup<'_> {
             tier: tree.tier(unit).name().to_owned(),
             parent: tree.parent(unit).filter(|_| !tree.is_post(unit)).map(|parent| self.name(parent)),
             code: tree.is_added(unit).then(|| tree.code(unit)),
+            relays: tree.serving_replacements(unit).filter_map(|it| Some(hex::encode(&it.key()?[..8]))).collect(),
             address: tree.address(unit).map(str::to_owned),
             kbps: self.incident.settings.kbps_of(tree, unit),
             also_under: tree.also_under(unit).map(|parent| self.name(parent)).collect(),
