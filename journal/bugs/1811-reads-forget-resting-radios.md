@@ -27,3 +27,4 @@ The revocation itself was not run at that size.
 ## Test
 `record::a_name_gives_the_lines_of_its_earlier_radios_after_those_have_left_memory` found one enrolment of two before the fix, and
 `new_relays::posts::enrolments_that_have_left_memory_are_kept_or_voided_like_any_others` none of 16.
+That test revokes in three parts, with the radios at rest, and checks three nodes before and after a restart. So the case of several parts is covered.

@@ -18,6 +18,8 @@ An evacuation of the name goes to both, with one roll call, as it does for two s
 ## What failed
 To refuse every verb was weighed. But a refused evacuation costs more than one that reaches too many, and a retired unit can't be moved, dialled or enrolled in, so those verbs have one meaning.
 
+The shared roll call at first named the retired radios, but was whole without their relay. It now waits for the crews of every twin, which it had not done for two serving namesakes either.
+
 ## Cost
 A script that retires a returned unit by name gets a conflict until the earlier one has confirmed, or is retired as gone.
 

@@ -22,7 +22,7 @@ To choose one witness saves air, but leaves no copy while that one is down.
 An incident with no relay but `ic` has no witness. Its other radios keep the maydays, as team-mates do, but other critical events are only on `ic` and on their own radio.
 
 ## Cost
-Each critical event of a ward crosses each division's uplink once, and an open mayday's position every 10 s. A division's list of events has those of the wards too.
+Each critical event of a ward crosses each division's uplink once, and an open mayday's position every 10 s.
 
 ## Test
 `units::hosted::the_events_of_a_radio_that_works_for_ic_have_a_second_disk` and `so_have_those_of_a_radio_that_was_reassigned_to_ic` failed without the fix. The case is right.

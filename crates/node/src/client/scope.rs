@@ -32,7 +32,17 @@ impl Lookup<'_> {
     /// The units that a read of this node's picture of `unit` has yet to hear from.
     pub fn unheard(&self, unit: NodeId) -> Vec<String> {
         let unheard = self.progress.heard.unheard(self.replica, self.replica.unit_of(unit));
-        unheard.into_iter().map(|unit| self.name(unit)).collect()
+        self.names_of_relays(&unheard)
+    }
+
+    /// A hosted unit has its host's name, which is given once.
+    fn names_of_relays(&self, units: &[NodeId]) -> Vec<String> {
+        let mut named = IdSet::default();
+        units
+            .iter()
+            .filter(|&&unit| named.insert(self.incident.tree.host_of(unit).0))
+            .map(|&unit| self.name(unit))
+            .collect()
     }
 
     /// A reply's `stale` and `unheard`.
@@ -71,7 +81,7 @@ impl Lookup<'_> {
         }
         let lacks_any = self.units_of_order(id, entry).iter().any(|unit| self.lacks_records_of(NodeId(unit)));
         let is_current = self.is_ready_for(id, entry) && unheard.is_empty() && !lacks_any;
-        (!is_current, unheard.into_iter().map(|unit| self.name(unit)).collect())
+        (!is_current, self.names_of_relays(&unheard))
     }
 
     /// For the replies that have no `stale`, and for the maydays.

@@ -30,3 +30,16 @@ impl Interest {
         IdSet::union(units.into_iter().filter(|&unit| tree.is_crew(unit)).map(|crew| replica.placed_in(crew)))
     }
 }
+
+impl Replica {
+    /// Whether this unit can have had the device's records only as a witness. Its clients are then not shown them.
+    pub fn has_only_witnessed(&self, device: NodeId) -> bool {
+        let tree = self.tree();
+        let visits = self.cards().get(&device).map(|card| card.past.visits.0).unwrap_or_default();
+        let crews = || visits.iter().map(|visit| visit.crew).chain(tree.parent(device)).chain([self.crew_of(device)]);
+        !self.is_of_device()
+            && !tree.is_post(self.me)
+            && crews().any(|crew| tree.share_a_machine(crew, tree.top()))
+            && !crews().any(|crew| tree.contains(self.me, crew))
+    }
+}

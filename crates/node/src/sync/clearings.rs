@@ -123,11 +123,7 @@ impl Replicating<'_> {
             self.merge_clearing(mayday, clearing, source);
             // Only the event has the reason, and the clearing may have come ahead of it.
             if !reason.is_empty() && self.replica.maydays.is_cleared(mayday) != Some(false) {
-                self.saver.note(self.now, mayday.device(), || Fact::Cleared {
-                    id: mayday,
-                    by,
-                    text: reason.to_owned(),
-                });
+                self.note_of(mayday.device(), || Fact::Cleared { id: mayday, by, text: reason.to_owned() });
             }
         }
     }
@@ -212,7 +208,7 @@ impl Replicating<'_> {
         }
         let was_open = self.replica.maydays.open().contains_key(&id);
         self.close_mayday(id, &clearing);
-        self.saver.note(self.now, id.device(), || Fact::of_clearing(id, &clearing));
+        self.note_of(id.device(), || Fact::of_clearing(id, &clearing));
         self.replica.maydays.add_clearing(id, clearing);
         self.guard(Key::Clearing(id), source);
         self.compare_with_other_parts(source);

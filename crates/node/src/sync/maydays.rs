@@ -178,7 +178,7 @@ impl Replicating<'_> {
         let call = self.witnessed(id, call);
         self.state.mayday_watch.no_longer_lacks(id);
         let is_new = call.event.at.is_some_and(|at| at > self.started_at - DEAD_AFTER.at(self.replica.path_period));
-        self.saver.note(self.now, id.device(), || Fact::Mayday(id, call.event.text().to_owned()));
+        self.note_of(id.device(), || Fact::Mayday(id, call.event.text().to_owned()));
         self.replica.maydays.raise(id, call);
         if is_unsaved {
             self.save_mayday_row(Row::Mayday(id));

@@ -53,7 +53,7 @@ impl Replicating<'_> {
         self.changes.extend((card.past.duty > held.past.duty).then_some(Change::Duty));
         self.saver.mark(self.now, Row::Card(device));
         let stays = visits.iter().rev().map(|visit| visit.crew).chain([self.replica.crew_of(device)]);
-        stays.skip_while(|&crew| crew == from).for_each(|to| self.saver.note(self.now, device, || Fact::Moved { to }));
+        stays.skip_while(|&crew| crew == from).for_each(|to| self.note_of(device, || Fact::Moved { to }));
         self.list_visits(device, &visits);
         if moves {
             self.note_late_arrival(device, from, &visits);
@@ -273,6 +273,13 @@ impl Replicating<'_> {
             for device in new.iter().map(NodeId).filter(is_owed).collect::<Vec<_>>() {
                 self.send_after(device, id, Part::Cancel);
             }
+        }
+    }
+
+    /// Adds a line about a device to this node's record.
+    pub(super) fn note_of(&mut self, device: NodeId, fact: impl FnOnce() -> Fact) {
+        if !self.replica.has_only_witnessed(device) {
+            self.saver.note(self.now, device, fact);
         }
     }
 }

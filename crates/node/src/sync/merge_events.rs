@@ -191,7 +191,7 @@ impl Replicating<'_> {
         }
         // One that was cleared before it came is never raised here.
         if is_mayday(&sample) && !self.replica.maydays.open().contains_key(&id) {
-            self.saver.note(self.now, id.device(), || Fact::Mayday(id, sample.text().to_owned()));
+            self.note_of(id.device(), || Fact::Mayday(id, sample.text().to_owned()));
         }
         self.clear_by_event(id, &sample, source);
         let is_old = sample.at.is_some_and(|at| self.now - at > URGENT_FOR);

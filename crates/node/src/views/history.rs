@@ -174,6 +174,7 @@ struct Search<'a> {
 impl Search<'_> {
     fn is_wanted(&self, id: TrackId) -> bool {
         self.view.incident.tree.is_device(id.device)
+            && !self.view.replica.has_only_witnessed(id.device)
             && self.origin.is_none_or(|origin| origin == self.view.replica.amendments.current_radio(id.device))
     }
 

@@ -153,7 +153,7 @@ impl View<'_> {
     /// Each crew's answer is later than the issue, and each watermark follows the cards of its time. Only a post can bring another
     /// crew into the target, so its last word counts too.
     pub(super) fn targets_age_ms(&self, id: CommandId, entry: &Entry) -> Option<u64> {
-        let (tree, mut units) = (&self.incident.tree, self.replica.ground_of(id, entry));
+        let (tree, mut units) = (&self.incident.tree, self.ground_with_twins(id, entry));
         units.retain(|&unit| !self.has_gone_home(unit));
         if units.is_empty() {
             return Some(0);
@@ -169,6 +169,12 @@ impl View<'_> {
         self.age_ms(
             others.map(|post| self.replica.last_word_of(post, &self.progress.caught_up)).fold(of_crews, Option::min),
         )
+    }
+
+    /// An order to a name that several units have has one roll call for them all.
+    fn ground_with_twins(&self, id: CommandId, entry: &Entry) -> Vec<NodeId> {
+        let all = self.replica.twins(id).chain([(id, entry)]).flat_map(|(id, entry)| self.replica.ground_of(id, entry));
+        IdSet::from_iter(all.map(|unit| unit.0)).iter().map(NodeId).collect()
     }
 
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.
@@ -191,7 +197,7 @@ impl View<'_> {
             sources.insert(issuer.0);
             lost.extend((self.is_out_of_reach(issuer) && !self.has_gone_home(issuer)).then_some(issuer));
         }
-        let ground = self.replica.ground_of(id, entry);
+        let ground = self.ground_with_twins(id, entry);
         lost.extend(self.hiding_radios_on(&ground).into_iter().filter(|&unit| unit != issuer));
         awaited.extend(self.yet_to_answer(&ground, &self.answered(id, entry)));
         // No one tells this node whether it has caught up with a crew that has gone elsewhere on paper, so its answer must do.

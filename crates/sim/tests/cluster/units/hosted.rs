@@ -123,3 +123,29 @@ fn a_dozer_whose_relay_has_died_is_served_by_ic_if_it_reaches_no_crew() {
         roll.pending.is_empty() && roll.partial.is_none() && !roll.stale
     });
 }
+
+/// Bug 2253.
+#[test]
+fn a_witness_does_not_give_a_wards_events_as_its_own() {
+    let mut cluster = with_a_dozer("2x1x1x2", "ic");
+    let id = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
+    cluster.run_for(10 * SECOND);
+    clear(&mut cluster, DEVICE, &id);
+    cluster.run_for(MINUTE);
+    for (node, shows) in [("ic", true), ("d2", false)] {
+        let record = cluster.call(node, Request::Record(RecordQuery::default())).map(body_of!(Record)).unwrap();
+        let is_in_record = record.lines.iter().any(|line| line.id.as_ref() == Some(&id));
+        assert_eq!([cluster.at(node).has_critical(&id), is_in_record], [shows; 2], "{node}");
+    }
+}
+
+#[test]
+fn a_silent_host_is_named_once() {
+    let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
+    employ(&mut cluster, "ic", DEVICE, "ic");
+    cluster.run_for(30 * SECOND);
+    cluster.kill("ic");
+    cluster.restart("ic2", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic2").status().unheard, ["ic"]);
+}

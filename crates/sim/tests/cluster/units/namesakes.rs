@@ -80,3 +80,20 @@ fn the_name_of_a_radio_that_may_not_know_of_its_retirement_is_taken_only_on_requ
         enrol(&mut cluster, again.clone());
     }
 }
+
+/// The retired relay may have taken in a radio of which no one else knows.
+#[test]
+fn the_roll_call_of_both_is_not_whole_without_the_retired_one() {
+    let mut cluster = Cluster::changing("1x1x2x1", false, &[(STRIKE, "1")], 1);
+    cluster.kill(CREW);
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    let keys = [addition(CREW, STRIKE), enrolment(newcomer("b3", CREW))].map(|it| key_from(&mut cluster, "ic", it));
+    cluster.arrive("d1-s1-c3");
+    ["d1-s1-c3", "d1-s1-c3-u1"].into_iter().zip(keys).for_each(|(node, key)| cluster.start_new(node, &key));
+    cluster.run_for(MINUTE);
+    let order = cluster.at("ic").evacuate(CREW);
+    cluster.run_for(MINUTE);
+    assert!(cluster.at("ic").roll_call(&order).partial.is_some());
+    cluster.call("ic", retirement(OLD_CREW, true)).unwrap();
+    cluster.expect("it is whole", |cluster| cluster.at("ic").roll_call(&order).partial.is_none());
+}
