@@ -55,7 +55,7 @@ test("a roll call is no all-clear while it is stale, partial or in doubt, or a r
     await assertUnsaid(ic, /No one is missing|moved away never/);
     assert.ok((await barShare(ic)) < 100, `the bar is full with ${words}`);
   }
-  await button(ic, "1 Radio revoked").click();
+  await button(ic, "1 Retired, or radio revoked").click();
   await see(ic.getByRole("option", { name: "Gone" }), "Revoked: may still obey it");
   await assertAccessible(ic);
 
