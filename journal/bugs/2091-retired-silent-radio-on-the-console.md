@@ -12,7 +12,7 @@ Its row had no position. The red button named the retired unit, or silently beca
 Positions came only from the roster, which a retired radio has left. A chosen device that the roster lacked fell back to the chosen unit.
 
 ## Fix
-The roll call is read with `last_seen` while someone pending is off the roster. On a post, **Stop waiting** retires that radio's crew again as gone. If the chosen unit or device has left, the order buttons give way to a note and a button that chooses the wider unit.
+The roll call is read with `last_seen` while someone pending is off the roster. On a post, **Stop waiting** retires that radio's crew again as gone. If the chosen unit or device has left, the order buttons give way to a note and a button that chooses the wider unit. A roll call also called every `released` radio revoked, though a retired one is still heard, and now says "retired or revoked".
 
 ## Cost
 One more press to evacuate everyone, if the chosen one has just left.

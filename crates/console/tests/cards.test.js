@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { assertUnsaid, find, json, open, rig, until, useIncident } from "./incident.js";
 import { poster, signal } from "./nodes.js";
 import { assertAccessible, button, PHONE, see } from "./rig.js";
-import { PHONES } from "./screens.js";
+import { PHONES, seeInView } from "./screens.js";
 
 useIncident(`division,strike_team,crew,device,medic
 Alpha,Valley,Engine 7,Ortiz,
@@ -130,6 +130,21 @@ test("MAYDAY does not wait for another question's write, whose loss is still tol
   await route.abort();
   await see(ortiz.getByRole("dialog"), "may not have been saved");
   clearAll();
+});
+
+test("an evacuation that comes while a question is open is named over it", async () => {
+  const [evans, ridge] = [await open("Evans", {}, PHONE), await open("Ridge")];
+  await button(evans, "Send a message").press("Enter");
+  await button(ridge, "Other order").click();
+  for (const page of [evans, ridge]) await page.getByRole("dialog").waitFor();
+  const { id } = json("order", "evacuate", "Ridge", "Run", "--wait");
+  for (const page of [evans, ridge]) {
+    await seeInView(page, /Evacuate/, "dialog .story");
+    await assertAccessible(page);
+    await button(page.getByRole("dialog"), "Show").click();
+    await seeInView(page, /Run/, "article, .banner");
+  }
+  rig.run("cancel", id);
 });
 
 test("a medic who has a mayday open is marked, and offered after the others", async () => {

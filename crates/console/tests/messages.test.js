@@ -90,6 +90,28 @@ test("crews' own talk hides no message to command, even on a page that is opened
   }
 });
 
+test("an unread grave report outlasts a reload, however many lesser ones have followed it", async () => {
+  const [ic, post] = [await open("ic"), poster("Chen")];
+  await post("/v1/events", { class: "critical", kind: "injury", text: "Broken leg" });
+  await see(ic, "Broken leg");
+  for (let n = 0; n <= 200; n++) await post("/v1/events", { class: "critical", kind: "spot", text: `spot ${n}.` });
+  await ic.getByRole("tab", { name: "Reports" }).click();
+  await until(async () => (await button(ic, /spot \d+\./).count()) === 200);
+  await ic.reload();
+  await until(async () => (await button(ic, /spot \d+\./).count()) === 200);
+  await see(ic.getByRole("tabpanel"), "Broken leg");
+});
+
+test("a warning is shown while receipts can't be read", async () => {
+  const ortiz = await open("Ortiz");
+  await ortiz.route("**/v1/messages/*", (route) => route.abort());
+  say("Ortiz", "Engine 7", "Anyone there");
+  await card(ortiz, "Anyone there").waitFor();
+  say("Baker", "Engine 7", "Get out now");
+  await card(ortiz, "Get out now").waitFor();
+  await see(ortiz, "Part of this page is not updating");
+});
+
 test("a message that every radio had is again awaited from a newcomer", async () => {
   const { id } = json("say", "Engine 7", "Stay off the ridge", "--node", "Ortiz", "--wait");
   const ortiz = await open("Ortiz");

@@ -113,6 +113,8 @@ test("the old division's evacuation of a moved team by name is marked as the for
 
   const banner = ridge.locator(".banner", { hasText: "Go north" });
   await see(banner, "Your former unit's: Evacuate Ridge");
+  await ridge.reload();
+  await see(banner, "Your former unit's: Evacuate Ridge");
   await assertAccessible(ridge);
   await button(banner, "Dismiss").click();
   await banner.waitFor({ state: "detached" });
@@ -149,4 +151,5 @@ test("a retired crew's silent radio has its last position in the roll call, and 
   await see(ic.getByRole("dialog"), "Gray");
   await button(ic, "Its radios are all off").click();
   await until(() => json("orders", id).pending.length === 0);
+  await see(ic, "1 retired or revoked radio never confirmed it");
 });

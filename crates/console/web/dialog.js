@@ -81,12 +81,12 @@ function close(asked) {
   uncovered();
 }
 
-/** @param {Child} beside What must stay within reach while a question is open. */
-export const dialogs = (beside = null) => open.map((asked) => dialog(asked, beside));
+/** @param {Child[]} beside What must stay within reach while a question is open. */
+export const dialogs = (...beside) => open.map((asked) => dialog(asked, beside));
 
 /**
  * @param {Asked} asked
- * @param {Child} beside
+ * @param {Child[]} beside
  */
 function dialog(asked, beside) {
   const { question, isBusy, problem, id } = asked;

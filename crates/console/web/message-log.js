@@ -40,20 +40,17 @@ export class MessageLog {
   #hasMore = false;
   /** @type {number | undefined} How far back from its end the node's log has been read, until that is far enough. */
   #depth = PAGE;
-  /** @type {Feed<Dated[]>} */
-  #feed = new Feed(
-    () => this.#read(),
-    () => (this.#hasMore ? 0 : 1000),
-  );
+  /** @type {Dated[]} Newest first. */
+  all = [];
 
   /** @param {import("./contact.js").Contact} contact */
   constructor(contact) {
     this.contact = contact;
-  }
-
-  /** Newest first. */
-  get all() {
-    return this.#feed.value ?? [];
+    // What has come is shown even if the rest of the read fails.
+    new Feed(
+      () => this.#read().finally(() => this.#publish()),
+      () => (this.#hasMore ? 0 : 1000),
+    );
   }
 
   /** @param {Message} message */
@@ -73,12 +70,15 @@ export class MessageLog {
     await this.#readLater();
     await this.#readEarlier();
     await this.#readReceipts();
+  }
+
+  #publish() {
     const all = [...this.#held.values()].reverse();
     const undated = all.filter(({ age_ms }) => age_ms === null);
     const surplus = (/** @type {boolean} */ sort) =>
       undated.filter((message) => this.isOverheard(message) === sort).slice(UNDATED_MAX);
     for (const { id } of all.filter(isOld).concat(surplus(true), surplus(false))) this.#held.delete(id);
-    return all.filter(({ id }) => this.#held.has(id));
+    this.all = all.filter(({ id }) => this.#held.has(id));
   }
 
   async #readLater() {

@@ -53,6 +53,10 @@ export class News {
   #outOfView = [];
   /** @type {Map<string, number>} When each story was first drawn. */
   #arrivals = new Map();
+  /** When the page was last drawn with no question over it. */
+  #lastUncovered = 0;
+  /** @type {Item | undefined} The newest grave one that has come since. */
+  #covered;
 
   /** @param {import("./types.js").Status} status */
   constructor({ fingerprint, node }) {
@@ -105,6 +109,8 @@ export class News {
     const arrival = (/** @type {Item} */ { key }) => this.#arrivals.get(key) ?? now;
     const unread = [...this.#outOfView, ...elsewhere].filter((item) => this.isUnread(item));
     const waiting = unread.sort((a, b) => Number(a.isAside ?? 0) - Number(b.isAside ?? 0) || arrival(b) - arrival(a));
+    if (!document.querySelector("dialog[open]")) this.#lastUncovered = now;
+    this.#covered = waiting.find((item) => item.isGrave && arrival(item) > this.#lastUncovered);
     if (waiting.length === 0) return null;
     const [grave, lesser] = [waiting.filter(({ isGrave }) => isGrave), waiting.filter(({ isGrave }) => !isGrave)];
     // The newest of each has a row, so that neither sort hides the other.
@@ -123,6 +129,11 @@ export class News {
           "aria-label": `${more} more that are new`,
         }),
     );
+  }
+
+  /** For inside a question, which covers the strip. It goes by the last `view`. */
+  overQuestion() {
+    return this.#covered && h("div.over-question", { key: "news", role: "alert" }, this.#row(this.#covered));
   }
 
   /** @param {Item} item */

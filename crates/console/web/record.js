@@ -103,7 +103,8 @@ function extent({ total, isWhole, problem }) {
   return `${count(total, "line")}, each with the time when this node learned it${rest}.`;
 }
 
-export function recordDialog() {
+/** @param {import("./dom.js").Child} beside What must stay within reach while it is open. */
+export function recordDialog(beside) {
   const reading = open;
   if (!reading) return null;
   const onclose = () => {
@@ -136,5 +137,6 @@ export function recordDialog() {
       button("", "Close", () => document.querySelector("dialog")?.close()),
       button("primary", "Download CSV", () => download(reading)),
     ),
+    beside,
   );
 }

@@ -73,7 +73,7 @@ export function devicePage(contact) {
         h("div.reading", {}, bar, warnings, main, news.view()),
         h("div.calling", {}, h("div.callers", {}, calls), h("footer", {}, isLent ? h("div.mayday-room") : call)),
       ),
-      ...dialogs(isLent && call),
+      ...dialogs(news.overQuestion(), isLent && call),
     ];
   };
 }

@@ -5,6 +5,7 @@ import { keyedBanner } from "../contact.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { headline } from "../news.js";
+import { inTab } from "../storage.js";
 import { addressee, count } from "../words.js";
 
 /** @import { Story } from "../news.js" */
@@ -12,6 +13,8 @@ import { addressee, count } from "../words.js";
 /** @import { Desk } from "./desk.js" */
 
 export const BANNERS_MAX = 3;
+/** An order that so many lists have lacked, with no move in the status, has ended unseen. */
+const MISSES_MAX = 60;
 
 /**
  * What a unit must be told of an order as it is now, if anything.
@@ -58,21 +61,32 @@ export function evacuationsFromAbove(desk) {
 
 /** A unit that is moved stops listing its former superiors' evacuations, though it may still be on their ground. */
 export class FormerEvacuations {
-  /** @type {Map<string, Tally>} Those that have been for this whole unit, and were not seen to end. */
-  #bound = new Map();
+  /** @type {Map<string, {order: Tally, misses: number}>} Those that have been for this whole unit, and were not seen to end. */
+  #bound;
   /** @type {Tally[]} */
   #left = [];
+  #slot;
+
+  /** @param {Status} status */
+  constructor({ fingerprint, node }) {
+    this.#slot = `echelon evacuations ${fingerprint} ${node}`;
+    this.#bound = new Map(JSON.parse(inTab.recall(this.#slot) ?? "[]"));
+  }
 
   /**
    * @param {Tally[]} orders All that are listed now.
    * @param {Status} status
    */
   note(orders, status) {
+    for (const [id, held] of this.#bound) {
+      if (!formerUnit(held.order, status) && ++held.misses > MISSES_MAX) this.#bound.delete(id);
+    }
     for (const order of orders) {
       if (order.state !== "standing") this.#bound.delete(order.id);
-      else if (order.kind === "evacuate" && !formerUnit(order, status)) this.#bound.set(order.id, order);
+      else if (order.kind === "evacuate" && !formerUnit(order, status)) this.#bound.set(order.id, { order, misses: 0 });
     }
-    this.#left = [...this.#bound.values()].filter((order) => formerUnit(order, status));
+    this.#left = [...this.#bound.values()].map(({ order }) => order).filter((order) => formerUnit(order, status));
+    inTab.keep(this.#slot, JSON.stringify([...this.#bound]));
   }
 
   view() {

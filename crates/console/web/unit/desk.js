@@ -53,7 +53,6 @@ export class Desk {
 
   /** @type {Tally[]} Standing evacuations from the units above, those of this whole unit first. */
   fromAbove = [];
-  formerEvacuations = new FormerEvacuations();
   lapsed = new Lapsed(endedBadly);
   /** @type {Set<string>} The units whose rows the tree has drawn from a search. */
   found = new Set();
@@ -104,6 +103,7 @@ export class Desk {
     /** The unit that this node answers for. */
     this.me = contact.unit;
     this.news = new News(contact.status);
+    this.formerEvacuations = new FormerEvacuations(contact.status);
     this.reports = new Reports(this, contact);
     /** The unit that the reader has chosen. */
     this.unit = this.me;

@@ -5,6 +5,7 @@ import { ask, heading } from "../dialog.js";
 import { h, quoted, redraw, warning } from "../dom.js";
 import { doubtNote } from "../doubt.js";
 import { Moment } from "../feed.js";
+import { callerPosition } from "../maydays.js";
 import { nearbyRow } from "../nearest.js";
 import { count, label, lastSeen } from "../words.js";
 
@@ -33,7 +34,12 @@ export function showNearestHelp(desk, first) {
   let capability = known.includes("medic") ? "medic" : "";
   /** @type {{at?: Moment, found?: Nearest, problem?: string, isAsking?: boolean}} */
   let last = {};
-  const caller = () => desk.locateCaller(desk.maydays.value?.maydays.find(({ id }) => id === first.id) ?? first);
+  let seen = { call: first, at: desk.maydays.at };
+  const caller = () => {
+    const call = desk.maydays.value?.maydays.find(({ id }) => id === first.id);
+    if (call) seen = { call, at: desk.maydays.at };
+    return callerPosition(seen.call, seen.at);
+  };
   const read = async () => {
     const [asked, { lat, lon }] = [last, caller().position ?? { lat: NaN, lon: NaN }];
     asked.isAsking = true;

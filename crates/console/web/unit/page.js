@@ -67,8 +67,8 @@ export function unitPage(contact) {
           ),
         ),
       ),
-      ...dialogs(),
-      recordDialog(),
+      ...dialogs(desk.news.overQuestion()),
+      recordDialog(desk.news.overQuestion()),
     ];
   };
 }

@@ -6,6 +6,7 @@ import { button, h, quoted } from "../dom.js";
 import { doubtsOf } from "../doubt.js";
 import { Feed, Moment } from "../feed.js";
 import { Messages } from "../messages.js";
+import { inTab } from "../storage.js";
 import { ago, callersWords, label, number, place, reading, reasonForClearing } from "../words.js";
 
 /** @import { Item, Story } from "../news.js" */
@@ -45,9 +46,10 @@ export class Reports {
   /** @type {Map<string, {isCleared: boolean, list: string}>} What the node said of a mayday, and its list's `next` then. */
   #fates = new Map();
   #overheardWanted = KEPT;
+  #slot;
   /** @type {Feed<Dated[]>} Newest first. */
   #feed = new Feed(
-    (last) => this.#read(last ?? []),
+    (last) => this.#read(last ?? this.#recallUnread()),
     () => 1000,
   );
 
@@ -63,6 +65,7 @@ export class Reports {
    */
   constructor(desk, contact) {
     this.desk = desk;
+    this.#slot = `echelon grave reports ${contact.status.fingerprint} ${contact.status.node}`;
     this.messages = new Messages(contact);
     new Feed(
       () => this.#askFates(),
@@ -76,15 +79,29 @@ export class Reports {
     const page = await get("/v1/events", { class: "critical", after: this.#cursor });
     this.#cursor = page.next;
     const at = new Moment();
-    const known = new Set(last.map(({ id }) => id));
-    const fresh = page.events.filter(({ id }) => !known.has(id)).map((report) => ({ ...report, at }));
-    const all = [...fresh.reverse(), ...last];
+    const ids = new Set(page.events.map(({ id }) => id));
+    const all = [
+      ...page.events.map((report) => ({ ...report, at })).reverse(),
+      ...last.filter(({ id }) => !ids.has(id)),
+    ];
     const grave = (/** @type {Report} */ report) => storyOf(report).filter(({ isGrave }) => isGrave);
     // No run of lesser reports pushes out a grave one before it is read.
-    const owed = all.slice(KEPT).filter((report) => grave(report).some((story) => this.desk.news.isUnread(story)));
-    const kept = [...all.slice(0, KEPT), ...owed.slice(0, KEPT)];
+    const isOwed = (/** @type {Report} */ report) => grave(report).some((story) => this.desk.news.isUnread(story));
+    const kept = [...all.slice(0, KEPT), ...all.slice(KEPT).filter(isOwed).slice(0, KEPT)];
+    const unread = kept.filter(isOwed).map(({ at: _, ...report }) => ({ ...report, age_ms: null }));
+    inTab.keep(this.#slot, JSON.stringify(unread));
     this.#alarm.check(kept.flatMap(grave).map(({ key }) => key));
     return kept;
+  }
+
+  /**
+   * The grave reports that were unread before a reload. They may no longer be among the node's latest.
+   * @returns {Dated[]}
+   */
+  #recallUnread() {
+    /** @type {Report[]} */
+    const reports = JSON.parse(inTab.recall(this.#slot) ?? "[]");
+    return reports.map((report) => ({ ...report, at: new Moment() }));
   }
 
   /** @param {Map<string, Report> | undefined} last */

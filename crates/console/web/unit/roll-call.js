@@ -31,7 +31,7 @@ const PARTS = {
 /** The lists that are shown only if someone is in them. */
 const RARE_PARTS = {
   outside: "Outside the area, by their own fixes",
-  released: "Radio revoked",
+  released: "Retired, or radio revoked",
   shown_unsaved: "Shown on a radio whose disk failed, and not confirmed",
   maybe_left: "Moved away, perhaps before it was given",
   maybe_targets: "Joined, perhaps after the order expired",
@@ -80,7 +80,7 @@ function fate(order, radio) {
 const sorted = remembered((/** @type {RollCall} */ call) => {
   const { released = [], shown_unsaved = [], maybe_left = [], maybe_targets = [] } = call;
   const remarks = new Map(shown_unsaved.map((name) => [name, "Shown, but its disk failed"]));
-  for (const radio of released) remarks.set(radio.device, `Revoked: ${fate(call, radio)}`);
+  for (const radio of released) remarks.set(radio.device, `Retired or revoked: ${fate(call, radio)}`);
   const answered = new Set(call.unable.concat(call.accepted_names ?? []));
   /** @type {Record<Part, string[] | undefined>} */
   const lists = {
@@ -232,7 +232,7 @@ function whyEmpty(call, part, isSure) {
   const isUnsettled = part !== "pending" && (call.pending.length > 0 || call.state === "cancelled");
   if (!isSure || call.targets === 0 || isUnsettled) return NO_ONE_KNOWN;
   if (part !== "pending") return words.none;
-  if (untold > 0) return `No one else, but ${count(untold, "revoked radio")} never confirmed it.`;
+  if (untold > 0) return `No one else, but ${count(untold, "retired or revoked radio")} never confirmed it.`;
   if (call.left.length === 0) return words.none;
   if (call.kind === "reassign") return "No one else, but some have not moved.";
   return lists.left?.length ? "No one else, but those who moved away never got it." : NO_ONE_KNOWN;
