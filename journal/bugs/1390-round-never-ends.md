@@ -23,3 +23,8 @@ Each routine round still pushes that one change.
 
 ## Test
 `tree-2282`. None of those five draws shows it now.
+
+## A search for the rest
+`units::former_issuers::nodes_at_rest_agree_on_the_history_of_a_team_that_has_gone_home` has a radio of each division miss an addition, a move or a retirement, in twelve ways.
+In none does any node repair anything at rest. It was written after [2024](2024-leaver-of-a-retired-crew-misses-cancellations.md) and [2034](2034-teams-move-overtakes-its-crews.md), and not run before them.
+So the lasting push is not reproduced, and its cause is still not traced.

@@ -40,3 +40,34 @@ fn it_follows_the_leaver_of_a_retired_unit_through_emptied_relays() {
         }
     }
 }
+
+/// The rest of bug 1390. A radio misses each run of the changes in turn.
+#[test]
+fn nodes_at_rest_agree_on_the_history_of_a_team_that_has_gone_home() {
+    for (device, first, end) in [DEVICE, "d2-s1-c1-u1", "d3-s1-c1-u1"]
+        .into_iter()
+        .flat_map(|device| [(0, 1), (0, 3), (1, 3), (2, 3)].map(|(first, end)| (device, first, end)))
+    {
+        let mut cluster = Cluster::changing("3x1x1x1", false, &[("d1", "1x1")], 1);
+        bring_in(&mut cluster, &NODES);
+        for (step, change) in
+            [addition("Oak", NODES[0]), transfer(NODES[0], "d2"), retirement(NODES[0], true)].into_iter().enumerate()
+        {
+            cluster.run_for(30 * SECOND);
+            let outage = (first..end).contains(&step).then(|| cluster.cut(device));
+            if outage.is_none() {
+                cluster.heal();
+            }
+            cluster.call("ic", change).unwrap();
+        }
+        cluster.switch_off(NODES[0]);
+        cluster.run_for(12 * MINUTE);
+        cluster.heal();
+        let repairs = [(); 2].map(|()| {
+            cluster.run_for(25 * MINUTE);
+            Vec::from_iter(cluster.names().iter().map(|node| cluster.at(node).counter("resync_records")))
+        });
+        assert_eq!(repairs[0], repairs[1], "{device} missed {first}..{end}");
+        assert_eq!(units_at(&mut cluster, device).units, units_at(&mut cluster, "ic").units);
+    }
+}
