@@ -21,4 +21,4 @@ Weighed, and not built. To shuffle the copies does nothing if the mute way is th
 With two addresses of which one is dead, one sought datagram in six is wasted.
 
 ## Test
-The daemon's `each_address_of_a_silent_unit_gets_some_datagrams_that_no_other_does`, which failed without the fix.
+The daemon's `each_address_of_a_silent_unit_gets_some_datagrams_that_no_other_does`, and the first of `spare_paths::addresses`. Each failed without the fix.

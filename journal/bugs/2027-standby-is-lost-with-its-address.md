@@ -18,4 +18,4 @@ The first is [2026](2026-lost-child-hears-of-no-other-way.md)'s, and now takes 1
 A spare link that loses four probes in a row draws a needless knock.
 
 ## Test
-The two cases, which failed without the fix.
+`spare_paths::addresses::a_unit_knocks_once_a_spare_link_has_missed_its_probe`, which failed without the fix, and those of 2026.

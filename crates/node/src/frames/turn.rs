@@ -433,6 +433,32 @@ mod tests {
 
     use super::*;
 
+    const UPLINK: Role = Role {
+        is_upstream: true,
+        is_in_tree: true,
+        tells_presence: false,
+        is_alive: true,
+        vigilance: None,
+        readings_period: SECOND,
+        copies: 3,
+        is_order_awaited: false,
+        is_evacuating: false,
+        has_new_mayday: false,
+    };
+
+    #[test]
+    fn only_an_evacuation_or_a_new_mayday_is_repeated_at_full_pace_while_a_side_catches_up() {
+        let mut exchange = Exchange::default();
+        exchange.scheduler.sent(0, Ask::Now, [true; _]);
+        let next_copies = |role| {
+            let repeats = exchange.spare(role, 300 * MILLISECOND, [Some(100 * MILLISECOND); _]);
+            [Class::Orders, Class::Maydays, Class::Urgent].map(|class| repeats[class as usize].unwrap() / MILLISECOND)
+        };
+        assert_eq!(next_copies(UPLINK), [1_000; 3]);
+        assert_eq!(next_copies(Role { is_evacuating: true, ..UPLINK }), [100, 1_000, 1_000]);
+        assert_eq!(next_copies(Role { has_new_mayday: true, ..UPLINK }), [1_000, 100, 1_000]);
+    }
+
     #[test]
     fn a_mayday_s_copies_take_frames_of_their_own_unless_the_link_is_crowded() {
         let is_repeated = |devices: u32| {
@@ -464,18 +490,7 @@ mod tests {
     #[test]
     fn a_caller_s_new_position_waits_for_a_ride_only_on_its_way_down_the_tree() {
         let due = |is_upstream| {
-            let role = Role {
-                is_upstream,
-                is_in_tree: true,
-                tells_presence: false,
-                is_alive: true,
-                vigilance: None,
-                readings_period: SECOND,
-                copies: 3,
-                is_order_awaited: false,
-                is_evacuating: false,
-                has_new_mayday: false,
-            };
+            let role = Role { is_upstream, ..UPLINK };
             let mut exchange = Exchange::default();
             exchange.outbox.mark(Class::Roster, Key::MaydayFix(NodeId(9)));
             exchange.fresh_work(SECOND, role)[Class::Roster as usize]

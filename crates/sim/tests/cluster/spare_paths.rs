@@ -1,5 +1,6 @@
 //! What is urgent does not wait for routes to be found again.
 
+mod addresses;
 mod apart;
 mod behind;
 mod detours;
