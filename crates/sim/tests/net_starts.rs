@@ -65,3 +65,28 @@ fn a_device_whose_mayday_waits_in_a_dead_session_still_dials_its_restarted_head(
     "#;
     (1..=8).for_each(|seed| _ = play_text(text, seed));
 }
+
+/// The change comes ten seconds before the load ends, while eight evacuations stand and eight maydays are open.
+fn change_late(shape: &str, change: &str) {
+    let text = format!(
+        "shape = '{shape}'
+        duration_s = 70
+        net = {{ tiers = ['crew', 'strike'] }}
+        step = [
+            {{ at_s = 2, every_s = 8, times = 8, do = 'command', nodes = 'ic' }},
+            {{ at_s = 4, every_s = 8, times = 8, do = 'burst', kind = 'mayday', nodes = {{ tier = 'device', count = 1 }} }},
+            {{ at_s = 60, {change} }},
+        ]"
+    );
+    (1..=4).for_each(|seed| _ = play_text(&text, seed));
+}
+
+#[test]
+fn an_added_crew_is_current_in_a_minute() {
+    change_late("1x3x5x10", "do = 'add_unit', nodes = 'd1-s1', shape = '10'");
+}
+
+#[test]
+fn a_crew_that_joins_one_in_another_division_is_current_in_a_minute() {
+    change_late("2x2x4x10", "do = 'command', kind = 'reassign', nodes = 'd1-s1-c1', to = 'd2-s1-c1'");
+}

@@ -208,7 +208,7 @@ impl Access {
             round_until: now,
             called_at: now,
             doors_at: now,
-            rested_at: now,
+            rested_at: LONG_AGO,
             is_crowded: false,
             owed: 0,
             heard_at: now,

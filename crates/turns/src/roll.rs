@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Role};
 
 use crate::frame::{Frame, Initial};
 use crate::lag::{GUARD_MIN, Lag};
@@ -31,7 +31,7 @@ pub(crate) const RECEIPT_BYTES: usize = 40;
 const CALLING_BYTES: usize = 21;
 /// A crowd at the doors is heard only one by one, and would have been by the time that so many have gone by.
 const NEWCOMERS_WITHIN_DOORS: u8 = 28;
-/// For this long a roll call gives no one else a turn, but for what is urgent.
+/// For this long a roll call puts off every routine turn.
 const ROLL_CALL_ALONE_FOR: Time = 2_200 * MILLISECOND;
 const FEW_ANSWERS: usize = 5;
 /// The losses that a broadcast allows for, which rest on the last 200 turns or so. A station that loses more is better served by letters.
@@ -80,6 +80,11 @@ impl Station {
 
     fn is_answering(&self, now: Time) -> bool {
         self.is_present() && now < self.watched_until
+    }
+
+    /// Whether it has more than its routine to say.
+    fn is_awaited(&self) -> bool {
+        self.need >= Need::Soon || self.owes == Some(Reply::Full)
     }
 
     fn is_pressing(&self, now: Time) -> bool {
@@ -158,7 +163,7 @@ impl Roll {
 
     pub fn hear(&mut self, now: Time, frame: &Frame, length: usize) {
         let has_knocked = self.stations.get(&frame.from).is_none_or(|station| station.turn_at.is_none());
-        if has_knocked && self.misses(frame.from).is_none() {
+        if has_knocked && frame.role == Role::Child && self.misses(frame.from).is_none() {
             self.doors_since_newcomer = 0;
         }
         self.add(frame.from);
@@ -290,7 +295,7 @@ impl Roll {
             let (rank, size) = match () {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((1, shortest))?,
                 () if station.is_answering(now)
-                    && station.need < Need::Soon
+                    && !station.is_awaited()
                     && (waited < 2 * routine || station.heard_at == LONG_AGO)
                     && is_brevity_worth_it =>
                 {
@@ -310,10 +315,7 @@ impl Roll {
             // One that may have gone is given less and less.
             let size = match station.misses {
                 // Someone waits for what it has lost, so it has room for a second copy.
-                1..3 if size <= Size::FRAME
-                    && rank > 0
-                    && (station.need >= Need::Soon || station.owes == Some(Reply::Full)) =>
-                {
+                1..3 if size <= Size::FRAME && rank > 0 && station.is_awaited() => {
                     size.max(timing.size_for(timing.frames(station.wish).1, true))
                 }
                 // Its wish is too old to go by.
@@ -327,7 +329,7 @@ impl Roll {
             Some((rank, since - if station.need == Need::Urgent { self.routine } else { 0 }, id, size))
         };
         let is_alone = answering > 0 && now - self.roll_call_at < timing.scaled(ROLL_CALL_ALONE_FOR);
-        let may_speak = |(_, it): &(&NodeId, &Station)| !is_alone || it.is_answering(now) || it.need == Need::Urgent;
+        let may_speak = |(_, it): &(&NodeId, &Station)| !is_alone || it.is_answering(now) || it.is_awaited();
         let mut due: Vec<_> = self.stations.iter().filter(may_speak).filter_map(turn).collect();
         due.sort_unstable();
         let backlogs = due.iter().filter(|(.., size)| *size > Size::FRAME).count();

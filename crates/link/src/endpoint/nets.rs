@@ -5,7 +5,7 @@ use echelon_incident::{IdSet, NodeId};
 use super::{Endpoint, Incoming, Refusal};
 use crate::Time;
 use crate::broadcast::{Heading, NetKey, STUB_BYTES, Tie};
-use crate::packet::Ask;
+use crate::packet::{Ask, Packet};
 use crate::radios::Address;
 use crate::session::{Frame, Session};
 
@@ -29,6 +29,11 @@ impl<T> Endpoint<T> {
     /// Whether the relay with this initial is known to serve that unit no more.
     pub fn is_replaced(&self, unit: NodeId, initial: Option<u8>) -> bool {
         self.identity.directory.serves(unit, initial) == Some(false)
+    }
+
+    /// Whether a packet only says that we can't read its addressee's, so that one such is as good as many.
+    pub fn is_reset(bytes: &[u8]) -> bool {
+        matches!(Packet::parse(bytes), Some(Packet::Reset(..)))
     }
 
     /// What the next letter to this peer adds to its payload.

@@ -43,11 +43,6 @@ struct Sending<'a> {
     has_news: bool,
 }
 
-/// Whether a spare link would only carry it as a second copy.
-fn is_second_copy(key: Key) -> bool {
-    matches!(key, Key::Command(..) | Key::Receipts(..) | Key::Gap(_))
-}
-
 impl Framing<'_> {
     pub(super) fn is_on_net(&self, id: NodeId) -> bool {
         share_net(self.incident, self.me, id)

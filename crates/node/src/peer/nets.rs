@@ -7,7 +7,7 @@ use echelon_incident::{Incident, NodeId, Role};
 use echelon_link::RadioId;
 use echelon_turns::{Access, Letter};
 
-use super::{Exchange, Key};
+use super::{Exchange, Key, Peers, Sessions};
 use crate::replica::Replica;
 use crate::wire::Item;
 
@@ -109,7 +109,9 @@ impl Net {
 
     pub fn answer(&mut self, to: NodeId, bytes: Vec<u8>) {
         let letter = Letter { to: Some(to), bytes };
-        self.answers.retain(|other| *other != letter);
+        let says_the_same =
+            |other: &Letter| other.to == letter.to && [other, &letter].iter().all(|it| Sessions::is_reset(&it.bytes));
+        self.answers.retain(|other| *other != letter && !says_the_same(other));
         self.answers.drain(..(self.answers.len() + 1).saturating_sub(Self::ANSWERS_MAX));
         self.answers.push_back(letter);
     }
@@ -136,6 +138,14 @@ impl Nets {
 
     pub fn due(&self) -> Option<Time> {
         self.all.iter().map(|net| net.access.due()).min()
+    }
+}
+
+impl Peers {
+    /// Whether this child has no way up, but hears a net whose caller should soon serve it.
+    pub fn is_joining_net(&self, now: Time) -> bool {
+        let net = self.nets.as_ref().and_then(|nets| nets.get(Role::Child));
+        net.is_some_and(|net| now < net.access.leaves_at()) && self.live_upstreams().next().is_none()
     }
 }
 
@@ -179,6 +189,15 @@ impl Exchange {
             on_net.given_for = self.interest.tops().to_vec();
         } else {
             on_net.given.shrink_to_fit();
+        }
+    }
+
+    /// For a record that a comparison shows a device to have, while that device is catching up.
+    pub fn note_held(&mut self, now: Time, key: Key) {
+        if self.awaits_word() {
+            key.event().into_iter().for_each(|id| _ = self.outbox.withdraw_mayday(id));
+            self.outbox.forget(key);
+            self.note_given(now, key);
         }
     }
 

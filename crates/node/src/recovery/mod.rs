@@ -214,7 +214,8 @@ impl Recovering<'_> {
         }
 
         // Orders for those below wait on this, so an outage does not put it off.
-        if now - self.started_at > GRACE.at(path) && !has_upstream {
+        let alone_after = if self.peers.is_joining_net(now) { ORDERS_HELD_FOR } else { GRACE };
+        if now - self.started_at > alone_after.at(path) && !has_upstream {
             self.set_readiness(Readiness { informed: [true; 2] });
         } else if now - self.started_at > ORDERS_HELD_FOR.at(path) {
             self.set_readiness(Readiness { informed: [true, self.progress.readiness.can_answer(Section::Roster)] });

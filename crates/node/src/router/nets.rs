@@ -27,6 +27,12 @@ impl Routing<'_> {
         self.peers.nets.iter().filter_map(|nets| nets.get(Role::Child)).any(|net| net.is_head_returning(self.now))
     }
 
+    /// Whether this device has just opened a session with its head. Waiting for the head's advert before attaching would cost a turn.
+    pub(super) fn is_returning_to(&self, head: NodeId) -> bool {
+        let peer = &self.peers[&head];
+        self.is_device && self.is_child_on_net() && peer.is_alive && peer.advert().is_none()
+    }
+
     pub(super) fn is_only_crowded(&self, id: NodeId) -> bool {
         self.peers.nets.iter().flat_map(|nets| &nets.all).any(|net| net.is_only_crowded_for(self.now, id))
     }

@@ -272,7 +272,7 @@ impl Routing<'_> {
         // crew even beside a better way, since it can't relay and may be that crew's only way to hear it.
         let stays = (upstreams.is_empty() && !self.peers[&parent].is_attached()) || (is_device && direct.is_some());
         // A guest is on its way to its own crew, whose first frame should find it attached.
-        let stays = stays || chosen.is_some_and(|offer| offer.is_strange);
+        let stays = stays || chosen.is_some_and(|offer| offer.is_strange) || self.is_returning_to(parent);
         if stays && !upstreams.contains(&parent) {
             upstreams.push(parent);
         }

@@ -6,7 +6,7 @@ mod words;
 use std::collections::BTreeMap;
 
 use echelon_crdt::{IdSet, Join, Numbers, SECOND, StreamId, Time};
-use echelon_incident::{NodeId, Role};
+use echelon_incident::NodeId;
 pub use words::WordsAsked;
 
 use super::Replicating;
@@ -169,11 +169,10 @@ impl Replicating<'_> {
         let is_starting = !self.progress.readiness.can_answer(Section::Orders);
         let may_regain_own =
             !self.progress.gathered || (!self.progress.ready && self.peers.live_upstreams().next().is_some());
-        // Whoever calls on a child's net will soon serve it.
-        let net = self.peers.nets.as_ref().and_then(|nets| nets.get(Role::Child));
-        let is_joining =
-            net.is_some_and(|net| self.now < net.access.leaves_at()) && self.peers.live_upstreams().next().is_none();
-        is_starting || is_joining || self.route.wants_detour() || (issuer == self.me && may_regain_own)
+        is_starting
+            || self.peers.is_joining_net(self.now)
+            || self.route.wants_detour()
+            || (issuer == self.me && may_regain_own)
     }
 
     pub(crate) fn receive_out_of_reach(&mut self, stream: StreamId, numbers: &IdSet, is_lost: bool) {

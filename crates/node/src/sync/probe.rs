@@ -137,6 +137,12 @@ impl Probe {
         (verdict, owed)
     }
 
+    /// Those of `records` that it shows its sender to have.
+    pub fn agreed<'a>(&'a self, records: &'a [Record]) -> impl Iterator<Item = &'a Record> {
+        let agreed = self.ranges.iter().filter(|(range, theirs)| digest(within(records, range), range) == *theirs);
+        agreed.flat_map(|(range, _)| within(records, range))
+    }
+
     /// A verdict on a leaf says nothing of a record that has come since. Most of those are its own answer, and the rest
     /// are on their way up already.
     pub fn covers(&self, record: &Record) -> bool {

@@ -239,21 +239,22 @@ impl Framing<'_> {
     }
 
     /// Queues orders that are about to be broadcast for a station that has yet to find out which it lacks, unless it needs only some.
-    /// They would otherwise go again for each station as its own comparison came to them.
-    fn offer_orders(&mut self, id: NodeId, keys: &[(Class, Key)]) -> bool {
+    /// They would otherwise go again for each station as its own comparison came to them. Returns those that it was not owed.
+    fn offer_orders(&mut self, id: NodeId, keys: &[(Class, Key)]) -> Option<Vec<Key>> {
         let (replica, now) = (self.replica, self.now);
         let is_ours = self.peers[&id].is_attached() || replica.parent_of(id) == Some(self.me);
         let is_new = !self.peers[&id].has_given_all();
         let is_behind = |with: &&mut Exchange| is_new || with.resync.is_answering() || with.asked_until > now;
-        let Some(with) = self.peers.exchange_mut(id).filter(|it| is_ours && is_behind(it)) else { return false };
+        let with = self.peers.exchange_mut(id).filter(|it| is_ours && is_behind(it))?;
         let is_wanted = |&(_, key): &(Class, Key)| {
             matches!(key, Key::Command(id, part @ (Part::Body | Part::Cancel))
                 if replica.commands().get(&id).is_some_and(|entry| with.interest.wants_part(replica, id, entry, part)))
         };
         let may_lack = |&(_, key): &(Class, Key)| !(with.was_just_given(now, key) || with.is_pending(key));
-        let is_offered = keys.iter().all(is_wanted) && keys.iter().any(may_lack);
-        keys.iter().filter(|_| is_offered).for_each(|&(class, key)| with.outbox.mark(class, key));
-        is_offered
+        (keys.iter().all(is_wanted) && keys.iter().any(may_lack)).then_some(())?;
+        let unowed = keys.iter().map(|&(_, key)| key).filter(|&key| !with.is_pending(key)).collect();
+        keys.iter().for_each(|&(class, key)| with.outbox.mark(class, key));
+        Some(unowed)
     }
 
     fn compose_runs(&mut self, sending: &Sending, listeners: &[NodeId], runs: Vec<Run>, scope: Scope) -> Bulletin {
@@ -285,16 +286,20 @@ impl Framing<'_> {
                 };
                 keys.truncate(keys.iter().take_while(&mut fits).count().max(1));
             }
-            if class == Class::Orders {
-                let others = listeners.iter().copied().filter(|id| !audience.contains(id));
-                audience.extend(Vec::from_iter(others.filter(|&id| self.offer_orders(id, &keys))));
-            }
+            let others = listeners.iter().copied().filter(|id| class == Class::Orders && !audience.contains(id));
+            let offers = Vec::from_iter(others.filter_map(|id| Some((id, self.offer_orders(id, &keys)?))));
+            audience.extend(offers.iter().map(|&(id, _)| id));
             let compose = |&id: &NodeId| {
                 let carries = Carries::Keys(keys.clone());
                 let turn = Turn { carries, is_bulk: true, fill_bytes: Some(left), ..Turn::default() };
                 Some((id, self.compose(id, turn, item_bytes)?))
             };
             bulletin.add(audience.iter().filter_map(compose).collect());
+            // It may well have them already, so they don't go again unless its comparison calls for that.
+            for (id, unowed) in offers {
+                let Some(with) = self.peers.exchange_mut(id) else { continue };
+                unowed.into_iter().for_each(|key| with.outbox.forget(key));
+            }
         }
         bulletin
     }

@@ -1,7 +1,7 @@
 //! What goes in a caller's burst.
 
 use echelon_crdt::{MILLISECOND, Receipts, SECOND, Time};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Role};
 use echelon_turns::Slot;
 
 use super::Sending;
@@ -15,8 +15,8 @@ const FIRST_COPIES: usize = 4;
 const LATER_COPIES: usize = 2;
 /// A station that misses the net key misses the broadcast behind it too.
 const KEY_COPIES: usize = 3;
-/// An order's deadline.
-const RECENT_FOR: Time = 60 * SECOND;
+/// Longer than a child can have been without a way up, if its head has just died.
+const RECENT_FOR: Time = 90 * SECOND;
 /// How long after an order its stations are asked for receipts in every round, in the net's periods.
 const ROLL_CALL_PERIODS: Time = 3;
 const ROLL_CALL_MIN: Time = 4 * SECOND;
@@ -80,7 +80,10 @@ impl Framing<'_> {
         for id in sending.peers.clone() {
             let is_settled = self.endpoint.session(id).is_some_and(|it| it.awaited() == 0 && !it.is_in_doubt());
             if is_settled && sending.net.access.misses(id).is_some() && self.owes_net_key(sending, id) {
-                self.offer_recent_evacuations(id);
+                // A head has its children's first probes by now.
+                if sending.net.role == Role::Standby {
+                    self.offer_recent_evacuations(id);
+                }
                 self.try_letter(sending, id, Takes::Key, true, Some(KEY_COPIES));
                 sending.grant.load.make_room(room);
             }
@@ -137,7 +140,7 @@ impl Framing<'_> {
             let is_reserve = self.is_held_in_reserve(sending.net, id);
             let Some(exchange) = self.peers.exchange_mut(id).filter(|_| !is_reserve) else { continue };
             let Some((order, is_evacuation)) = exchange.pressing_order(self.replica, self.now) else { continue };
-            let is_worth_haste = exchange.is_worth_haste(self.replica, sending.net);
+            let is_worth_haste = exchange.is_worth_haste(self.replica, sending.net, is_evacuation);
             let on_net = exchange.on_net.get_or_insert_default();
             if is_worth_haste && on_net.is_new(order, is_evacuation) {
                 on_net.last_order = Some(order);

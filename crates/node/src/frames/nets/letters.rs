@@ -5,8 +5,8 @@ use echelon_incident::NodeId;
 use echelon_link::{Ask, LETTER_OVERHEAD_BYTES_MAX};
 use echelon_turns::{Letter, Reply, Slot};
 
+use super::Sending;
 use super::broadcasts::{is_news, owes_many_cards};
-use super::{Sending, is_second_copy};
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
 use crate::frames::{Framing, Sent};
@@ -72,10 +72,13 @@ impl Framing<'_> {
         };
         let is_awaited = exchange.resync.is_answering()
             || self.endpoint.session(id).is_some_and(|session| 2 * session.awaited() >= AWAITED_MAX);
+        let has_yet_to_ask = exchange.resync.is_peer_filled().is_none()
+            && self.incident.tree.tier(id) > self.incident.tree.tier(self.me);
+        let is_about_to_compare = !self.peers[&id].has_given_all() && (has_yet_to_ask || !exchange.is_on_busy_net());
         let reply = |sent: &Sent| match *sent {
             Sent::Key(Class::Roster, Key::Message(serial)) if is_all_clear(serial) => Reply::InTime,
             Sent::Key(Class::Roster, Key::Message(_)) => Reply::Full,
-            Sent::Key(_, Key::Advert) if !(self.peers[&id].has_given_all() || exchange.is_on_busy_net()) => Reply::Full,
+            Sent::Key(_, Key::Advert) if is_about_to_compare => Reply::Full,
             Sent::Key(Class::Orders, _) | Sent::Readings(_) => Reply::Acknowledgment,
             _ if is_routine(sent) => Reply::InTime,
             Sent::Key(_, key) if !is_awaited && (is_sure || is_news(key)) => Reply::InTime,
@@ -131,6 +134,11 @@ impl Framing<'_> {
             return false;
         }
         let has_records = match takes_all {
+            // On a crowded net, old telemetry takes only what is left of a letter.
+            true if sending.net.access.is_crowded() => {
+                has_readings
+                    || Class::ALL.into_iter().any(|class| class != Class::Backfill && self.has_fresh(id, class))
+            }
             true => Class::ALL.into_iter().any(|class| self.has_fresh(id, class)),
             false => !self.own_keys(sending, id).is_empty(),
         };
@@ -169,7 +177,7 @@ impl Framing<'_> {
         let is_own = |&(class, key): &(Class, Key)| match key {
             Key::Message(serial) => !matches!(own.message(self.now, serial), Some(Message::Verdict(it)) if is_held(it)),
             Key::Card(device) if device != id && awaits_key => false,
-            _ if is_reserve => !is_second_copy(key),
+            _ if is_reserve => !self.waits_in_reserve(sending.net, id, key),
             // Others will want the same by the next broadcast of news.
             Key::Summary(_) | Key::MaydayFix(_) if is_gathering && !sending.has_news => false,
             // It may change again before the station's next turn, and rides on the acknowledgment that goes with that.
@@ -265,10 +273,13 @@ impl Framing<'_> {
         };
         // The first try may only have cut a long record into pieces.
         let (first, item_bytes) = (turn(self)?, sending.net.item_bytes());
-        let Filled { payload, ask, token } = self.compose(id, first, item_bytes).or_else(|| {
+        let Filled { mut payload, ask, token } = self.compose(id, first, item_bytes).or_else(|| {
             let second = Turn { goes_empty, ..turn(self)? };
             self.compose(id, second, item_bytes)
         })?;
+        if takes == Takes::Own {
+            self.peers.exchange_mut(id)?.add_riding_verdicts(&token, &mut payload, room - key_room);
+        }
         let report_bytes =
             |sent: &Sent| if let Sent::Presence(_, report) = sent { postcard::to_stdvec(report).ok() } else { None };
         if let Some(report) = token.iter().find_map(report_bytes).filter(|_| !role.is_upstream) {

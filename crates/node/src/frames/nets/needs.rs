@@ -7,7 +7,6 @@ use echelon_incident::{NodeId, Role};
 use echelon_turns::Need;
 
 use super::broadcasts::{is_news, owes_many_cards};
-use super::is_second_copy;
 use crate::frames::Framing;
 use crate::frames::compose::evacuating_issuers;
 use crate::peer::{Class, Exchange, Key, Net, Part};
@@ -75,13 +74,13 @@ impl Exchange {
 
     /// Cutting in and calling the roll take several times an order's own air. Only an evacuation is worth that in a backlog, or
     /// on a crowded net, and not even that while it must wait for many of its issuer's earlier orders.
-    pub(super) fn is_worth_haste(&self, replica: &Replica, net: &Net) -> bool {
+    pub(super) fn is_worth_haste(&self, replica: &Replica, net: &Net, is_evacuation: bool) -> bool {
         let is_next = |issuer| {
             let is_its = |key: &Key| matches!(key, Key::Command(id, _) if id.issuer() == issuer);
             self.outbox.queued(Class::Orders).filter(is_its).nth(HASTY_ORDERS_MAX).is_none()
         };
         !(net.access.is_crowded() || self.has_many_orders())
-            || evacuating_issuers(replica, &self.outbox).into_iter().any(is_next)
+            || (is_evacuation && evacuating_issuers(replica, &self.outbox).into_iter().any(is_next))
     }
 
     /// Whether it has yet to acknowledge a backlog of them.
@@ -123,7 +122,11 @@ impl Framing<'_> {
     pub(super) fn need_towards(&self, net: &Net, id: NodeId, unacknowledged: bool) -> Need {
         let need = self.need_of_peer(net, id, unacknowledged);
         let need = need.max(if self.is_hello_due(net, id) { Need::Soon } else { Need::None });
-        if need == Need::Soon && self.is_held_in_reserve(net, id) { Need::Spare } else { need }
+        if need == Need::Soon && self.is_held_in_reserve(net, id) && !self.must_evacuate(net, id) {
+            Need::Spare
+        } else {
+            need
+        }
     }
 
     /// A spare link spends air of its own on second copies of orders and receipts. A net has none to spare until its head fails.
@@ -134,12 +137,28 @@ impl Framing<'_> {
         let is_served = net.role == Role::Child && !(net.access.is_lost() || net.access.is_head_silent());
         let is_only_watched = is_served && id != net.access.net() && !(peer.is_upstream || peer.is_attached());
         // A child that still wanted the standby would say so, and be called.
-        let is_with_head = net.role == Role::Standby && id != net.access.net() && !net.stands_in
-// A head that is back may need long to open its sessions.
- && !(peer.is_attached() && peer.is_alive && self.owes_evacuation(&[id]));
+        let is_with_head = net.role == Role::Standby && id != net.access.net() && !net.stands_in;
         (peer.is_spare() || is_only_watched || is_with_head)
             && !is_called
             && !(net.role == Role::Child && id == net.access.caller())
+    }
+
+    /// Whether this standby has an evacuation for a child that has yet to go back to its head, which can take long.
+    fn must_evacuate(&self, net: &Net, id: NodeId) -> bool {
+        let peer = &self.peers[&id];
+        net.role == Role::Standby && peer.is_attached() && peer.is_alive && self.owes_evacuation(&[id])
+    }
+
+    /// For a link that is held in reserve. On a crowded net, a standby leaves all records to the head once a child is on its way back.
+    pub(super) fn waits_in_reserve(&self, net: &Net, id: NodeId, key: Key) -> bool {
+        let has_served =
+            || self.peers[&id].exchange.as_ref().is_some_and(|with| with.resync.is_peer_filled().is_some());
+        match key {
+            Key::Command(..) | Key::Gap(_) => !self.must_evacuate(net, id),
+            Key::Receipts(..) => true,
+            Key::Message(_) | Key::Confirmation(_) => false,
+            _ => net.role == Role::Standby && id != net.access.net() && net.access.is_crowded() && has_served(),
+        }
     }
 
     pub(super) fn need_of_peer(&self, net: &Net, id: NodeId, unacknowledged: bool) -> Need {
@@ -149,18 +168,18 @@ impl Framing<'_> {
         };
         let (outbox, is_reserve) = (&exchange.outbox, self.is_held_in_reserve(net, id));
         let has = |class: Class, that: &dyn Fn(Key) -> bool| {
-            let counts = |key| that(key) && !(is_reserve && is_second_copy(key));
+            let counts = |key| that(key) && !(is_reserve && self.waits_in_reserve(net, id, key));
             outbox.owes_criticals(class)
                 || outbox.waiting(class).any(counts)
                 || (unacknowledged && class <= Class::Urgent && outbox.has_any(class, counts))
         };
         let is_in_hurry = peer.is_upstream || exchange.resync.is_answering() || owes_many_cards(outbox);
         let can_wait = |key: Key| key.is_periodic() || (is_news(key) && !(is_in_hurry && matches!(key, Key::Card(_))));
-        let is_new = |(order, is_evacuation)| exchange.on_net.as_ref().is_none_or(|it| it.is_new(order, is_evacuation));
-        if !is_reserve
-            && exchange.pressing_order(self.replica, self.now).is_some_and(is_new)
-            && exchange.is_worth_haste(self.replica, net)
-        {
+        let is_new = |(order, is_evacuation)| {
+            exchange.on_net.as_ref().is_none_or(|it| it.is_new(order, is_evacuation))
+                && exchange.is_worth_haste(self.replica, net, is_evacuation)
+        };
+        if !is_reserve && exchange.pressing_order(self.replica, self.now).is_some_and(is_new) {
             Need::Order
         } else if has(Class::Maydays, &|_| true)
             // On a crowded net, so many would knock with those that no mayday's knock was heard.
@@ -178,14 +197,14 @@ impl Framing<'_> {
 
     /// The standby is dialled once the head has failed to answer, or has brought this child level and has air to spare.
     pub(super) fn is_hello_due(&self, net: &Net, id: NodeId) -> bool {
-        let Some((due, _)) = self.peers[&id].hello else { return false };
+        let Some((due, sent)) = self.peers[&id].hello else { return false };
         let can_wait = || {
             let head = self.peers.get(&net.access.net()).and_then(|peer| peer.exchange.as_ref());
             let is_busy = net.access.is_crowded() || head.is_none_or(|with| !with.resync.is_level());
             // The standby may be the only way up. But a head that has just started needs a little time to find its own.
             let is_cut_off = head.and_then(|with| with.root()).is_some_and(|root| !self.incident.tree.is_post(root));
             let patience = if is_cut_off { HEAD_FINDS_WAY_WITHIN } else { STANDBY_DIALLED_WITHIN };
-            is_busy && !net.access.is_lost() && self.now - due < patience
+            sent == 0 && is_busy && !net.access.is_lost() && self.now - due < patience
         };
         let has_turn = net.role != Role::Child
             || [net.access.net(), net.access.caller()].contains(&id)

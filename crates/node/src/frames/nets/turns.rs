@@ -93,7 +93,10 @@ impl Framing<'_> {
             bytes += own + if is_due { LETTER_BYTES + key } else { 0 };
             bytes += if self.is_hello_due(net, id) && !sending.dialled.contains(&id) { HELLO_BYTES } else { 0 };
         }
-        bytes
+        // Both callers go by the last wish that they have heard, and a hello may have to go again.
+        let is_dialling =
+            self.peers.get(&net.access.net()).is_some_and(|head| head.hello.is_some()) && !net.access.is_head_silent();
+        bytes.max(if is_dialling { HELLO_BYTES } else { 0 })
     }
 
     fn bytes_waiting_for(&mut self, sending: &Sending, id: NodeId) -> usize {
@@ -109,7 +112,10 @@ impl Framing<'_> {
         for class in Class::ALL {
             // A station knocks for what seems to have been lost, too.
             let is_owed = |key: &Key| sending.grant.slot == Slot::Knock || outbox.is_waiting(class, *key);
-            let keys = outbox.queued(class).filter(is_owed).filter(|&key| !(is_reserve && super::is_second_copy(key)));
+            let keys = outbox
+                .queued(class)
+                .filter(is_owed)
+                .filter(|&key| !(is_reserve && self.waits_in_reserve(sending.net, id, key)));
             let (mut last, mut last_bytes) = (None, EVENT_BYTES);
             for key in keys {
                 last_bytes = match (last.replace(key), key) {

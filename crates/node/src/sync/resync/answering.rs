@@ -57,6 +57,14 @@ impl Replicating<'_> {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let records = shared(self.replica, &exchange.interest, Some(exchange.carriage()), probe.section, probe.span());
         let (mut verdict, mut owed) = probe.answer(serial, &records);
+        if exchange.on_net.is_some() && exchange.interest.is_device() {
+            // A head that is catching up passes on all that is new to it, though its standby has done so already.
+            for record in
+                probe.agreed(&records).filter(|it| matches!(it.key, Key::Command(_, Part::Body) | Key::Mayday(_)))
+            {
+                exchange.note_held(self.now, record.key);
+            }
+        }
         verdict.is_early = !self.progress.readiness.can_answer(probe.section);
         if verdict.is_early {
             let withheld = owed.extract_if(.., |record| may_have_ended(record.key));
@@ -108,7 +116,7 @@ impl Replicating<'_> {
             for record in owed {
                 if let Key::Mayday(id) = record.key
                     && with.interest.wants_maydays_of(self.replica, id.device())
-                    && !with.outbox.has_held_mayday(id)
+                    && !(with.outbox.has_held_mayday(id) || with.was_just_given(self.now, record.key))
                 {
                     with.outbox.owe_mayday(id);
                 }
