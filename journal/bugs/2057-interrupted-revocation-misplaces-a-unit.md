@@ -14,7 +14,9 @@ A move takes the place of the one before, so voiding it leaves none. The verb mo
 ## Fix
 It moves them back before the warrant. The new move takes the place of the thief's, so a run that stops anywhere can be repeated. It also keeps the thief's parent bound until the unit has heard. The same change ends [2203](2203-old-key-moves-a-team.md).
 
-A move that the tree does not allow yet, as the thief has retired the unit or its parent, is tried again after the warrant. If that fails, or the warrant does, the verb exits 1 and names the moves to make. A kill just then still loses them.
+A move that the tree does not allow yet, as the thief has retired the unit or its parent, is tried again after the warrant. If the tree still refuses it, the verb exits 1 and names it. We first let a kill lose those moves, as the moment is short. A tester hit it, so they now wait in `ic.moves` for the next run.
+
+The first form of this fix caused [2261](2261-move-back-keeps-a-thiefs-unit.md).
 
 ## Cost
 None.

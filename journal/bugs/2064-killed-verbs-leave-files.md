@@ -12,7 +12,7 @@ A short archive had its final name. Hidden folders with keys stayed for good. An
 Each was cleaned up only by code that a kill skips.
 
 ## Fix
-An archive is written as `NAME.unfinished`, and renamed. A node's folder is drafted under one fixed name, with its parent locked, so the next verb removes what a killed one left. The check that a folder can be made uses a file with no name.
+An archive is written as `NAME.unfinished`, and renamed. A node's folder is drafted under one fixed name, under a lock, so the next verb removes what a killed one left. The check that a folder can be made uses a file with no name.
 
 ## Cost
 Verbs that make folders in one place take turns. A draft stays until the next such verb.

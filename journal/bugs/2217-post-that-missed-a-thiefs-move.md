@@ -6,7 +6,7 @@ Status: open
 Reading, while fixing [2202](2202-revocation-keeps-the-thiefs-first-move.md).
 
 ## How it showed
-If the called post was off or emptied as a thief moved one unit twice, `post revoke` puts the unit where the first move did.
+If the called post was off, emptied or on the last release as a thief moved one unit twice, `post revoke` puts the unit where the first move did.
 
 ## Cause
 A move does not say who signed the ones before it, and only a post's own record does.

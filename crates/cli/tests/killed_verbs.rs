@@ -5,7 +5,6 @@ mod common;
 use std::fs;
 
 use common::Incident;
-use rustix::process::Signal;
 
 #[test]
 fn the_remains_of_a_killed_enrolment_block_none_and_are_removed() {
@@ -27,15 +26,24 @@ fn a_radio_does_not_listen_where_a_relay_of_its_name_did() {
 }
 
 #[test]
+fn a_folder_can_be_made_inside_that_of_a_running_node() {
+    let incident = Incident::whole();
+    let mut verb = incident.command("enrol Hand --crew d1-s1-c1 --out incident/nodes/ic/spare").spawn().unwrap();
+    common::eventually(|| incident.path("incident/nodes/ic/spare/node.key").exists().then_some(()));
+    assert!(verb.wait().unwrap().success());
+}
+
+#[test]
 fn an_archive_that_is_killed_leaves_no_file_under_its_name() {
     let mut incident = Incident::new();
     incident.start("ic");
-    rustix::process::kill_process(incident.pid("ic"), Signal::STOP).unwrap();
     fs::create_dir(incident.path("out")).unwrap();
-    let mut verb = incident.command("archive out/old.csv --to 2020-01-01").spawn().unwrap();
-    common::eventually(|| fs::read_dir(incident.path("out")).unwrap().next().map(drop));
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("archive out/old.csv --to 2020-01-01 --api {}", silent.local_addr().unwrap());
+    let mut verb = incident.command(&line).spawn().unwrap();
+    let _call = silent.accept().unwrap();
+    incident.refused("archive out/old.csv --to 2020-01-01", "another run");
     verb.kill().and_then(|()| verb.wait()).unwrap();
-    rustix::process::kill_process(incident.pid("ic"), Signal::CONT).unwrap();
     assert!(!incident.path("out/old.csv").exists());
     incident.ok("archive out/old.csv --to 2020-01-01");
     assert_eq!(fs::read_dir(incident.path("out")).unwrap().count(), 1);

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -158,7 +159,7 @@ fn read_address(relay: &RelayArgs) -> Result<Option<String>> {
     Ok(Some(address.map_err(|problem| anyhow!("{text:?} is no address of a post; {problem}"))?.to_string()))
 }
 
-fn hand_in(session: &Session, warrant: std::sync::Arc<TreeChange>) -> Result<()> {
+fn hand_in(session: &Session, warrant: Arc<TreeChange>) -> Result<()> {
     let warrant = echelon_incident::Deed::Tree(warrant).to_text();
     call!(session, Request::Warrant(Warrant { warrant }) => Warranted).map(drop)
 }
@@ -230,8 +231,13 @@ fn replace(name: &str, relay: RelayArgs, path: &Path) -> Result<()> {
     let serial = (serial..u32::MAX).find(is_distinct).unwrap_or(serial);
     let address = read_address(&relay)?.or_else(|| last.address(post).map(str::to_owned));
     let spare = SpareFolder::prepare(path, &name, relay.out.as_deref(), None)?;
-    note_serial(path, &name, serial)
-        .with_context(|| format!("no relay was made, as {} can't be written", path.display()))?;
+    // The authority's folder may be write-protected, and a stolen post can't wait.
+    if let Err(error) = note_serial(path, &name, serial) {
+        line(format_args!(
+            "{} can't be written ({error}), so the next replacement must be made on a clock that is later.",
+            path.display()
+        ))?;
+    }
     let folder = spare.fill_relay(&added(&dir, &dir.authority().replace_post(post, serial, address)), relay.listen)?;
     line(format_args!("Made a new relay for {name}. The old one is shut out wherever the new one's word reaches."))?;
     say_how_to_start(folder)?;
@@ -240,6 +246,8 @@ fn replace(name: &str, relay: RelayArgs, path: &Path) -> Result<()> {
         command(&["post", "deeds", &name])?
     ))
 }
+
+const UNFINISHED: &str = "the revocation is not complete; run this again";
 
 fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()> {
     let (dir, session) = (open(&relay.session.target.dir)?, relay.session.open()?);
@@ -264,14 +272,25 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
         kept.join(", ")
     );
     // Only a move that is signed before the warrant comes after the thief's, and after all that the thief's took the place of.
-    let moves =
-        move_back(&session, ways_back(&list.deeds, &void)).context("the revocation is not complete; run this again")?;
+    // Until then, a name that the thief has given again finds the thief's unit.
+    let is_thiefs = |name: &String| additions(&void).any(|it| it.name().map(name::fold) == Some(name::fold(name)));
+    let (mut moves, now): (Vec<_>, _) =
+        ways_back(&list.deeds, &void).into_iter().partition(|way| way.iter().any(is_thiefs));
+    moves.append(&mut move_back(&session, now).context(UNFINISHED)?);
+    // No node lists those after the warrant, so a run that stops must leave them to the next.
+    let note = dir.path().join(format!("{}.moves", list.post));
+    if !moves.is_empty() {
+        fs::write(&note, serde_json::to_vec(&moves)?)
+            .with_context(|| format!("nothing is revoked, as {} can't be written", note.display()))?;
+    }
+    let noted: Vec<[String; 2]> = if note.exists() { serde_json::from_slice(&fs::read(&note)?)? } else { Vec::new() };
+    let moves = Vec::from_iter(&noted);
     for warrant in dir.authority().revoke_post(post, list.serial, &valid) {
-        hand_in(&session, warrant)
-            .with_context(|| format!("the revocation is not complete; run this again{}", then_move(&moves)))?;
+        hand_in(&session, warrant).context(UNFINISHED)?;
     }
     // The thief may have retired a unit or its parent.
-    let moves = move_back(&session, moves.clone()).unwrap_or(moves);
+    let moves = move_back(&session, moves).context(UNFINISHED)?;
+    _ = fs::remove_file(note);
     session.show(&Deeds { deeds: void.clone(), ..list }, |void| {
         line(format_args!(
             "Revoked that relay of {}. Deeds that stay valid: {}. Void: {}.",
@@ -293,11 +312,21 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
     Ok(())
 }
 
+fn change(deed: &Deed) -> Option<Arc<TreeChange>> {
+    echelon_incident::Deed::from_text(&deed.record)?.into_change()
+}
+
+fn additions(deeds: &[Deed]) -> impl Iterator<Item = Arc<TreeChange>> {
+    deeds.iter().filter_map(change).filter(|it| it.name().is_some())
+}
+
 /// Each unit whose last move is void, with the parent that it had before the void moves that led up to that one.
 fn ways_back<'a>(all: &[Deed], void: &'a [Deed]) -> Vec<&'a [String; 2]> {
     let is_last = |deed: &&Deed| deed.moved.is_some() && all.iter().all(|it| it.earlier.as_ref() != Some(&deed.id));
     let earlier = |deed: &&Deed| void.iter().find(|it| deed.earlier.as_ref() == Some(&it.id));
-    let last_moves = void.iter().filter(is_last);
+    let never_added = Vec::from_iter(additions(void).map(|it| it.unit));
+    let stays = |deed: &&Deed| change(deed).is_some_and(|it| !never_added.contains(&it.unit));
+    let last_moves = void.iter().filter(is_last).filter(stays);
     last_moves.filter_map(|last| std::iter::successors(Some(last), earlier).last()?.moved.as_ref()).collect()
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use echelon_api::{Archiving, RecordFormat, RecordQuery, Request};
@@ -53,14 +53,22 @@ pub struct ArchiveArgs {
     session: SessionArgs,
 }
 
+/// Takes over the draft of a run that was killed, but not that of one which goes on.
+fn claim(draft: &Path, path: &Path) -> Result<File> {
+    ensure!(!path.exists(), "it exists");
+    let file = File::options().append(true).create(true).open(draft)?;
+    ensure!(file.try_lock().is_ok() && draft.exists() && !path.exists(), "another run is making it");
+    file.set_len(0)?;
+    Ok(file)
+}
+
 pub fn archive(ArchiveArgs { file: path, to, session }: ArchiveArgs) -> Result<()> {
     let (session, name) = (session.open()?, path.display());
     let format = session.json.then_some(RecordFormat::Jsonl);
     let query = RecordQuery { to: Some(to.clone()), format, ..RecordQuery::default() };
     let from = Some((Timestamp::now() + SignedDuration::from_hours(24)).to_string());
-    ensure!(!path.exists(), "can't make the new file {name}, as it exists");
     let draft = path.with_added_extension("unfinished");
-    let mut file = File::create(&draft).with_context(|| format!("can't make the new file {name}"))?;
+    let mut file = claim(&draft, &path).with_context(|| format!("can't make the new file {name}"))?;
     let mut copy = || {
         session.download_record(&query, |text| Ok(file.write_all(text.as_bytes())?))?;
         // Lines that a wrong clock has put in the future would otherwise hold up all that come after them.

@@ -150,3 +150,26 @@ fn each_new_relay_of_a_post_comes_after_the_last_whatever_the_clock_says() {
     });
     assert!(serials.is_sorted_by(|one, next| one < next), "{serials:?}");
 }
+
+/// Bug 2261.
+#[test]
+fn no_move_back_keeps_a_unit_that_the_thief_added_or_leads_to_one() {
+    let ground = after_thiefs_moves(21_940, &[]);
+    let add = |name: &str, parent: &str, port: u16| {
+        format!("add {name} --under {parent} --address {}:{port} --out {name}", host())
+    };
+    for misdeed in [
+        &add("Ghost", "T1", 21_958),
+        "move Ghost --under T2",
+        "move Ash --under T2",
+        "retire T1 --gone",
+        &add("T1", "Alpha", 21_959),
+    ] {
+        ground.until(&format!("unit {misdeed} --node thief"), |_| true);
+    }
+    ground.until("post deeds ic --back 0 --node ic2", |list| list["deeds"][4].is_object() && list["stale"] != true);
+    ground.ok("post revoke ic --back 0 --after none --node ic2");
+    let units = &ground.json("units --node ic2")["units"];
+    assert_eq!(names(units, "name"), "Alpha Ash Birch T1 T2 ic ic2");
+    assert!(units.as_array().unwrap().iter().any(|unit| unit["name"] == "Ash" && unit["parent"] == "T1"), "{units}");
+}

@@ -66,7 +66,8 @@ impl View<'_> {
 
         let mut deeds = Vec::from_iter(if cursor.is_none() { self.old_deeds(post)? } else { None });
         for (change, row) in self.changes_under(post, key, &nodes) {
-            deeds.append(&mut self.with_earlier_moves(change, row, query.back)?);
+            let is_rivalled = self.rival_move(change, key).is_some();
+            deeds.extend(if is_rivalled { vec![row] } else { self.with_earlier_moves(change, row, query.back)? });
         }
         deeds.extend(self.amendments_under(key, &nodes)?);
         if cursor.is_none() {
@@ -126,7 +127,8 @@ impl View<'_> {
         let changes = changes.filter(|change| nodes.contains(&change.unit.0));
         changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
             let at = Made::by_age(self.replica.tree_changed_at.get(&change.id()).copied());
-            let moved = change.parents().nth(1).map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
+            let from = self.rival_move(change, key).map_or(change.parents().nth(1), |rival| rival.parents().next());
+            let moved = from.map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
             let filler = change.parents().next().map(Act::add_hosted);
             let harmless = self.incident.tree.changes_of(change.unit).all(|each| Some(&each.act) == filler.as_ref());
             let row = self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone()));

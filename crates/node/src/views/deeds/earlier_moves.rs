@@ -3,11 +3,17 @@
 use echelon_crdt::fingerprint;
 use echelon_incident::{Deed, TreeChange};
 
-use super::{Row, View};
+use super::{Key, Row, View};
 use crate::client::Outcome;
 use crate::disk::record::Fact;
 
 impl View<'_> {
+    /// Another signer's move that this one had not seen, and that holds if this one is void.
+    pub(super) fn rival_move(&self, change: &TreeChange, key: &Key) -> Option<&TreeChange> {
+        let moves = self.incident.tree.changes_of(change.unit).filter(|it| change.is_move() && it.is_move());
+        moves.filter(|it| !it.is_under(key)).max_by_key(|it| it.version()).map(|it| &**it)
+    }
+
     /// A change's row, and one for each move of its unit that the same relay made just before it. `back` says which relay that is.
     pub(super) fn with_earlier_moves(&self, change: &TreeChange, row: Row, back: u32) -> Outcome<Vec<Row>> {
         let (tree, record, mut rows) = (&self.incident.tree, self.own_record()?, vec![row]);

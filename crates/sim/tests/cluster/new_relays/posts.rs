@@ -247,3 +247,14 @@ fn open_a_post_that_missed_the_first_of_a_thiefs_two_moves_lists_both() {
     assert!(listed > 0);
     assert_eq!(listed, 2, "bug 2217");
 }
+
+/// Bug 2266.
+#[test]
+fn the_way_back_from_a_thiefs_move_is_to_where_the_other_post_put_the_unit_meanwhile() {
+    let mut cluster = Cluster::changing("3x1x1x1", true, &[], 1);
+    for (post, parent) in [("ic", "d3"), ("ic2", "d2")] {
+        cluster.begin_call(post, transfer(STRIKE, parent));
+    }
+    cluster.run_for(MINUTE);
+    assert_eq!(deeds(&mut cluster, "ic2", "ic", 0).deeds[0].moved, Some([STRIKE, "d2"].map(str::to_owned)));
+}
