@@ -2,7 +2,7 @@
 
 from interop.gateway import GatewayCase
 from interop.handset import remarks
-from interop.rig import CREW, DEVICE
+from interop.rig import CREW, DEVICE, eventually
 
 OTHER = "d1-s1-c2"
 
@@ -42,3 +42,13 @@ class MovedUnitTest(GatewayCase):
         self.assertNotIn("Hold the line", str(newcomer.chats()))
         self.run_verb("unit", "move", "d1-s1", "--under", "d1")
         leader.expect_chat("Hold the line")
+
+    def test_they_get_the_old_chain_s_evacuations_until_the_new_one_has_the_move(self) -> None:
+        self.start_all()
+        self.gateway("d1-s1")
+        leader = self.handset()
+        self.stop("d2")
+        self.run_verb("unit", "move", "d1-s1", "--under", "d2")
+        eventually(lambda: self.read("status", "--node", "d1-s1")["chain"][0]["unit"] == "d2")
+        self.order("evacuate", "d1", "North road", "--node", "d1")
+        leader.expect_chat("North road")

@@ -1,6 +1,7 @@
 //! The node's latest state. Each feed keeps what it last knew while the node does not answer.
 
 mod book;
+mod chains;
 mod markers;
 mod maydays;
 mod messages;

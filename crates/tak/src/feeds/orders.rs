@@ -139,7 +139,7 @@ async fn read_unit(gateway: &Gateway, boot: &mut Option<String>) -> Result<(), C
     let mut book = gateway.feeds.orders.borrow().clone();
     // Once the orders are going out, a restart of the node holds up neither them nor the doubt that it casts on them.
     let states = States::read(&gateway.node, book.is_open.then_some(Stale::Ok)).await?;
-    let status = &ask!(gateway.node, Request::Status => Status)?;
+    let status = &super::chains::status_with_all_chains(&gateway.node).await?;
     let arrived_in = boot.replace(states.sight.boot.clone()).filter(|boot| *boot == states.sight.boot);
     let bound = states.listed.iter().filter(|order| gateway.has_onlookers || binds(status, order));
     let (standing, ended): (Vec<_>, Vec<_>) = bound.partition(|order| order.state == CommandState::Standing);

@@ -15,11 +15,15 @@ fn is_name(session: &Session, word: &str) -> bool {
     }
 }
 
+fn pieces_of(words: &[String]) -> Vec<&str> {
+    let pieces = words.iter().flat_map(|word| word.split(',')).map(str::trim);
+    pieces.filter(|&piece| !piece.is_empty() && piece != "and").collect()
+}
+
 /// `words` are the arguments of which the command's text was made.
 pub fn refuse(session: &Session, command: &NewCommand, words: &[String]) -> Result<()> {
     let is_name = |word: &&str| is_name(session, word);
-    let pieces = words.iter().flat_map(|word| word.split(',')).map(str::trim);
-    let pieces = Vec::from_iter(pieces.filter(|&piece| !piece.is_empty() && piece != "and"));
+    let pieces = pieces_of(words);
     let Some(&first) = pieces.first() else { return Ok(()) };
     let has_quotes = words.iter().any(|word| word.contains(' '));
     let stray = if pieces.iter().all(is_name) {
@@ -27,7 +31,11 @@ pub fn refuse(session: &Session, command: &NewCommand, words: &[String]) -> Resu
     } else if words.len() == 1 {
         None
     } else if has_quotes {
-        words.iter().map(String::as_str).find(is_name)
+        words
+            .iter()
+            .map(|word| pieces_of(std::slice::from_ref(word)))
+            .find(|pieces| !pieces.is_empty() && pieces.iter().all(is_name))
+            .map(|pieces| pieces[0])
     } else {
         let after_list = (!command.targets.is_empty()).then_some(first);
         after_list.into_iter().chain([command.text.as_str()]).find(is_name)
