@@ -23,3 +23,7 @@ About 3 B for each cancelled order in the dates of a unit that has asked.
 
 ## Test
 `ended_orders::lost_entries::a_unit_asks_for_the_age_of_a_cancelled_order_that_it_has_dated_loosely`, which failed without the fix. It gets its loose frame from a pause, so it rests on no draw.
+
+## Two seeds that looked like it
+Seeds 91004466 and 93000840 have the same needless doubt. A log of each hop's date showed another cause. A radio carried the cancelled order round a break, and no unit takes an age from a radio.
+The checker allows for that only if the carrier has shown the order, and in 91004466 the carrier's copy was already cancelled. In 93000840 the issuer was in reach again moments later, so a radio that asked might have been told. That was not tried.

@@ -93,3 +93,22 @@ fn an_honest_radio_in_a_crew_that_the_thief_added_is_not_dropped_in_silence() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 2037")]
+fn open_a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let copy = cluster.snapshot("ic");
+    cluster.cut("d1");
+    revoke(&mut cluster, DEVICE);
+    let first_disk = cluster.snapshot("ic");
+    cluster.restart("ic", copy);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    let key = key_from(&mut cluster, "ic", enrolment(replacement(DEVICE)));
+    cluster.start_new(DEVICE, &key);
+    cluster.expect_service(DEVICE);
+    cluster.restart("ic", first_disk);
+    cluster.run_for(MINUTE);
+    assert!(!cluster.at(DEVICE).status().revoked, "bug 2037");
+}
