@@ -241,7 +241,7 @@ impl Driver {
             for unit in node.silent_callers() {
                 self.switch.knock(unit, self.addresses.to_dial(node.tree(), unit));
             }
-            self.switch.follow(node.tree());
+            self.switch.follow(node.tree(), &self.addresses);
         }
     }
 

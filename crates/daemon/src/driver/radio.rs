@@ -28,6 +28,7 @@ pub struct Radio {
     retry_at: Micros,
     /// Whether it listens at its address only because the roster has the unit dialled there.
     pub follows_unit: bool,
+    followed: Option<Addresses>,
 }
 
 /// Whether binding failed for want of the address or its interface, which may yet come up.
@@ -57,7 +58,8 @@ impl Radio {
             }
             socket => Some(socket?),
         };
-        let mut radio = Self { address, listening: None, dialling: None, retry_at: 0, follows_unit: false };
+        let mut radio =
+            Self { address, listening: None, dialling: None, retry_at: 0, follows_unit: false, followed: None };
         listening.into_iter().for_each(|socket| radio.listen_on(socket));
         Ok(radio)
     }
@@ -85,19 +87,30 @@ impl Radio {
     }
 
     /// A post has said where the unit is dialled. From the next [`Self::retry`], it listens as a new relay there would, on its own port.
-    pub fn follow(&mut self, dialled_at: &Addresses) {
-        let ip = dialled_at.listening().ip();
-        if self.follows_unit
-            && ip != self.address.ip()
-            && dialled_at.as_ip().is_none_or(|at| at.ip() != self.address.ip())
-        {
-            let address = (ip, self.address.port()).into();
-            (self.listening, self.retry_at) = (None, 0);
+    /// `others` are where the other units are, some of which may share this machine and that port.
+    pub fn follow(&mut self, dialled_at: &Addresses, others: impl Iterator<Item = SocketAddr>) {
+        let (present, port) = (self.address.ip(), self.address.port());
+        if !self.follows_unit || self.followed.replace(dialled_at.clone()).as_ref() == Some(dialled_at) {
+            return;
+        }
+        let (only, wide) = (dialled_at.as_ip().map(|at| at.ip()), dialled_at.listening().ip());
+        let is_ours = |ip: &IpAddr| bind((*ip, 0).into()).is_ok();
+        let rivals = others.filter(|other| other.port() == port && other.ip() != present);
+        let shares_port = rivals.map(|other| other.ip()).any(|ip| is_ours(&ip));
+        let ip = match () {
+            () if only == Some(present) => present,
+            () if shares_port => only.filter(is_ours).unwrap_or(present),
+            // This takes both families, so it loses no one who dials it now.
+            () if wide.is_unspecified() && present.is_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
+            () => wide,
+        };
+        if ip != present {
+            let address = (ip, port).into();
+            (self.listening, self.dialling, self.retry_at) = (None, None, 0);
             match bind(address) {
                 Ok(_) => self.address = address,
                 Err(error) => {
-                    warn!(%address, %error, "this unit has a new address, and can't listen there; give another with --listen");
-                    self.follows_unit = false;
+                    warn!(%address, %error, "this unit has a new address, and can't listen there; give another with --listen")
                 }
             }
         }
@@ -181,12 +194,42 @@ mod tests {
     #[tokio::test]
     async fn it_listens_once_its_address_can_be_had() {
         let mut holder = Radio::open("127.0.0.1:0".parse().unwrap()).unwrap();
-        let mut radio =
-            Radio { address: holder.address(), listening: None, dialling: None, retry_at: 0, follows_unit: false };
+        let mut radio = Radio {
+            address: holder.address(),
+            listening: None,
+            dialling: None,
+            retry_at: 0,
+            follows_unit: false,
+            followed: None,
+        };
         assert!(!radio.retry(0) && radio.dial(holder.address(), b"lost").is_err());
         holder = Radio::open("127.0.0.1:0".parse().unwrap()).unwrap();
         assert!(radio.retry(RETRY_EVERY));
         holder.dial(radio.address(), b"hello").unwrap();
         assert_eq!(receive(&mut radio).await, (holder.address(), b"hello".to_vec()));
+    }
+
+    fn follow(radio: &mut Radio, dialled_at: &str, others: &[SocketAddr]) {
+        radio.follows_unit = true;
+        radio.follow(&dialled_at.parse().unwrap(), others.iter().copied());
+        radio.retry(0);
+    }
+
+    #[tokio::test]
+    async fn a_new_address_does_not_take_the_port_of_another_unit_on_this_machine() {
+        let mut radio = Radio::open("127.0.0.2:0".parse().unwrap()).unwrap();
+        let neighbour = SocketAddr::from(([127, 0, 0, 3], radio.address().port()));
+        follow(&mut radio, "t1.example:17000", &[neighbour]);
+        Radio::open(neighbour).unwrap();
+    }
+
+    #[tokio::test]
+    async fn it_dials_both_families_after_a_new_address_of_the_other() {
+        let Ok(v6) = std::net::UdpSocket::bind("[::1]:0") else { return };
+        let v4 = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut radio = Radio::open("[::1]:0".parse().unwrap()).unwrap();
+        radio.dial(v4.local_addr().unwrap(), b"hello").unwrap();
+        follow(&mut radio, "127.0.0.2:17000", &[]);
+        [v4, v6].iter().for_each(|unit| radio.dial(unit.local_addr().unwrap(), b"hello").unwrap());
     }
 }

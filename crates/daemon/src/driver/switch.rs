@@ -22,7 +22,7 @@ use self::knocks::{Leads, knock, knocker};
 use self::names::Names;
 use super::Radio;
 use crate::clock::now;
-use crate::folder::random_bytes;
+use crate::folder::{AddressBook, random_bytes};
 
 const QUEUED_MAX: usize = 1_024;
 /// How many are taken before the node may send again.
@@ -136,9 +136,16 @@ impl Switch {
     }
 
     /// As [`Radio::follow`].
-    pub fn follow(&mut self, tree: &Topology) {
+    pub fn follow(&mut self, tree: &Topology, book: &AddressBook) {
         if let Some((radio, Ok(dialled_at))) = self.radio.as_mut().zip(tree.address(self.me).map(str::parse)) {
-            radio.follow(&dialled_at);
+            let others = tree
+                .units_in(tree.top())
+                .iter()
+                .chain(tree.deputy().map(|it| it.0))
+                .map(NodeId)
+                .filter(|&unit| unit != self.me)
+                .collect::<Vec<_>>();
+            radio.follow(&dialled_at, others.into_iter().filter_map(|unit| book.get(unit)));
         }
     }
 
