@@ -13,6 +13,7 @@ use crate::{Act, IdSet, NodeId, Retirees, TreeChange};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Held {
     pub change: Arc<TreeChange>,
+    /// For a move, it also has the radios that a crew has taken along, as far as it knows.
     pub saved_by: IdSet,
 }
 
@@ -63,7 +64,8 @@ pub(super) fn of_unit(held: &[Held], unit: NodeId) -> Range<usize> {
 }
 
 pub(super) fn join(held: &mut Vec<Held>, Held { change, saved_by }: Held) {
-    let (saved_by, rivals) = (saved_by.intersection(&change.awaited()), of_unit(held, change.unit));
+    let saved_by = if change.is_move() { saved_by } else { saved_by.intersection(&change.awaited()) };
+    let rivals = of_unit(held, change.unit);
     if held[rivals.clone()].iter().any(|rival| rival.change.supersedes(&change)) {
         return;
     }

@@ -1,40 +1,70 @@
-//! What goes with a caller to another strike team, beside its own open maydays.
+//! What goes with a caller to another strike team, beside its own open maydays, and who keeps those when its crew is moved.
 
-use echelon_crdt::EventId;
-use echelon_incident::NodeId;
+use echelon_crdt::{EventId, IdSet};
+use echelon_incident::{Act, Held, NodeId};
 
 use super::Replicating;
 use super::spread::Way;
 use crate::peer::{Class, Key, Peer};
 use crate::presence::PRESENT_FOR;
+use crate::replica::Replica;
+
+impl Replica {
+    /// Whether a node's unit is still bound by a chain that it has been moved out of.
+    fn has_unsaved_move(&self, node: NodeId) -> bool {
+        self.tree().lineage(self.unit_of(node)).any(|unit| self.tree().also_under(unit).next().is_some())
+    }
+
+    /// Its own, and those of its team that have taken it along.
+    fn moves_of_crew(&self, crew: NodeId) -> impl Iterator<Item = &Held> {
+        let tree = self.tree();
+        let changes = tree.lineage(crew).take_while(move |_| tree.is_crew(crew)).flat_map(|unit| tree.changes_of(unit));
+        let moves = changes.filter(move |change| change.is_move() && (change.unit == crew || change.takes_along(crew)));
+        moves.filter_map(|change| tree.change(change.id()))
+    }
+
+    /// The units that a caller's crew has left without word of that caller.
+    pub fn may_have_stayed_in(&self, caller: NodeId) -> impl Iterator<Item = NodeId> {
+        let is_unheard = move |held: &&Held| {
+            let (joined, moved_at) = (self.last_move(caller), self.tree_changed_at.get(&held.change.id()));
+            !(held.saved_by.contains(caller.0) || (joined.is_exact && moved_at.is_some_and(|&at| joined.by > at)))
+        };
+        self.moves_of_crew(self.crew_of(caller)).filter(is_unheard).flat_map(|held| match &held.change.act {
+            Act::Move { formers, bound, .. } => formers.iter().copied().take(bound.formers as usize),
+            _ => [].iter().copied().take(0),
+        })
+    }
+}
 
 impl Replicating<'_> {
-    /// Whether a node's unit is still bound by a chain that it has been moved out of.
-    pub(super) fn is_being_moved(&self, node: NodeId) -> bool {
-        let tree = self.replica.tree();
-        tree.lineage(self.replica.unit_of(node)).any(|unit| tree.also_under(unit).next().is_some())
+    /// Whether a chain that a caller's crew has left still lists its maydays.
+    pub(super) fn is_being_moved(&self, caller: NodeId) -> bool {
+        self.replica.has_unsaved_move(caller) || self.replica.may_have_stayed_in(caller).next().is_some()
     }
 
-    /// At every tick.
-    pub(super) fn note_own_move(&mut self) {
-        let since = self.state.mayday_watch.moving_since.unwrap_or(self.now);
-        self.state.mayday_watch.moving_since = self.is_being_moved(self.me).then_some(since);
+    /// At every tick. A crew that has saved its move adds each caller who has answered since.
+    pub(super) fn add_heard_callers(&mut self) {
+        let me = self.me;
+        let saved = self.replica.moves_of_crew(me).filter(|held| held.saved_by.contains(me.0));
+        for (id, named) in Vec::from_iter(saved.map(|held| (held.change.id(), held.saved_by.clone()))) {
+            let callers = IdSet::from_iter(self.replica.maydays.callers().map(|caller| caller.0)).minus(&named);
+            self.merge_tree_saved(id, &callers.intersection(&self.radios_taken_along()), None);
+        }
     }
 
-    /// A moved crew's word takes its people's maydays off its old chain's lists. A caller who is silent may have left it first,
-    /// so each must have answered since the move.
-    pub(super) fn has_heard_own_callers(&self) -> bool {
+    /// On a moved crew: all its radios, but for the callers who have not answered since it saved the move, and so may have left first.
+    pub(super) fn radios_taken_along(&self) -> IdSet {
+        let (replica, since) = (&*self.replica, self.state.mayday_watch.moved_at.max(self.started_at));
         let has_answered = |caller: NodeId| {
-            let Some(since) = self.state.mayday_watch.moving_since else { return false };
             let is_ours =
                 |peer: &Peer| peer.has_given_all() && peer.advert().is_some_and(|it| it.crew == Some(self.me));
-            let is_here = self.endpoint.session(caller).is_some_and(|session| session.confirmed_at() >= since);
+            let is_here = self.endpoint.session(caller).is_some_and(|session| session.confirmed_at() > since);
             (is_here && self.peers.get(&caller).is_some_and(is_ours))
-                || (self.now - since > PRESENT_FOR && self.replica.is_present(caller))
+                || (self.now - since > PRESENT_FOR && replica.is_present(caller))
         };
-        let members = self.replica.members(self.me);
-        !self.is_being_moved(self.me)
-            || self.replica.maydays.callers().filter(|it| members.contains(it.0)).all(has_answered)
+        let silent = replica.maydays.callers().filter(|&caller| replica.is_on_roster(caller) && !has_answered(caller));
+        let radios = if replica.tree().is_crew(self.me) { replica.placed_in(self.me) } else { IdSet::default() };
+        radios.minus(&silent.map(|caller| caller.0).collect())
     }
 
     /// The old chain still lists these, and no comparison covers them there. The answer to each is its clearing, if it has one.

@@ -35,8 +35,8 @@ const ENDED_MAX: usize = 8;
 pub struct MaydayWatch {
     follow_at: Time,
     strays_at: Time,
-    /// Since when this start has known of a move of its own unit that is not yet saved.
-    pub(super) moving_since: Option<Time>,
+    /// When this unit last saved a move.
+    pub(super) moved_at: Time,
     /// Whether this start has signed the clearings of release 0.2 that it had.
     has_signed: bool,
     /// The last of this device's own maydays that a clearing has closed, each with when.
@@ -360,7 +360,7 @@ impl Replicating<'_> {
     /// At every tick.
     pub(crate) fn review_maydays(&mut self) {
         self.review_clearings();
-        self.note_own_move();
+        self.add_heard_callers();
         if self.now < self.state.mayday_watch.follow_at {
             return;
         }

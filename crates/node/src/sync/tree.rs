@@ -129,7 +129,9 @@ impl Replicating<'_> {
             let exchange = source.and_then(|id| self.peers.exchange_mut(id));
             return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
         };
-        let new = Held { saved_by: nodes.intersection(&change.awaited()).minus(&saved_by), change };
+        let radios = if change.is_move() { self.replica.tree().devices() } else { IdSet::default() };
+        let new =
+            Held { saved_by: nodes.intersection(&IdSet::union([change.awaited(), radios])).minus(&saved_by), change };
         if new.saved_by.is_empty() {
             return;
         }
@@ -210,11 +212,19 @@ impl Replicating<'_> {
             due.extend((parent == me).then(|| change.id()));
             ours.extend(is_our_turn.then(|| change.id()));
         }
-        if !ours.is_empty() && (!tree.is_crew(me) || (self.give_old_orders() && self.has_heard_own_callers())) {
+        if !ours.is_empty() && (!tree.is_crew(me) || self.give_old_orders()) {
             due.extend(ours);
         }
         due.retain(|&id| self.saver.has_saved_row(Row::TreeChange(id)));
-        due.into_iter().for_each(|id| self.merge_tree_saved(id, &IdSet::of(me.0), None));
+        for id in due {
+            let is_move = self.replica.tree().change(id).is_some_and(|held| held.change.is_move());
+            let mut nodes = IdSet::of(me.0);
+            if is_move {
+                self.state.mayday_watch.moved_at = self.now;
+                nodes.insert_all(&self.radios_taken_along());
+            }
+            self.merge_tree_saved(id, &nodes, None);
+        }
     }
 
     /// Returns whether each radio in touch with this crew has the evacuations that have been waiting for it in another division.

@@ -52,6 +52,8 @@ impl View<'_> {
         let open = self.replica.maydays.open().iter().filter(|&(&id, _)| only.is_none_or(|only| only == id));
         // Its own card can overtake the addition of its crew, and any caller may then be a team-mate.
         let is_team_unknown = query.unit.is_none() && !self.incident.tree.is_placed(self.replica.unit_of(self.me));
+        let may_have_stayed =
+            |device| self.replica.may_have_stayed_in(device).any(|unit| self.incident.tree.contains(scope, unit));
         // The caller's enrolment may have yet to come.
         let is_in_scope = |device| {
             let earlier = self.replica.dropped_crew(device).into_iter().chain(self.last_known_crew(device));
@@ -61,6 +63,7 @@ impl View<'_> {
                 || [device, heir].contains(&scope)
                 || (heir == self.me && self.incident.tree.contains(scope, self.replica.crew_of(heir)))
                 || crews.any(|crew| self.incident.tree.may_contain(scope, crew))
+                || may_have_stayed(device)
         };
         let open = open.filter(|(id, _)| is_in_scope(id.device()) && !noticed.contains(id));
         // Of the tries of one call, the first to come here is listed.
@@ -83,6 +86,7 @@ impl View<'_> {
                 self.replica.lost_move(device).is_some()
                     || self.last_known_crew(device).is_some()
                     || self.incident.tree.may_contain(scope, self.replica.crew_of(device))
+                    || may_have_stayed(device)
             };
             self.is_undecided(id) || (!is_by_roster && may_be_here(id.device()))
         };

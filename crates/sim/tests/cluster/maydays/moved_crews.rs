@@ -1,6 +1,6 @@
 //! A caller who is out of contact may have left a crew before that was moved.
 
-use echelon_sim::{Cluster, SECOND};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use super::{clear, critical, list};
 use crate::support::*;
@@ -43,6 +43,34 @@ fn a_division_keeps_a_silent_callers_mayday_until_it_knows_where_the_caller_is()
             expect_lists(&mut cluster, totals);
         }
     }
+}
+
+#[test]
+fn a_silent_caller_does_not_keep_its_crew_under_the_old_division() {
+    for (unit, parent) in [(CREW, "d2-s1"), (STRIKE, "d2")] {
+        let (mut cluster, _) = moved_without_the_caller(unit, parent, None);
+        let id = cluster.at("d1").evacuate("d1");
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.at(MATE).entries_for(&id), [], "when {unit} is moved");
+        cluster.restart("d1", StartDisk::Kept);
+        cluster.run_for(30 * SECOND);
+        assert_eq!(list(&mut cluster, "d1").total, 1);
+    }
+}
+
+#[test]
+fn a_caller_who_leaves_while_the_move_waits_for_the_new_parent_stays_listed() {
+    let mut cluster = Cluster::changing("2x2x2x2", false, &[], 1);
+    cluster.run_until_ready();
+    cluster.at(DEVICE).emit(critical("mayday", "Broken leg"));
+    cluster.kill("d2-s1");
+    cluster.relink(CREW, "d2-s1");
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.run_for(30 * SECOND);
+    cluster.cut(DEVICE);
+    cluster.at(DEVICE).call(place("d1-s1-c2")).unwrap();
+    cluster.start("d2-s1", StartDisk::Kept);
+    assert!(!cluster.run_until(90 * SECOND, |cluster| list(cluster, "d1").total == 0), "bug 1748");
 }
 
 #[test]
