@@ -13,7 +13,7 @@ The list went by the tree on paper and the last card that had come. To the divis
 
 ## Fix
 - The old chain lists the maydays of a unit that has yet to save its move, and that list is `stale`.
-- A crew saves its move only once each of its radios with an open mayday has answered it since it learned of the move. One that is served elsewhere counts once it has been present for a minute longer. A clearing or a later card ends the wait too.
+- A crew's word that it has saved its move names the radios that it took along, but for those with an open mayday. It adds each of those once it has answered since, or has been present elsewhere for a minute. Until then the old chain goes on listing that caller, as `stale`. A clearing or a later card ends that too.
 - That word [does not overtake](../one-gate.md) the cards of those who have been in the crew.
 - No comparison covers those maydays in the old chain, so each node offers them upward every 10 s, which draws any clearing.
 
@@ -27,7 +27,7 @@ We first blamed the checker, and let it excuse the drop for 60 s. These were wei
 | Let the division judge by presence | It hears nothing of a crew that has gone to another division |
 
 ## Cost
-A crew with a silent caller stays under its old chain's evacuations, and its move stays unsaved, until that radio is heard or the mayday is cleared. The old chain's list is stale for as long.
+A few bytes in the word of each moved crew. The old chain's list is stale for as long as such a caller is silent. See [2271](2271-silent-caller-holds-its-crews-move.md) for the first form of this fix.
 
 ## Test
-The two of `maydays::moved_crews`, which failed without the fix.
+`maydays::moved_crews`. Its first and last tests failed without the fix.

@@ -23,4 +23,4 @@ These were weighed, and not built. To let any unit serve a radio would give divi
 From then on `ic` runs three more nodes, each with a store. A forged hail can bring that about while a single resource is out of contact.
 
 ## Test
-`units::hosted::a_dozer_whose_relay_has_died_is_served_by_ic_if_it_reaches_no_crew`, which failed without the fix.
+`units::hosted::a_dozer_whose_relay_has_died_is_served_by_ic_if_it_reaches_no_crew`, which failed without the fix. `open_a_dozer_whose_relay_has_died_is_served_by_another_division` shows the rest.

@@ -149,3 +149,13 @@ fn a_silent_host_is_named_once() {
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at("ic2").status().unheard, ["ic"]);
 }
+
+#[test]
+#[should_panic(expected = "bug 2033")]
+fn open_a_dozer_whose_relay_has_died_is_served_by_another_division() {
+    let mut cluster = with_a_dozer("2x1x1x2", "d1");
+    cluster.bring_in_range(DEVICE, "d2");
+    cluster.kill("d1");
+    let mayday = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
+    cluster.expect("bug 2033", |cluster| cluster.at("ic").has_critical(&mayday));
+}
