@@ -21,5 +21,8 @@ Not traced. These searches were made in the simulator:
 So that commit may have fixed it, if the outside run changed the tree. In seeds 1720062 and 1720374, `ic` lost its disk or went back to an old one, and still gives a retired unit as out of reach.
 It may lack the word that the unit had saved its retirement. The checker does not judge a needless `partial`, which is why no swarm had shown these.
 
+The checker now requires whole roll calls at the check, and both seeds pass. [Bug 2116](2116-a-word-that-is-never-offered-again.md) was one cause of `partial` for good. A retired relay whose word is lost is named in a doubt since bug 2011.
+The first sighting is still not traced, so this stays open.
+
 ## Test
 None.

@@ -10,7 +10,7 @@ After two quiet minutes, a division and both posts gave `out_of_reach` with one 
 and silent for 2.3 s at most. The run ended then, so how long it would have lasted is not known. The error is on the safe side.
 
 ## Cause
-Not traced.
+Not traced. The checker now requires whole roll calls at the check, and swarm seeds 1 to 100 did not show it. The field check was not run again.
 
 ## Fix
 None yet.

@@ -15,6 +15,10 @@ The unit's own word ended the old chain, whether or not the new one had heard of
 The new parent gives its word on a move too, and the unit gives its own only after that. The age of a roll call counts the posts ([2003](2003-silent-posts-newcomer.md)).
 
 ## What failed
+Swarm seed 440073, on a changing tree, then left a moved team cut off for good. With no spare links, and an old parent that was next in the new one's ring, the team took its old way for a new one, dropped it, and dialled it again without end.
+That fault was older, and had been hidden as the team saved its move at once and was then given its new link. A standby now counts as a new way only where there are standbys
+(`a_moved_team_with_no_standby_keeps_its_old_way_until_it_hears_its_new_parent`).
+
 These were weighed, and not built.
 
 | option | why not |

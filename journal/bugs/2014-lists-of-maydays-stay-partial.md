@@ -15,7 +15,7 @@ A neighbour's mark that it holds maydays back ([513](513-all-clear-after-a-retur
 Such a mark also ends once every device that it could concern has been sighted since. Those sightings have come by links that carry their own marks.
 
 ## Cost
-None on the air. A mark still lasts 75 s if a device that it concerns is not heard again.
+None on the air. A mark still lasts 75 s if a device that it concerns is not heard again. With the fix, the last list on `ic` had no `behind` in any of swarm seeds 1 to 100. Seeds 5, 7, 8 and 29 had shown it before.
 
 ## Test
 `roll_calls::on_the_ground::a_list_of_maydays_is_soon_whole_after_a_relay_that_held_some_back_has_restarted` fails with the new rule switched off.

@@ -69,7 +69,8 @@ impl Routing<'_> {
             return;
         };
         let live = |id: NodeId| self.peers.get(&id).filter(|peer| peer.is_alive);
-        let has_new_way = [parent].into_iter().chain(self.incident.tree.ring_next(parent)).any(|id| live(id).is_some());
+        let standby = self.incident.tree.ring_next(parent).filter(|_| self.incident.settings.neighbours);
+        let has_new_way = [parent].into_iter().chain(standby).any(|id| live(id).is_some());
         let count = self.route.old_ways.len();
         self.route
             .old_ways

@@ -283,3 +283,13 @@ fn a_preview_and_a_search_for_help_name_a_hidden_crew() {
         assert!(reply.contains(&format!(r#""out_of_reach":["{CREW}"]"#)), "{reply}");
     }
 }
+
+#[test]
+fn a_moved_team_with_no_standby_keeps_its_old_way_until_it_hears_its_new_parent() {
+    let mut cluster = ready_with("2x1x1x1", echelon_incident::Settings { neighbours: false, ..Default::default() });
+    cluster.sever(|lower, upper| (lower, upper) == (STRIKE, "d2"));
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.restart(STRIKE, StartDisk::Kept);
+    cluster.expect_service(DEVICE);
+}
