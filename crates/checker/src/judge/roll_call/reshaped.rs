@@ -68,6 +68,9 @@ impl Replay<'_> {
         let truth = self.truth;
         let [applied, pending, left] = self.places(device).map(|count| count > 0);
         let what = |fault| format!("{} {fault} {}, which was retired", self.what(roll), truth.name(device));
+        if self.is_in(RollList::Outside, device) {
+            return;
+        }
         if !(applied || pending || left) {
             findings.check(Promise::TrueAcknowledgments, !self.was_listed(device), || what("had forgotten"));
             return;
