@@ -293,3 +293,20 @@ fn a_moved_team_with_no_standby_keeps_its_old_way_until_it_hears_its_new_parent(
     cluster.restart(STRIKE, StartDisk::Kept);
     cluster.expect_service(DEVICE);
 }
+
+#[test]
+#[should_panic(expected = "bug 2015")]
+fn open_an_evacuation_follows_a_unit_that_was_moved_just_before_its_cut_off_issuer_gave_it() {
+    let mut cluster = running("2x2x1x1", false);
+    cluster.partition([&["d1"], &["ic", STRIKE, "d1-s2"]]);
+    cluster.set_disk_stalled(STRIKE, true);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.run_for(MINUTE);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.set_disk_stalled(STRIKE, false);
+    await_saved_moves(&mut cluster, "ic");
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("d1").roll_call(&id).targets, 2);
+    assert_ne!(cluster.at(DEVICE).entries_for(&id), [], "bug 2015");
+}
