@@ -84,4 +84,12 @@ mod tests {
         let found = leads.spend(UPPER, BYTES);
         assert_eq!((found.len(), found[0]), (LEADS_MAX, at(1000)));
     }
+
+    #[test]
+    #[should_panic(expected = "bug 2038")]
+    fn open_copies_of_a_knock_do_not_crowd_out_the_true_one() {
+        let (mut leads, at) = (Leads::default(), |port| SocketAddr::from(([192, 0, 2, 1], port)));
+        (1..=1000).for_each(|port| leads.note(UPPER, at(port)));
+        assert!(leads.spend(UPPER, BYTES).contains(&at(1)), "bug 2038");
+    }
 }
