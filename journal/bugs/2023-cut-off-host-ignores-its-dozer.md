@@ -19,3 +19,4 @@ Two or three short packets every 3 s, from each such node while its host is sile
 
 ## Test
 `units::hosted::a_division_that_is_cut_off_serves_its_first_single_resource_and_does_so_again_on_an_empty_disk` failed without the fix. The case is right.
+So is a variant on real processes with a crew in place of the dozer.

@@ -26,3 +26,4 @@ Each critical event of a ward crosses each division's uplink once, and an open m
 
 ## Test
 `units::hosted::the_events_of_a_radio_that_works_for_ic_have_a_second_disk` and `so_have_those_of_a_radio_that_was_reassigned_to_ic` failed without the fix. The case is right.
+A variant on real processes was right too: the radio is revoked, the only other relay is a crew that is added afterwards, and a message comes back as well.
