@@ -27,6 +27,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Commands that a move leaves behind](strays.md)
 - [Reassignments and roll calls](reassignments.md)
 - [Moves, capabilities and leavers that versions can't order](unordered-moves.md)
+- [One answer to "where could this concern someone?"](ground.md)
+- [One gate for a crew's word](one-gate.md)
 - [The model check of commands](model-check.md)
 - [Compaction](compaction.md)
 - [A roll call is evidence](roll-calls.md)
@@ -44,6 +46,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Routes and links
 
+- [Few copies while a link catches up](copies-while-catching-up.md)
 - [Real backhaul](backhaul.md)
 - [Detours](detours.md)
 - [Presence](presence.md)
@@ -119,6 +122,9 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## The test bench
 
+- [Judging replies that claim to be whole](judging-wholeness.md)
+- [A second reading of ten loosenings](loosenings-review.md)
+- [A console test read the page before it was drawn](console-test-read-before-the-frame.md)
 - [The outside check of the release](outside-check-release.md)
 - [The field check](outside-check-field.md)
 - [Finding a test that failed once](slow-disk-tests.md)

@@ -71,8 +71,10 @@ fn a_name_that_may_be_one_more_target_is_not_taken_for_an_orders_words() {
     for rest in ["d1-s1-c2", "d1-s1-c2-u1, and D1-s1-c2-u2", "--and d1-s1-c2-u1 d1-s1-c2-u2 leave now"] {
         incident.refused(&format!("order evacuate d1-s1-c1 {rest}"), "write --and");
     }
-    let quoted = incident.command("order evacuate d1-s1-c1 d1-s1-c2,d1-s1-c2-u1").arg("Leave now").output().unwrap();
-    assert_eq!(quoted.status.code(), Some(1));
+    for names in ["d1-s1-c2", "d1-s1-c2,d1-s1-c2-u1"] {
+        let quoted = incident.command(&format!("order evacuate d1-s1-c1 {names}")).arg("Leave now").output().unwrap();
+        assert_eq!(quoted.status.code(), Some(1));
+    }
     let texts = ["d1-s1-c2.", "follow d1-s1-c2", "d1-s1-c2 leads"];
     texts.iter().for_each(|text| _ = incident.ok(&format!("order evacuate d1-s1-c1 {text}")));
     let given = incident.json("orders --stale");

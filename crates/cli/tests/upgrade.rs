@@ -149,9 +149,11 @@ fn with_outsiders_unheard(mut reply: Value) -> Value {
     reply
 }
 
-/// Lines on contact are saved only with some other write, and the release was killed.
+/// The last lines on contact may be missing. Those are saved only with some other write, and the release was killed.
 fn saved_lines(record: &str) -> Vec<&str> {
-    record.lines().filter(|line| !line.contains(r#""what":"contact"#)).collect()
+    let mut lines = Vec::from_iter(record.lines());
+    while lines.pop_if(|line| line.contains(r#""what":"contact"#)).is_some() {}
+    lines
 }
 
 fn texts(list: &Value) -> Vec<&str> {
@@ -193,7 +195,7 @@ fn assert_answers_alone(archive: &[u8]) {
             }
             if let Some(record) = answers["records"][node].as_str() {
                 let now = incident.ok(&format!("record --json --node {node}"));
-                assert!(!record.is_empty() && saved_lines(&now).starts_with(&saved_lines(record)), "{node}");
+                assert!(!record.is_empty() && Vec::from_iter(now.lines()).starts_with(&saved_lines(record)), "{node}");
             }
             incident.stop(node, Signal::TERM);
         }
