@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use echelon_incident::{NetSettings, NodeId, Role};
-use echelon_radio::{Medium, NetConditions, RadioId, Tuning};
+use echelon_radio::{Medium, NetConditions, RadioId, Tuning, Uplink};
 use echelon_turns::{Access, Letter, Need, PARTS_MAX, Time};
 
 const MS: Time = 1_000;
@@ -28,6 +28,7 @@ struct Channel {
     stations: Vec<Station>,
     arriving: VecDeque<(Time, usize, Vec<u8>)>,
     now: Time,
+    has_two_incidents: bool,
 }
 
 impl Channel {
@@ -51,7 +52,7 @@ impl Channel {
             Station { radio, access, is_on: true, is_busy: false, letter: None, heard: Vec::new() }
         };
         let stations = (0..nets * STATIONS).map(station).collect();
-        let mut channel = Self { medium, stations, arriving: VecDeque::new(), now: 0 };
+        let mut channel = Self { medium, stations, arriving: VecDeque::new(), now: 0, has_two_incidents: false };
         channel.run(40 * SECOND);
         channel
     }
@@ -78,7 +79,10 @@ impl Channel {
         self.arriving.make_contiguous().sort();
         while let Some((_, to, bytes)) = self.arriving.pop_front_if(|(at, ..)| *at <= now) {
             let Some(station) = self.stations.get_mut(to).filter(|station| station.is_on) else { continue };
-            let Some(heard) = station.access.hear(now, &bytes, |_| true, |_, _| false) else { continue };
+            let Some(heard) = station.access.hear(now, &bytes, |_| true, |_, _| false) else {
+                assert!(self.has_two_incidents, "station {to} could not read {bytes:?}");
+                continue;
+            };
             station.heard.extend(heard.letters.into_iter().map(|letter| (now, heard.from.0 as usize, letter.bytes)));
         }
         for station in self.stations.iter_mut().filter(|station| station.is_on && station.access.due() <= now) {
@@ -237,6 +241,7 @@ fn modems_that_differ_steadily_from_their_settings_cost_little_more_air_than_the
 #[test]
 fn two_incidents_whose_stations_have_the_same_ids_take_turns_and_keep_their_letters_apart() {
     let mut channel = Channel::new(2, 0.3, 0.0);
+    channel.has_two_incidents = true;
     for (index, station) in channel.stations[STATIONS..].iter_mut().enumerate() {
         let (me, role, seed) = (NodeId(index as u32), station.radio.role, 100 + index as u64);
         station.access = Access::new(&NetSettings::default(), me, role, NodeId(0), 3 * SECOND, seed, channel.now);
@@ -249,4 +254,17 @@ fn two_incidents_whose_stations_have_the_same_ids_take_turns_and_keep_their_lett
     let least = [HEAD, STATIONS].map(|head| channel.least_bytes(head));
     assert!(least.iter().all(|&bytes| bytes > 120 * 30), "{least:?}");
     assert!((2..STATIONS).all(|child| !channel.has(child, b"theirs") && channel.has(STATIONS + child, b"theirs")));
+}
+
+#[test]
+#[should_panic(expected = "bug 2040")]
+fn open_a_lost_child_that_hears_only_its_crew_mates_joins_a_live_net_on_its_channel() {
+    let mut channel = Channel::on(2, NetConditions { hidden: 0.0, ..NetConditions::default() });
+    let uplink = Uplink { cut_up: true, cut_down: true, ..Uplink::default() };
+    channel.medium.tune(channel.now as u64, channel.stations[2].radio, Tuning { channel: 0, uplink, ..Tuning::to(0) });
+    channel.stations[STANDBY].is_on = false;
+    channel.stations[2].access.set_lost(true);
+    channel.make_busy();
+    channel.run(20 * SECOND);
+    assert_eq!(channel.stations[2].access.net(), NodeId(STATIONS as u32), "bug 2040");
 }
