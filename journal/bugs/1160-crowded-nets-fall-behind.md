@@ -24,6 +24,9 @@ The issuer then lists it where it was last heard, as it would a device that is c
 Evacuations, their receipts and single maydays [now go first](../net-overload.md#what-goes-first). The rest still falls behind. So does a crew of 22 with 60 orders a minute after its head returns,
 and on two of eight seeds of that a roll call named a leaver. `init` refuses a net whose round is over 5 s.
 
+An evacuation [now lends its priority](../net-joins.md) to the orders that it waits for until it is confirmed. Voice together with a dead head still makes evacuations late, at 9.6 kbps or in crews of 20.
+The seeds 92000139, 169, 353, 369, 418, 515, 549 and 585 are still wrong at the check. Five move every device every 18 s. Their arithmetic has not been done.
+
 ## Test
 `open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`, which plays a flood of 130 maydays at 9.6 kbps, and then crews of 30. The roll call that names a leaver has no test of its own.
 `nets::an_overloaded_net_carries_evacuations_their_receipts_and_single_maydays_first` holds the part that is mended.

@@ -27,5 +27,7 @@ An added crew there was still catching up after 100 s, and was never stuck. Its 
 Its first verdicts waited 30 s behind changes to the tree. It then pushed changes of its own, and so compared again from the top, with one level of ranges for each round trip.
 Several of its turns held one short letter beside what was probably a hello to the standby. Next, try putting that hello behind the comparison, and splitting at once when a small section is compared again.
 
+[A later round of logs](../net-joins.md) mended more. With a head dead for 70 s, evacuations now keep their deadline in crews of 20 and with a key-up of 150 ms. The head itself is still `stale` for more than 60 s after it returns.
+
 ## Test
 For the first, `nets::a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise`. It has 30 orders a minute, and no reassignment.

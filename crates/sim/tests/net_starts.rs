@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 
 use echelon_incident::Tier;
-use echelon_scenario::{Report, Scenario};
+use echelon_scenario::{Promise, Report, Scenario};
 use echelon_sim::{Options, run};
 
 fn play(shape: &str, seed: u64, steps: &str) -> Report {
@@ -89,4 +89,40 @@ fn an_added_crew_is_current_in_a_minute() {
 #[test]
 fn a_crew_that_joins_one_in_another_division_is_current_in_a_minute() {
     change_late("2x2x4x10", "do = 'command', kind = 'reassign', nodes = 'd1-s1-c1', to = 'd2-s1-c1'");
+}
+
+#[track_caller]
+fn assert_caught_up(bug: &str, text: &str) {
+    for seed in 1..=8 {
+        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+        assert_eq!(report.promises[&Promise::CaughtUp].examples.first(), None, "bug {bug}, seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 2043")]
+fn open_a_crew_that_joins_one_in_a_larger_division_during_a_roll_call_is_current_in_a_minute() {
+    let text = "shape = '2x4x5x10'
+        duration_s = 150
+        net = { tiers = ['crew', 'strike'] }
+        step = [
+            { at_s = 5, every_s = 20, times = 8, do = 'command', nodes = 'ic' },
+            { at_s = 8, every_s = 20, times = 8, do = 'burst', kind = 'mayday', nodes = { tier = 'device', count = 1 } },
+            { at_s = 140, do = 'command', kind = 'reassign', nodes = 'd1-s1-c1', to = 'd2-s1-c1' },
+        ]";
+    assert_caught_up("2043", text);
+}
+
+#[test]
+#[should_panic(expected = "bug 1550")]
+fn open_the_head_of_a_crew_of_twenty_is_current_a_minute_after_it_returns() {
+    let text = "shape = '1x1x3x20'
+        duration_s = 180
+        net = { tiers = ['crew', 'strike'] }
+        step = [
+            { at_s = 2, every_s = 30, times = 6, do = 'command', nodes = 'ic' },
+            { at_s = 4, every_s = 30, times = 6, do = 'burst', kind = 'mayday', nodes = { tier = 'device', count = 1 } },
+            { at_s = 40, do = 'kill', nodes = 'd1-s1-c1', for_s = 70 },
+        ]";
+    assert_caught_up("1550", text);
 }
