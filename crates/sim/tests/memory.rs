@@ -155,3 +155,23 @@ fn a_reboot_after_a_seasons_worth_costs_no_node_more_memory_and_holds_up_no_orde
     });
     assert_within_a_tenth(&few, &many);
 }
+
+#[test]
+#[should_panic(expected = "bug 216")]
+fn open_crews_that_have_gone_home_cost_no_node_more_memory() {
+    let mut cluster = Cluster::changing("1x2x1x1", false, &[], 1);
+    let [few, no_more, many] = [(0, 2), (2, 2), (2, 30)].map(|(from, to)| {
+        for crew in (from..to).map(|number| format!("Crew {number}")) {
+            cluster.call("ic", addition(&crew, STRIKE)).unwrap();
+            for seat in 0..10 {
+                cluster.call("ic", enrolment(newcomer(&format!("{crew}-{seat}"), &crew))).unwrap();
+            }
+            cluster.call("ic", retirement(&crew, true)).unwrap();
+            cluster.run_for(MINUTE);
+        }
+        cluster.run_for(HOUR + HOUR / 2);
+        peaks(|| cluster.run_for(HOUR / 6))
+    });
+    assert_within_a_tenth(&few, &no_more);
+    assert!(few.iter().zip(many).all(|(few, many)| many * 10 <= few * 11), "bug 216: {few:?}, then {many:?}");
+}

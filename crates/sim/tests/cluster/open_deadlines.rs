@@ -1,5 +1,7 @@
 //! Deadlines that are still missed. Each `open_` test is expected to fail, and none rests on one draw of the losses.
 
+mod bad_days;
+
 use echelon_incident::{Tier, Tree};
 use echelon_scenario::{Promise, Scenario};
 use echelon_sim::{Options, run};
