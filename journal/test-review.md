@@ -234,3 +234,29 @@ A model that wrote none of them read each change that took a line out of a test,
 | `78aa44d3`, `99a8552b` | new console tests wait for a move to settle, and cancel their order | Sound. No assertion changed |
 | `c04b5acd`, `db7796a0`, `f225cb31` | the simulator can redraw losses, misstate modems and host units | Sound. The new settings are off by default |
 | `2c327a06`, `8266ba15`, `aecdf8e1` | new names and fields | No check is lost |
+
+### The rest of those changes
+
+Another model, which wrote none of them, read the first reader's own changes and all later ones. It found them in the log, and not from their authors' lists.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `0dcafc1d` | a moving unit's radio may be named as `outside` | Sound. It must still be named, and `outside` still needs its own fix and recent word |
+| `081273c0` | a retirement may spare a radio whose last known crew was moved out | Sound. The post can't list it. Its history is still wrong for another crew, or once the post must know |
+| `3b58639c` | news of a paused relay may be its thief's | Sound. It needs that unit's theft, and ends when every node must know. One node that is dead or has lost its disk prolongs it for all |
+| `cd97a6ae` | a new relay is no witness for a node that has not heard of the theft | Sound, as that node may have caught up with the thief. For one that has lost its disk it never ends, but every other neighbour stays a witness |
+| `64473899` | a crew on a radio's channel may serve it | Sound. The bench had that way and the checker lacked it. It needs a step that shares the channel, and changes no deadline |
+| `2271a69c` | the bench retires a unit as gone if an emptied post lists it again | Sound. It is a write after the heal, but a new rule blames it if a surviving disk had shown the retirement. A node whose list was never sampled is no witness |
+| `4ce829f0` | the field check allows a range where a device's crew is unsure | As strict wherever the crew is sure. That is so for all 176 settled summaries and 80 settled rosters of the recorded run |
+| `4ac2fe01` | an evacuation may follow a radio that a move on paper took out of its reach | **Too wide.** It does not ask whether the move left the order's reach. In a history, a crew moved between two teams of the evacuated division, a former member walked to another division, and it could take the order there 160 s later |
+| `b3af527a` | the same for a radio whose leaving its moved crew had not heard | Sound but for that. The crew can't tell, and it ends once the crew must know |
+| `52d4c1cb` | two fixtures say `partial` past the ridge | Stricter. They had claimed to be whole with no answer from a hidden crew, which is now wrong |
+| `7e65e073`, `6fa2bab4`, `97f5ce40`, `98023e1c` | four excuses are removed or narrowed | Stricter |
+| `c531e42e` | the swarm draws messages and shifts | Sound. Only `--extras` does, so no seed is redrawn |
+| `aaecaacd` | the upgrade test also sorts maydays, compares doubts by code, and skips a record's lines on contact | Sound, as it adds checks for a new archive. Two are weaker than they need be: a doubt may lose its names, and only a record's last lines on contact can be unsaved |
+| `03d4a2f1`, `d30a256e` | a mayday's record begins with a gap, and a call gains a field | As strict. The manual says that gaps pass that filter |
+| `26a811b1` | a log names wire version 8, and an `archive` is killed at a silent socket, not at a paused node | As strict. The kill now surely comes mid-call, and a second run must be refused |
+| `da80bce6` | the expected failure of 1261 tries 31 seeds, not 4 | Stricter. The four remain, and a fix must pass them all |
+| `8910b5a6` | an outsider that goes on judging is now out of range as its crew moves | Sound. The old test contradicted a released one, which covers the outsider in contact. No assertion changed |
+| `98245661`, `545cb938` | a label and two planted bugs follow the code | No check is lost |
+| `b6f171c7` | two names with a comma are refused before an order's quoted words | **Less strict.** It took the place of the case of one name, and should stand beside it |
