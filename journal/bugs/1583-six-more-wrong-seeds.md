@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: open
 
 # 1583: Seeds that the checker calls wrong
 

@@ -16,4 +16,7 @@ It was not traced. The guess is that old receipts wait for a comparison, on upli
 None.
 
 ## Test
-None.
+None, as no run that is small enough shows it. We cut a division off for two minutes while the deputy gave six evacuations. It had 20 to 100 devices in 2 to 40 teams, and held 0 to 3,000 critical events.
+In nine of the eleven runs `ic` was dead meanwhile, and in four each team was cut off too. The deputy always had every receipt within 4 s of the heal.
+
+So held critical events alone don't cause it. Those runs had no telemetry, no emptied node and only one division that returned.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: open
 
 # K23: Old positions and missing pictures with 41,000 devices under faults
 
@@ -43,10 +43,12 @@ The 66 MiB were not looked into.
 An emptied division [takes its roster in slices](../catching-up-at-once.md) from its teams, and old orders no longer cross three times. In the last row, the last node is current after 43 s, where it took 71. That is for seed 1 only: no other was run.
 
 ## What is left
-The old positions of the first row, and the 66 MiB, were not measured again.
+Positions are still old after the first row's fault. With two divisions of 100 devices on links of 2.4 kbps, they were 110 s old at p99, against 37 s with no fault, in one run each.
+The full size and the 66 MiB were not measured again. Nor was it traced why the scenario `division-dead` went from 83 s to 122 s after `ab17874`.
 
 ## Cost
 The division asks `ic` for the roster 3 s later.
 
 ## Test
 `open_deadlines::a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute` is the last row. `bulk::an_emptied_unit_takes_the_roster_from_its_children` counts the bytes.
+`open_deadlines::bad_days::open_positions_are_under_a_minute_old_after_ic_and_a_division_were_dead_together` is expected to fail. Its slow links stand in for full divisions, which take minutes to simulate.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: open
 
 # K30: Devices show as absent on a long detour
 
@@ -49,6 +49,8 @@ Each row is six seeds, with 36 reads from 60 to 235 s after the cut. It has the 
 ## What is left
 In the last two rows, every such read came within 75 s of the cut. The ring turns round one team at a time, at 4 s each, so the far teams are still late. No one stays absent.
 
+It takes longer if a cut-off team leaves only the other way round a ring of 40. In two runs, 10 of the 39 devices with a path showed as absent after 60 s. In one they were all present after 95 s. In the other 13 were absent at the last read, after 115 s.
+
 ## What failed
 The table has the most that were absent in twelve reads, for each of two to five seeds. Neither change was kept.
 
@@ -70,3 +72,4 @@ Measured: about 65 B/s more on each link of such a chain. Nothing changes in a w
 
 ## Test
 `presence::devices_on_a_long_detour_show_as_present_after_a_minute`, which was an expected failure.
+`open_deadlines::bad_days::open_devices_show_as_present_a_minute_after_their_ring_must_turn_round` is expected to fail.

@@ -39,3 +39,13 @@ fn the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone() {
         include_str!("../../../../../journal/bugs/1583-1742682.toml"),
     );
 }
+
+#[test]
+#[should_panic(expected = "bug 2117")]
+fn open_the_checker_accepts_a_mayday_that_is_reopened_beside_its_stolen_notice() {
+    for seed in [94_001_974].into_iter().chain(1..=10) {
+        let text =
+            include_str!("../../../../../journal/bugs/2117-94001974.toml").replace("94001974", &seed.to_string());
+        assert_kept("2117", Promise::Critical, "after its clearing", &text);
+    }
+}
