@@ -1,6 +1,29 @@
 // Whose orders a node is under now.
 
+import { get } from "./api.js";
+
 /** @import { Command, Status } from "./types.js" */
+
+/**
+ * Until a move is saved, more chains bind a node than the one in its status. This adds them, if an order may be of one.
+ * @param {Status} status
+ * @param {Command[]} orders
+ * @returns {Promise<Status>}
+ */
+export async function withAllChains(status, orders) {
+  if (["ic", "division"].includes(status.tier) || !orders.some((order) => formerUnit(order, status))) return status;
+  /** @type {{units: {name: string, parent: string | null, also_under?: string[]}[]}} */
+  const { units } = await get("/v1/units");
+  const names = new Set([status.node, ...status.chain.map(({ unit }) => unit)]);
+  const known = names.size;
+  for (const name of names) {
+    for (const { parent, also_under = [] } of units.filter((unit) => unit.name === name)) {
+      for (const above of also_under.concat(parent ?? [])) names.add(above);
+    }
+  }
+  const others = [...names].slice(known).map((unit) => ({ unit, in_reach: false }));
+  return { ...status, chain: [...status.chain, ...others] };
+}
 
 /**
  * The units that can give this node an order.

@@ -33,8 +33,11 @@ function parts(children) {
   return children.flatMap((child) => (typeof child === "number" ? String(child) : child || []));
 }
 
-/** @param {Tag | undefined} tag */
-const identity = (tag) => (tag ? `${tag.tag} ${tag.props.key ?? ""}` : "text");
+/**
+ * An option goes by its value, since what the reader chose is an element.
+ * @param {Tag | undefined} tag
+ */
+const identity = (tag) => (tag ? `${tag.tag} ${tag.props[tag.tag === "option" ? "value" : "key"] ?? ""}` : "text");
 
 /**
  * @param {Element} parent

@@ -64,13 +64,19 @@ export class Messages extends MessageLog {
   sendButton(classes, whenSent = () => {}) {
     const { chain, tier, revoked } = this.contact.status;
     if (chain.length === 0 || revoked) return null;
-    const options = () => this.contact.status.chain.map(({ unit }) => h("option", { value: unit }, unit));
+    /** @type {string[]} It stays on offer if it leaves the chain, or the browser would choose another. */
+    let chosen = [];
+    const onchange = (/** @type {Event} */ event) => {
+      chosen = [/** @type {HTMLSelectElement} */ (event.target).value];
+    };
+    const units = () => new Set([...this.contact.status.chain.map(({ unit }) => unit), ...chosen]);
+    const options = () => [...units()].map((unit) => h("option", { value: unit }, unit));
     const write = () =>
       ask({
         body: () => [
           heading("Send a message"),
           textField("Message", { required: true, autofocus: true }),
-          h("label", { key: "to" }, "To", h("select", { name: "to" }, options())),
+          h("label", { key: "to" }, "To", h("select", { name: "to", onchange }, options())),
           h(
             "p.note",
             {},

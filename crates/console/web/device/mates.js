@@ -9,7 +9,7 @@ import { ago, lastSeen } from "../words.js";
 /** @import { Nearest } from "../nearest.js" */
 /** @import { Feature } from "../types.js" */
 
-/** @typedef {{device: string, present: boolean, off_shift?: boolean}} Member */
+/** @typedef {{device: string, crew: string, present: boolean, off_shift?: boolean}} Member */
 
 /**
  * For one whose distance is not known.
@@ -37,8 +37,9 @@ export class Mates {
       if (!this.#isOpen || document.hidden) return undefined;
       /** @type {{features: Feature[]}} */
       const { features } = await get("/v1/positions", { stale: "ok" });
-      /** @type {{members: Member[]}} */
-      const { members } = await get("/v1/roster", { stale: "ok" });
+      /** @type {{unit: string, members: Member[]}} A single resource is given all of the unit that it works for. */
+      const roster = await get("/v1/roster", { stale: "ok" });
+      const members = roster.members.filter(({ crew }) => crew === roster.unit);
       const own = features.find(({ properties }) => properties.device === this.device);
       if (!own) return { members, features };
       const [lon, lat] = own.geometry.coordinates;

@@ -2,7 +2,7 @@
 
 import { Alarm } from "../alarm.js";
 import { commandPath, get } from "../api.js";
-import { formerUnit } from "../chain.js";
+import { formerUnit, withAllChains } from "../chain.js";
 import { h } from "../dom.js";
 import { doubtsOf, isWhole, unlistedNote } from "../doubt.js";
 import { Feed, HOLD_S } from "../feed.js";
@@ -73,10 +73,9 @@ export class Orders {
     /** @type {Tallies} */
     const list = await get("/v1/tallies", { state: "all", stale: "ok" });
     /** @type {Status | undefined} One from before the list could call the new unit's order a former one's. */
-    const status = await get("/v1/status").then(
-      (it) => /** @type {Status} */ (it),
-      () => undefined,
-    );
+    const status = await get("/v1/status")
+      .then((it) => withAllChains(/** @type {Status} */ (it), list.tallies))
+      .catch(() => undefined);
     await Promise.all([this.#readReasons(list.tallies), this.#readFix(list.tallies)]);
     this.#list = list;
     const tallies = list.tallies.concat(this.#cancelledUnlisted(list));

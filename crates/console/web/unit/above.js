@@ -1,6 +1,6 @@
 // What the units above have ordered, and how evacuations have ended. The reader did not do it, and must not have to look for it.
 
-import { formerUnit } from "../chain.js";
+import { formerUnit, superiors } from "../chain.js";
 import { keyedBanner } from "../contact.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
@@ -61,7 +61,7 @@ export function evacuationsFromAbove(desk) {
 
 /** A unit that is moved stops listing its former superiors' evacuations, though it may still be on their ground. */
 export class FormerEvacuations {
-  /** @type {Map<string, {order: Tally, misses: number}>} Those that have been for this whole unit, and were not seen to end. */
+  /** @type {Map<string, {order: Tally, misses: number, isForPart?: boolean}>} Those that have bound this unit or a part of it, and were not seen to end. */
   #bound;
   /** @type {Tally[]} */
   #left = [];
@@ -78,14 +78,20 @@ export class FormerEvacuations {
    * @param {Status} status
    */
   note(orders, status) {
+    const above = superiors(status);
+    const isLeft = (/** @type {{order: Tally, isForPart?: boolean}} */ { order, isForPart }) =>
+      isForPart ? !above.includes(order.issuer) : formerUnit(order, status);
     for (const [id, held] of this.#bound) {
-      if (!formerUnit(held.order, status) && ++held.misses > MISSES_MAX) this.#bound.delete(id);
+      if (!isLeft(held) && ++held.misses > MISSES_MAX) this.#bound.delete(id);
     }
     for (const order of orders) {
+      // One that has been for the whole unit does not become a part's when the unit leaves its target.
+      const { isForPart } = this.#bound.get(order.id) ?? { isForPart: Boolean(formerUnit(order, status)) };
+      const held = { order, misses: 0, isForPart };
       if (order.state !== "standing") this.#bound.delete(order.id);
-      else if (order.kind === "evacuate" && !formerUnit(order, status)) this.#bound.set(order.id, { order, misses: 0 });
+      else if (order.kind === "evacuate" && !isLeft(held)) this.#bound.set(order.id, held);
     }
-    this.#left = [...this.#bound.values()].map(({ order }) => order).filter((order) => formerUnit(order, status));
+    this.#left = [...this.#bound.values()].filter(isLeft).map(({ order }) => order);
     inTab.keep(this.#slot, JSON.stringify([...this.#bound]));
   }
 

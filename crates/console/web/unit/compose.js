@@ -15,11 +15,17 @@ const EXPIRIES = { "When cancelled": "", "After 1 hour": "3600", "After 4 hours"
 /**
  * @param {Desk} desk
  * @param {string} target
+ * @param {Kind} kind
  */
-function reach({ picture, summaries }, target) {
+function reach({ picture, summaries }, target, kind) {
   const device = picture.value?.device(target);
   const summary = summaries.value?.get(target);
-  if (!device) return summary && { ...summary, at: summaries.at };
+  if (!device) {
+    if (!summary) return undefined;
+    // An order is also for some whom no summary counts, such as retired radios that may not know it.
+    const devices = Math.max(summary.devices, audienceOf({ kind, target }).value?.devices ?? 0);
+    return { ...summary, devices, oldest_ms: devices > summary.devices ? null : summary.oldest_ms, at: summaries.at };
+  }
   const { stale, unheard } = picture.value ?? {};
   return { devices: 1, present: Number(device.present), oldest_ms: null, stale, unheard, at: picture.at };
 }
@@ -27,9 +33,10 @@ function reach({ picture, summaries }, target) {
 /**
  * @param {Desk} desk
  * @param {string} target
+ * @param {Kind} kind
  */
-function statement(desk, target) {
-  const figures = reach(desk, target);
+function statement(desk, target, kind) {
+  const figures = reach(desk, target, kind);
   if (desk.lacks(target)) return h("div.reach.bad", {}, desk.absence(target));
   if (!figures) return h("div.reach", {}, "Counting…");
   const { devices, present, at } = figures;
@@ -149,7 +156,7 @@ export function compose(desk, target, first) {
   ask({
     body: () => [
       first === "evacuate" ? heading("Evacuate ", named(), "?") : heading("Order to ", named()),
-      address().targets ? audienceView(desk, address()) : statement(desk, target),
+      address().targets ? audienceView(desk, address()) : statement(desk, target, kind),
       first !== "evacuate" && choice("Kind", kinds, { onchange }),
       kind === "reassign" &&
         h("label", { key: "to" }, "Crew to join", h("input", { name: "to", list: "crews", required: true }), crewList),
@@ -165,7 +172,7 @@ export function compose(desk, target, first) {
       takesList() && others.view(),
     ],
     yes: () => {
-      const figures = address().targets ? audienceOf(address()).value : reach(desk, target);
+      const figures = address().targets ? audienceOf(address()).value : reach(desk, target, kind);
       const noun = { evacuate: "evacuation", notice: "notice", reassign: "reassignment" }[kind];
       return `Send ${noun}${figures ? ` to ${number(figures.devices)}` : ""}`;
     },

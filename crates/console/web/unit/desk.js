@@ -2,7 +2,7 @@
 
 import { Alarm } from "../alarm.js";
 import { commandPath, get, isNotFound, Refusal } from "../api.js";
-import { superiors } from "../chain.js";
+import { superiors, withAllChains } from "../chain.js";
 import { quoted, redraw } from "../dom.js";
 import { EndedMaydays, storyOfEnding } from "../ended-maydays.js";
 import { Feed, Moment } from "../feed.js";
@@ -20,7 +20,7 @@ import { offRoster } from "./retired.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Story } from "../news.js" */
-/** @import { Mayday, Maydays, RollCall, Summary, Tallies, Tally } from "../types.js" */
+/** @import { Mayday, Maydays, RollCall, Status, Summary, Tallies, Tally } from "../types.js" */
 /** @import { Part } from "./roll-call.js" */
 
 /** The tree starts with a second tier on show, if that has no more units than this. */
@@ -62,6 +62,8 @@ export class Desk {
   #maydaysWanted = MAYDAYS_AT_ONCE;
   /** @type {(Story & {id: string})[]} What this unit must be told of orders. */
   #stories = [];
+  /** @type {Status["chain"]} The units that it is also under, while a move is unsaved. */
+  #otherChains = [];
   #slot;
   /** @type {string | undefined} The mayday that the reader is looking at. */
   #call;
@@ -177,9 +179,8 @@ export class Desk {
    * @param {Tally} order
    */
   bindsAll({ target, target_names: names = [target], area }) {
-    return (
-      !area && [this.me, ...this.contact.status.chain.map(({ unit }) => unit)].some((unit) => names.includes(unit))
-    );
+    const above = [...this.contact.status.chain, ...this.#otherChains].map(({ unit }) => unit);
+    return !area && [this.me, ...above].some((unit) => names.includes(unit));
   }
 
   /**
@@ -274,8 +275,15 @@ export class Desk {
     const read = async (unit) => ({ ...(await get("/v1/tallies", { unit, state: "all", ...EVEN_IF_STALE })), unit });
     const all = await read(this.me);
     this.lapsed.note(all.tallies);
-    this.formerEvacuations.note(all.tallies, this.contact.status);
-    const above = superiors(this.contact.status);
+    // A failure holds up no order, and takes away no banner.
+    const { status: own } = this.contact;
+    const status = await withAllChains(own, all.tallies).catch(() => ({
+      ...own,
+      chain: [...own.chain, ...this.#otherChains],
+    }));
+    this.#otherChains = status.chain.slice(own.chain.length);
+    this.formerEvacuations.note(all.tallies, status);
+    const above = superiors(status);
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
     const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
