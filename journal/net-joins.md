@@ -52,12 +52,13 @@ Seven of the mends were each switched off in turn, on eight seeds of two scenari
 sends a straggler the roster as a coded broadcast, tells devices the period in powers of two, and sends news sooner in a lull.
 Without the last of those, a shortened `net-crews-merge` kept every promise on seven seeds of eight, and had an old summary on the other.
 
-With the whole patch, one device of 2,000 in `a_whole_division_that_starts_at_once_is_ready_in_two_minutes` was `partial` for want of `ic` at the check. That was not traced, so the patch stayed out.
-One suspect is already in the code: on a crowded net an advert waits to ride on an acknowledgment, which a lean or full burst does not allow.
+With the whole patch, one device of 2,000 in `a_whole_division_that_starts_at_once_is_ready_in_two_minutes` was `partial` for want of `ic` at the check. So the patch stayed out.
+I suspected an advert that waited to ride on an acknowledgment. The log shows something else: the device had long been level, but its head sent it no record from 140.5 s until it knocked at 153.2 s, and the check came 6 s later.
+That looks like a run of missed turns, after which a station counts as absent. If so it can happen without the patch too, and an absent station should knock sooner.
 
 ## What to try next
 
 1. After a change of caller each device searches the roster for the same two or three records, at about 180 B and two turns each.
 2. Each mover uploads its old team's orders and maydays, though a crew-mate just has ([1703](bugs/1703-movers-on-nets-are-slow-to-be-current.md)).
 3. A head and its standby still begin bursts together at times, which voids both rounds.
-4. A tester restarted a crew of ten whose relay had no uplink. Its evacuation took 64 to 71 s through the standby, and 61 to over 120 s on the release.
+4. A tester restarted a crew of ten whose relay had no uplink. Three runs of six were over 60 s through the standby, and four of four on the release.

@@ -15,6 +15,8 @@ A standby read the same field as a sign that its head was alive.
 ## Fix
 A blind knock gives no round's end. A child on a shared channel also waits four times as long as on its own, which is 12 s on the usual radios, where it always waited 25.
 
+The outside case is now right: the mayday took 34 s, and the evacuation 51.
+
 **What is left.** A later tester put one device out of its living relay's range, and in range of a crew-mate. That one's real turns hold it on the net for good.
 A child that is lost should not count a crew-mate's turn. That came too late to be tried.
 

@@ -22,6 +22,8 @@ The gap covers only the difference between one turn and the next. Scenarios have
 | 28 B, 2 ms | 0.64 | 0.95 |
 | 28 B, 60 ms | 0.60 | 0.85 |
 
+The outside case is now right. Its slowest mover took 48 s, the gap was 37 ms, and the channel was 53% busy.
+
 ## What failed
 I expected slow modems to make a caller talk over its own door, and wrote a test for that. It passed before the fix, so it was dropped.
 Shortening turns to the true framing was only weighed. It needs the call to carry that figure, and gains speed alone.
