@@ -17,6 +17,8 @@ A hosted store that can't open for want of room gets an eighth of its host's res
 ## What failed
 The first draft gave half of what was left at each try. A runaway log would then have drained the host's reserve through the retries.
 
+On a busy machine the case then failed once, with `cannot_save` and only one share given. By reading, the hosted team and crew were made at once and split that share. New hosted stores are now made in turn. No test forces that race.
+
 ## Cost
 One `fstat` or two in each commit.
 

@@ -5,8 +5,8 @@ mod stopgap;
 mod tests;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use echelon_incident::{Credentials, Incident};
@@ -119,6 +119,9 @@ impl Boot {
 
     /// A hosted unit may be added when the disk is already full, so it has had no chance of a reserve of its own.
     fn open(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {
+        // Two that are made at once would split one share, and one could be left with no reserve.
+        static MAKING: Mutex<()> = Mutex::new(());
+        let _turn = (!self.data.exists() && self.hosts_data().is_some()).then(|| MAKING.lock());
         let gets_room = || self.hosts_data().is_some_and(|data| Store::share_reserve(data, self.load()));
         match self.try_open(patience) {
             Err(BootError::Store(StoreError::Full)) if gets_room() => self.try_open(patience),
