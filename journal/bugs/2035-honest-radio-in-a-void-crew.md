@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2035: An honest radio was left in a crew that a revocation had voided
 
@@ -22,3 +22,4 @@ One radio makes every division's roll call on a post stale, as nothing says any 
 
 ## Test
 `enrol::two_posts::an_honest_radio_in_a_crew_that_the_thief_added_is_not_dropped_in_silence` failed without the fix.
+`open_a_divisions_own_roll_call_minds_an_honest_radio_that_was_enrolled_in_the_thiefs_crew` shows what is left.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2245: A radio that missed an undone move was awaited, and never shown the evacuation
 
@@ -24,3 +24,4 @@ A few bytes for each radio that lacks such an order when its crew's turn comes. 
 
 ## Test
 `roll_calls::on_the_ground::a_radio_that_missed_a_move_that_was_undone_gets_the_evacuation_that_awaits_it` failed without the fix.
+`open_a_radio_that_missed_an_undone_move_gets_its_evacuation_though_its_team_saves_nothing` shows what is left.

@@ -112,3 +112,22 @@ fn open_a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhil
     cluster.run_for(MINUTE);
     assert!(!cluster.at(DEVICE).status().revoked, "bug 2037");
 }
+
+#[test]
+#[should_panic(expected = "bug 2035")]
+fn open_a_divisions_own_roll_call_minds_an_honest_radio_that_was_enrolled_in_the_thiefs_crew() {
+    let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
+    cluster.call("ic", addition("Ghosts", STRIKE)).unwrap();
+    cluster.run_for(20 * SECOND);
+    key_from(&mut cluster, "ic2", enrolment(newcomer("Sawyer", "Ghosts")));
+    cluster.run_for(20 * SECOND);
+    for part in cluster.authority().revoke_post(NodeId::IC, 0, &[]) {
+        cluster.call("ic2", warrant(&part)).unwrap();
+    }
+    cluster.run_for(MINUTE);
+    let order = cluster.at("d1").evacuate("d1");
+    cluster.run_for(MINUTE);
+    let roll = cluster.at("d1").roll_call(&order);
+    assert_eq!(roll.applied, 2);
+    assert!(roll.stale || roll.partial.is_some() || !roll.pending.is_empty(), "bug 2035");
+}

@@ -210,8 +210,8 @@ fn a_warning_is_not_delivered_while_a_crew_of_its_team_is_hidden() {
     }
 }
 
-#[test]
-fn a_radio_that_missed_a_move_that_was_undone_gets_the_evacuation_that_awaits_it() {
+/// With the id of an evacuation that awaits the radio. Its team's disk is stalled.
+fn after_a_missed_undoing() -> (Cluster, String) {
     let mut cluster = running("2x2x1x2", false);
     cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
     cluster.relink(STRIKE, "d2");
@@ -225,6 +225,12 @@ fn a_radio_that_missed_a_move_that_was_undone_gets_the_evacuation_that_awaits_it
     }
     cluster.mend(fade);
     cluster.run_for(30 * SECOND);
+    (cluster, id)
+}
+
+#[test]
+fn a_radio_that_missed_a_move_that_was_undone_gets_the_evacuation_that_awaits_it() {
+    let (mut cluster, id) = after_a_missed_undoing();
     cluster.set_disk_stalled(STRIKE, false);
     cluster.expect_delivery(DEVICE, &id);
     await_saved_moves(&mut cluster, "ic");
@@ -309,4 +315,12 @@ fn open_an_evacuation_follows_a_unit_that_was_moved_just_before_its_cut_off_issu
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at("d1").roll_call(&id).targets, 2);
     assert_ne!(cluster.at(DEVICE).entries_for(&id), [], "bug 2015");
+}
+
+#[test]
+#[should_panic(expected = "not within a minute: bug 2245")]
+fn open_a_radio_that_missed_an_undone_move_gets_its_evacuation_though_its_team_saves_nothing() {
+    let (mut cluster, id) = after_a_missed_undoing();
+    assert!(cluster.at("ic").roll_call(&id).pending.contains(&DEVICE.to_owned()));
+    cluster.expect("bug 2245", |cluster| !cluster.at(DEVICE).entries_for(&id).is_empty());
 }
