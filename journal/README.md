@@ -108,6 +108,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 
 ## Shared channels
 
+- [Joining a net, and coming back to its head](net-joins.md)
 - [A crew that returns to its net](net-rejoin.md)
 - [Why a division on nets was slow to start](net-start.md)
 - [The shared medium, and judging runs on it](medium.md)
