@@ -115,7 +115,14 @@ impl Truth<'_> {
         let took_it_out = |moved: &&Transfer| {
             let (made, saved) = (moved.call.sent, self.saved_for(moved, device));
             let there = self.placements.maybe_in(device, moved.unit).and(&bound);
+            let is_kept_by = |above| {
+                self.tree.tier(above) >= self.tree.tier(moved.unit)
+                    || self.chains().under(moved.unit, above, Certainty::Surely).covers(made, self.facts.now)
+            };
             made < confirmed
+                && !(order.list.is_empty()
+                    && is_kept_by(self.reach(order))
+                    && is_kept_by(self.tree.scope(order.issuer)))
                 && order.sent <= self.saved_by_all(moved)
                 && there.iter().any(|(came, left)| came <= saved && made <= self.heard_by(device, moved.unit, left))
                 && self.tree.tier(order.issuer) < self.tree.tier(moved.unit)

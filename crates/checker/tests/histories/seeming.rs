@@ -3,7 +3,7 @@
 use echelon_api::{CommandKind, EntryType, InboxEntry, Placement, Reply, Request};
 use echelon_checker::Promise::{CountedOnce, Critical, OnceInOrder};
 use echelon_checker::chart::{Addition, TreeChange};
-use echelon_checker::history::Micros;
+use echelon_checker::history::{Micros, Outcome};
 
 use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, maydays, s, write};
 use crate::reshaping::{moving, with_moved_team};
@@ -145,4 +145,18 @@ fn an_evacuation_may_follow_one_who_had_left_a_moved_crew_only_until_that_must_k
         history.report().promises[&OnceInOrder].examples.iter().any(|it| it.contains("which did not bind it then"))
     };
     assert_eq!([s(80), s(140)].map(is_wrong), [false, true]);
+}
+
+#[test]
+fn no_evacuation_follows_a_radio_for_a_move_within_its_reach() {
+    let is_wrong = |crew| {
+        let mut history = with_move(s(80), crew, "d2-s2");
+        let order = InboxEntry { issuer: "d2".into(), ..entry(EntryType::Applied, "old") };
+        history.issue(s(71), &order, "d2", 3600);
+        let placement = Placement { crew: "d1-s2-c1".into() };
+        history.add(write(s(90), MOVER, Request::Place(placement.clone()), Outcome::Reply(Reply::Placed(placement))));
+        history.deliver(MOVER, s(250), order);
+        history.report().promises[&OnceInOrder].examples.iter().any(|it| it.contains("which did not bind it then"))
+    };
+    assert_eq!(["d2-s1-c1", "d2-s1-c2"].map(is_wrong), [true, true]);
 }
