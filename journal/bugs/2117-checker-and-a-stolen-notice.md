@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2117: The checker takes a stolen relay's notice for proof of a clearing
 
@@ -11,10 +11,10 @@ At the check, the checker blamed 16 lists for a mayday that was listed "after it
 ## Cause
 The checker. A cut-off crew cleared the mayday at 59.5 s, which also gave the caller a notice. A paused `ic` replaced that relay as stolen at 62 s, and held neither. So the mayday is rightly open again, as the manual says.
 
-The crew's three radios still list the notice, with the doubt `stolen_order`, which is right too. But `cases` in `judge/maydays.rs` holds that no clearing is lost while its notice survives, and does not ask whether that clearing has been distrusted.
+The crew's three radios still list the notice, with the doubt `stolen_order`, which is right too. But `cases` in `judge/maydays.rs` held that no clearing is lost while its notice survives, and did not ask whether that clearing had been distrusted.
 
 ## Fix
-None yet. That rule should pass over the notice of a distrusted clearing.
+That rule passes over a mayday that only a stolen relay has cleared. Such a mayday must now be open at the check.
 
 ## Test
-`units::open::open_the_checker_accepts_a_mayday_that_is_reopened_beside_its_stolen_notice`.
+`units::open::the_checker_accepts_a_mayday_that_is_reopened_beside_its_stolen_notice`, which was an expected failure.

@@ -153,10 +153,13 @@ fn cases(truth: &Truth) -> Vec<Case> {
         let is_kept = case.clearings.iter().any(|call| facts.faults.of(call.node).keeps(call.done));
         case.ends_open = if is_kept { Some(false) } else { at_ic.map(|list| list.has(case.id)) };
     }
-    // But none is lost while its notice survives.
+    // But none is lost while its notice survives. That of a stolen relay proves nothing.
     let last_shown = facts.commands.states().filter(|(_, read, _)| read.is_final);
     for mayday in last_shown.filter_map(|(notice, ..)| maydays.notices.get(&notice)) {
-        cases[mayday.0 as usize].ends_open = Some(false);
+        let case = &mut cases[mayday.0 as usize];
+        if case.true_clearing_sent != NEVER {
+            case.ends_open = Some(false);
+        }
     }
     cases
 }
