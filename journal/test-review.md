@@ -260,3 +260,9 @@ Another model, which wrote none of them, read the first reader's own changes and
 | `8910b5a6` | an outsider that goes on judging is now out of range as its crew moves | Sound. The old test contradicted a released one, which covers the outsider in contact. No assertion changed |
 | `98245661`, `545cb938` | a label and two planted bugs follow the code | No check is lost |
 | `b6f171c7` | two names with a comma are refused before an order's quoted words | **Less strict.** It took the place of the case of one name, and should stand beside it |
+| `b4ad2899`, `d3a88e06` | that case is back, the upgrade test skips only the last lines on contact, and the net tests again require every frame to be read | Stricter. A doubt's names are still not compared |
+| `50088b57` | a retired radio that is named as `outside` counts as named | Sound. The rules on `outside` judge the same read, and so does the rule against two places |
+| `c94cbeba`, `f5f02967` | a console test waits for its click to show, and two tests share their steps | Sound. No assertion changed |
+
+This reader narrowed `4ac2fe01`, with that history as its test, and mended [bug 2117](bugs/2117-checker-and-a-stolen-notice.md). A third model read both changes, and accepted them.
+With them, every promise held in 78 pinned and drawn scenarios that move, replace or retire a unit.
