@@ -49,4 +49,22 @@ With that rule, 33312 was late in none of 40 redraws, and 8529 in 3. In the wors
 Twelve draws leave each mean uncertain by about 3 s. The last row is out, as it takes copies from new maydays for little. The other two scenarios did not change.
 One waste is left. For up to 3 s after a long fade, a sound link still counts as one that loses most frames, and sends each record three times.
 
+## Two later failures
+
+**The rule had cost time on long links.** With 600 ms of delay and 7 s between outages, a lost answer is not known to be lost in time. So there the peer's being busy no longer spares our copies. Only our own first copies do.
+
+| the scenario of K25, 60 seeds | mean, worst |
+| --- | --- |
+| no sparing | 40.9, 51.5 |
+| the rule as it was | 42.8, 66.9 |
+| copies each second, however long the trip | 40.9, 56.3 |
+| **not for the peer's sake on a long link** | **39.9, 52.1** |
+
+**A level link can starve too.** In 66224 a division sent 188 maydays 520 times, and a critical event waited 56 s for its first copy. So a link is now also sparing while more than 16 critical events have yet to go.
+In six draws, the slowest event took 37 to 67 s before, and 36 to 47 s after.
+
+## What is left
+
+Just before those two changes, 60 redraws of each had 33312 late in none, 8529 in 3 and 81305 in 3. The aim is 1 in 100, so the last two still have too little slack.
+
 We expected to restore the limit on asking again for confirmations, and found it already back.

@@ -28,6 +28,8 @@ const REPEAT_PERIOD: Time = 400 * MILLISECOND;
 /// While copies would take the air from a side that is catching up, each class sends a frame of them this often at most.
 const SPARING_PERIOD: Time = SECOND;
 const SPARED_ARCHIVE_PERIOD: Time = 4 * SECOND;
+/// A link is as sparing while more critical events than this have yet to go at all.
+const CRITICALS_BEHIND_MAX: usize = 16;
 /// For this long a new order disregards the channel's caution. A backlog must not, or a queue would never drain.
 const PRESSING_FOR: Time = SECOND;
 /// For this long it is repeated back to back, however long the round trip.
@@ -198,8 +200,12 @@ impl Turn {
         let not_before = exchange.scheduler.sent_at.map(|at| at + grant.copy_gap);
         let repeats: ByClass<_> = std::array::from_fn(|class| repeats[class].map(|at| at.max(not_before[class])));
         let has_first_copies = fresh[..=Class::Repair as usize].iter().flatten().any(|&at| at <= now);
-        let is_air_wanted = has_first_copies || grant.others_busy_at > now - SPARING_PERIOD - trip;
-        let is_sparing = is_air_wanted && !is_lossy && exchange.is_catching_up(role.is_upstream);
+        // On a long link, a lost answer would cost the peer more than its copies do.
+        let is_air_wanted =
+            has_first_copies || (trip < LONG_TRIP && grant.others_busy_at > now - SPARING_PERIOD - trip);
+        let is_sparing = is_air_wanted
+            && !is_lossy
+            && (exchange.is_catching_up(role.is_upstream) || exchange.is_behind_on_criticals());
         let repeats = if is_sparing { exchange.spare(role, trip, repeats) } else { repeats };
         let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
         // While an order waits behind one that is on its way, each frame is a copy of that.
@@ -381,6 +387,14 @@ impl Exchange {
                 (frames > 1 && !is_unhurried).then(|| self.scheduler.sent_at[class as usize] + spacing / frames);
             repeats[class as usize].map(|at| sooner.map_or(at, |sooner| at.min(sooner)))
         })
+    }
+
+    fn is_behind_on_criticals(&self) -> bool {
+        [Class::Urgent, Class::Repair]
+            .into_iter()
+            .flat_map(|class| self.outbox.backlog(class))
+            .nth(CRITICALS_BEHIND_MAX)
+            .is_some()
     }
 
     /// While a side catches up, frames follow each other so closely that a loss is soon known, and each copy takes the place
