@@ -58,3 +58,16 @@ The order's waits moved both ways, so no cost to them shows. Summaries and criti
 
 **A run takes 42 to 48% more processor time.** The host was busy in the first two rounds. The simulator now checks every node's invariants every 2 s, and the checker has more rules, so not all of that is the node's.
 We did not separate them, and made no drill, so the cost on real processes is not known.
+
+## From `a63f5bab` to `e56e6fb2`
+
+That has the fixes of roll calls past moves, hosted units, addresses and nets, but not the last change to copies (`12ab5381`). The two release builds played `echelon sim scenarios/division.toml` in turn, on 32 idle cores.
+Every promise held in all six runs. Waits are the p99 in simulated ms, before and after.
+
+| seed | applied | confirmed | position's age | a returning team's first order | its picture at `ic` | CPU, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 41001 | 549, 543 | 1,133, 1,207 | 16,359, 15,927 | 709, 921 | 7,524, 9,793 | 582, 591 |
+| 41002 | 779, 555 | 1,357, 1,090 | 15,187, 15,677 | 1,154, 933 | 6,468, 6,912 | 602, 583 |
+| 41003 | 809, 774 | 1,302, 1,352 | 16,589, 16,211 | 922, 1,193 | 9,273, 6,683 | 663, 676 |
+
+We see no clear cost. On all three seeds the median confirmation was 7 to 13 ms later, and the p99 of an order's last one 29 to 36 ms later. The seed that the manual quotes is the best of the three for `applied`.

@@ -50,3 +50,7 @@ The checker's own ideal history gave a roll call as whole past a ridge, and had 
 - New addresses, a replaced post and a later deputy.
 - Two radios with one name ([1583](bugs/1583-six-more-wrong-seeds.md)).
 - A link that neither end has an address for, which is the limit in bug 1003. The checker counts it as a path, and so blames seed 91002762.
+
+## Three more rules, not yet in force
+
+[A patch](stricter-checker.patch) removes the excuse of bug 1750 and one walk of an emptied radio, and requires lists of maydays to become whole. The histories and six seeds pass with it. The gate has not been run on it.
