@@ -53,7 +53,7 @@ impl Lookup<'_> {
         Unit {
             name: self.name(unit),
             tier: tree.tier(unit).name().to_owned(),
-            parent: tree.parent(unit).filter(|_| !tree.is_post(unit)).map(|parent| self.name(parent)),
+            parent: tree.parent(unit).filter(|_| !tree.is_post(unit)).map(|parent| self.name(tree.host_of(parent))),
             code: tree.is_added(unit).then(|| tree.code(unit)),
             relays: tree.serving_replacements(unit).filter_map(|it| Some(hex::encode(&it.key()?[..8]))).collect(),
             address: tree.address(unit).map(str::to_owned),

@@ -159,3 +159,12 @@ fn open_a_dozer_whose_relay_has_died_is_served_by_another_division() {
     let mayday = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
     cluster.expect("bug 2033", |cluster| cluster.at("ic").has_critical(&mayday));
 }
+
+/// Bug 2286.
+#[test]
+fn the_reply_to_a_first_direct_move_names_the_host() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let change = UnitChange { parent: Some("d1".to_owned()), direct: true, ..UnitChange::default() };
+    let reply = cluster.call("ic", Request::ChangeUnit { name: CREW.to_owned(), change, key: None });
+    assert_eq!(reply.map(body_of!(Unit)).unwrap().parent.as_deref(), Some("d1"));
+}
