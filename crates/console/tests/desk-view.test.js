@@ -11,7 +11,7 @@ import { isInView, LAPTOP, LONG, PHONES, SMALL_LAPTOP, SMALL_PHONE, screen, seeI
 
 useIncident(`${ROSTER}Alpha,Ridge,Dozers of the Nevada County Consolidated,Diaz\n`);
 afterEach(() => {
-  for (const { id } of json("orders").commands) rig.run("cancel", id);
+  for (const { id } of json("orders").commands) rig.run("cancel", id, "--wait");
 });
 
 /**
@@ -20,9 +20,18 @@ afterEach(() => {
  */
 const showStory = (page, words) => button(page.locator(".story", { hasText: words }), "Show").press("Enter");
 
+/** Waits until the page has taken in a reply from `path`, which it does before it asks again. */
+async function takenIn(/** @type {Page} */ page, /** @type {string} */ path) {
+  const isIt = (/** @type {{url: () => string}} */ it) => new URL(it.url()).pathname === path;
+  await page.waitForRequest(isIt);
+  await page.waitForRequest(isIt);
+  await page.evaluate(() => new Promise(requestAnimationFrame));
+}
+
 /** Marks as read all that earlier tests have left. */
 async function readAll(/** @type {Page} */ page) {
   await see(page, /\d of \d present/);
+  await Promise.all([takenIn(page, "/v1/tallies"), takenIn(page, "/v1/events")]);
   await until(async () => {
     const [show] = await button(page.locator(".news"), "Show").all();
     await show?.press("Enter");
