@@ -6,9 +6,9 @@
 
 use echelon_crdt::{CommandId, Entry, MILLISECOND, Receipts, SECOND, Time};
 
-use super::{Batch, Effect, InboxLine, LineKind, Row, Saver, Saving, Table, put};
+use super::{Batch, Effect, LineKind, Row, Saver, Saving, Table, put};
+use crate::Write;
 use crate::change::Change;
-use crate::{DiskError, Write};
 
 /// How long before its order expires an entry stops waiting for the disk.
 const LEAD: Time = 100 * MILLISECOND;
@@ -31,20 +31,6 @@ impl Saver {
 
     pub fn lines_shown(&self) -> u64 {
         self.meta.ledger.counts.inbox + self.lines.len() as u64
-    }
-
-    /// Visits the inbox from `first` on, until `visit` returns false. Returns where it stopped.
-    pub fn scan_inbox(&self, first: u64, mut visit: impl FnMut(InboxLine) -> bool) -> Result<u64, DiskError> {
-        let mut visit = |line: InboxLine| matches!(line.kind, LineKind::Void | LineKind::Twin) || visit(line);
-        let (saved, mut goes_on) = (self.meta.ledger.counts.inbox, true);
-        let mut next = self.scan(Table::Inbox, first, saved, |line| {
-            goes_on = visit(line);
-            goes_on
-        })?;
-        while goes_on && let Some(line) = next.checked_sub(saved).and_then(|place| self.lines.get(place as usize)) {
-            (goes_on, next) = (visit(line.clone()), next + 1);
-        }
-        Ok(next)
     }
 
     /// When an entry of the batch that is out must be shown, saved or not.

@@ -1,7 +1,7 @@
 //! What is saved, and where.
 //!
 //! A node's own writes take effect only after their fsync. Others' records can be fetched again, so they are saved
-//! lazily. Events and the inbox are read from the disk, and are not kept in memory. What a disk refuses or stalls on is
+//! lazily. Events and old entries of the inbox are read from the disk, and are not kept in memory. What a disk refuses or stalls on is
 //! shown from memory, and only receipts wait for it.
 
 mod attic;
@@ -11,6 +11,7 @@ mod commands;
 mod conversion;
 mod criticals;
 mod history;
+mod inbox;
 mod inherited;
 mod layouts;
 mod lines;
@@ -39,6 +40,7 @@ pub use catalogue::check_catalogue;
 pub use commands::CommandRow;
 pub use conversion::{Conversion, convert_catalogue};
 pub(crate) use criticals::may_be_plain;
+pub use inbox::Unread;
 use maydays::write_mayday;
 pub use maydays::{put_clearing, put_mayday, read_maydays};
 pub use memos::{MemoRow, put_memo, read_memos};

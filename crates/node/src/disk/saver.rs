@@ -1,6 +1,6 @@
 //! What has yet to be saved, and reads of what has been.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use echelon_crdt::{EventId, Incarnation, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::layout::Decode;
@@ -53,6 +53,10 @@ pub struct Saver {
     pub(super) lookalikes: Option<Vec<EventId>>,
     /// The entries of the inbox that follow those on the disk.
     pub(super) lines: VecDeque<InboxLine>,
+    /// By their places, the saved entries of the commands that are held.
+    pub(super) held_lines: BTreeMap<u64, InboxLine>,
+    /// The start that last ran on this disk, and what it left. Its readers need no read to go on.
+    last_start: (Incarnation, Counts),
     /// Replies that show rows in `dirty`.
     pub(super) replies: Vec<HeldReply>,
     pub(super) out: Option<Batch>,
@@ -69,6 +73,7 @@ impl Saver {
             lazy_for: if tier == Tier::Device { 30 * SECOND } else { SECOND },
             due: meta.clock,
             retry_at: meta.clock,
+            last_start: (meta.ledger.incarnation, meta.ledger.counts),
             meta,
             accepted: None,
             dirty: BTreeSet::new(),
@@ -83,6 +88,7 @@ impl Saver {
             criticals: UnsavedCriticals::default(),
             lookalikes: None,
             lines: VecDeque::new(),
+            held_lines: BTreeMap::new(),
             replies: Vec::new(),
             out: None,
             attic: Attic::default(),
@@ -253,8 +259,8 @@ impl Saver {
             let criticals = counts.criticals + self.criticals.len() as u64;
             return Ok(Counts { inbox: self.lines_shown(), criticals, ..counts });
         }
-        if incarnation == self.meta.ledger.incarnation {
-            return Ok(self.meta.ledger.counts);
+        if incarnation == self.last_start.0 {
+            return Ok(self.last_start.1);
         }
         Ok(self.get(&Table::Starts.key(&incarnation))?.unwrap_or_default())
     }

@@ -249,9 +249,12 @@ impl Saving<'_> {
             return effects;
         }
 
-        self.saver.lines.drain(..batch.lines);
-        self.saver.lines.shrink_to_fit();
         let (before, after) = (self.saver.meta.ledger.counts, batch.ledger.counts);
+        let own =
+            batch.effects.iter().filter_map(|effect| if let Effect::Inbox(line) = effect { Some(line) } else { None });
+        let lines = (before.inbox..).zip(self.saver.lines.drain(..batch.lines).chain(own.cloned())).collect();
+        self.saver.hold_lines(self.replica.commands(), lines);
+        self.saver.lines.shrink_to_fit();
         let events = (after.criticals - before.criticals) + (after.chunks - before.chunks);
         self.changes.push_back(Change::Saved { inbox: after.inbox - before.inbox - batch.lines as u64, events });
         (self.saver.meta.ledger, self.saver.retry_at) = (batch.ledger, self.now);

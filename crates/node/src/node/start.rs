@@ -48,10 +48,13 @@ pub fn read_back(
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
 
     let (mut own, mut unproved) = (Own::new(meta.clock), Vec::new());
+    let (mut places, mut lines) = (0.., Vec::new());
     Table::Inbox.each(
         &*disk,
         |line| sound::inbox_line(&incident.tree, line),
         |line: InboxLine| {
+            let place = places.next().filter(|_| replica.commands().contains_key(&line.id));
+            lines.extend(place.map(|place| (place, line.clone())));
             if line.kind == LineKind::Void {
                 return;
             }
@@ -91,6 +94,7 @@ pub fn read_back(
     let clock = meta.clock;
     let mut saver = Saver::new(disk, incarnation, meta, tier);
     saver.attic = attic;
+    saver.hold_lines(replica.commands(), lines);
     saver.open_record(me, tier, format.is_none())?;
     if saver.meta.ledger.counts != with_meta {
         // An event has been saved since, which proves them as well as their receipts would have.

@@ -9,11 +9,12 @@ use echelon_incident::NodeId;
 use super::View;
 use super::given::Given;
 use super::page::Page;
+use crate::DiskError;
 use crate::client::position;
 use crate::client::show_area;
 use crate::client::{Outcome, bad_request};
 use crate::coding::{hex, parse_hex};
-use crate::disk::{Counts, Logged, Table};
+use crate::disk::{Counts, InboxLine, Logged, Table, Unread};
 use crate::telemetry::badness;
 
 const INBOX_PAGE_MAX: usize = 10_000;
@@ -60,7 +61,7 @@ impl View<'_> {
         self.require_device("has an inbox")?;
         let ([first], rewound) = self.parse_cursor(query.after.as_deref(), |counts| [counts.inbox])?;
         let mut entries = self.page(INBOX_PAGE_MAX);
-        let next = self.saver.scan_inbox(first, |line| {
+        let mut show = |line: InboxLine| {
             let (kind, to) = self.describe_action(&line.action);
             let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
             let (entry_type, reason) = line.kind.shown();
@@ -69,15 +70,35 @@ impl View<'_> {
                 if let Some(Audience::Area(area)) = line.action.audience() { Some(show_area(area)) } else { None };
             entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, area, reason, doubts });
             entries.has_room()
-        })?;
+        };
+        let (mut from, mut skipped) = (first, None);
+        let next = loop {
+            match self.saver.scan_inbox(from, &mut show) {
+                Ok(next) => break next,
+                Err(Unread(place, error)) => {
+                    let Some(later) = self.saver.next_line_in_memory(place) else {
+                        break Some(place).filter(|&it| it > first).ok_or(error)?;
+                    };
+                    (from, _) = (later, skipped.get_or_insert(Unread(place, error)));
+                }
+            }
+        };
         // No other start may take it for a place among the entries that this one has shown unsaved.
         let ledger = &self.saver.meta.ledger;
         let start = if next > ledger.counts.inbox { self.incarnation } else { ledger.incarnation };
+        let skipped = skipped.map(|Unread(place, DiskError(cause))| {
+            let text = format!(
+                "This radio's disk can't be read ({cause}), so entries of orders that ended over an hour ago are left out. \
+                 To get them, check the disk and read again with after={}.",
+                cursor(start, &[place])
+            );
+            Doubt::new("entries_unread", text)
+        });
         Ok(Inbox {
             entries: entries.into_entries(),
             next: cursor(start, &[next]),
             rewound,
-            doubts: self.doubts_of_store(),
+            doubts: self.doubts_of_store().into_iter().chain(skipped).collect(),
         })
     }
 

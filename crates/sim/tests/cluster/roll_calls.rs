@@ -7,6 +7,7 @@ mod on_the_ground;
 mod released;
 mod reshaped;
 mod sight;
+mod unreadable;
 mod visitors;
 
 use crate::support::*;

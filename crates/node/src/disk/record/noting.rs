@@ -101,7 +101,8 @@ impl Saver {
             }
             recorder.note_shown(now, me, &line);
             true
-        })?;
+        })
+        .map_err(|unread| unread.1)?;
         self.recorder = Some(Box::new(recorder));
         Ok(())
     }
