@@ -119,7 +119,10 @@ impl Replica {
         let (tree, own) = (self.tree(), self.unit_of(self.me));
         let had_left = |unit| self.outgrown.contains(unit) || !before.may_contain(NodeId(unit), own);
         let is_back = |unit| tree.may_contain(NodeId(unit), own) && !tree.contains(NodeId(unit), own);
-        self.outgrown = before.with_all_ever_above([own]).iter().filter(|&it| had_left(it) && is_back(it)).collect();
+        let above = before.with_all_ever_above([own]);
+        // A move that it has missed may have taken it back there.
+        let has_missed_none = || above.iter().all(|unit| !tree.skips_a_move_since(before, NodeId(unit)));
+        self.outgrown = above.iter().filter(|&it| had_left(it) && is_back(it) && has_missed_none()).collect();
     }
 
     /// Whether a command binds a radio of this crew by such a unit alone.

@@ -318,9 +318,8 @@ fn open_an_evacuation_follows_a_unit_that_was_moved_just_before_its_cut_off_issu
 }
 
 #[test]
-#[should_panic(expected = "not within a minute: bug 2245")]
-fn open_a_radio_that_missed_an_undone_move_gets_its_evacuation_though_its_team_saves_nothing() {
+fn a_radio_that_missed_an_undone_move_gets_its_evacuation_though_its_team_saves_nothing() {
     let (mut cluster, id) = after_a_missed_undoing();
-    assert!(cluster.at("ic").roll_call(&id).pending.contains(&DEVICE.to_owned()));
-    cluster.expect("bug 2245", |cluster| !cluster.at(DEVICE).entries_for(&id).is_empty());
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.expect("no one is pending", |cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
 }
