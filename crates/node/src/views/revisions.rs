@@ -39,16 +39,17 @@ impl Revising {
             Change::Maydays => &mut [events, commands, maydays],
             Change::DiskRefused { has_criticals: true } => &mut [events, maydays],
             Change::Receipts { rung: Receipts::OVERRULED } => &mut [commands, roll_calls],
-            Change::Vouched | Change::RetirementSaved => &mut [status, commands, roll_calls],
+            Change::Vouched => &mut [status, commands, roll_calls],
+            Change::RetirementSaved => &mut [status, commands, roll_calls, maydays, messages],
             Change::Receipts { .. } => &mut [roll_calls],
-            Change::Placed(_) => &mut [roster, readings, commands, roll_calls, maydays],
+            Change::Placed(_) => &mut [roster, readings, commands, roll_calls, maydays, messages],
             Change::Command | Change::Swept(..) => &mut [commands, roll_calls, maydays],
             Change::NameWaitEnded => &mut [events, commands, maydays],
             Change::Heard | Change::Ready | Change::OwnMove { .. } => {
-                &mut [status, roster, readings, commands, roll_calls, maydays]
+                &mut [status, roster, readings, commands, roll_calls, maydays, messages]
             }
             Change::Amendment(_) | Change::Tree(_) => {
-                &mut [status, roster, readings, commands, roll_calls, events, maydays]
+                &mut [status, roster, readings, commands, roll_calls, events, maydays, messages]
             }
             Change::Saved { inbox: lines, events: logged } => {
                 (*inbox, *events) = (*inbox + lines, *events + logged);
@@ -99,9 +100,10 @@ impl Revising {
             self.counts.roll_calls += u64::from(has_changed);
             self.counts.commands += u64::from(has_changed && sources.is_device);
         }
-        self.counts.roster += u64::from(has_new_reach);
-        self.counts.commands += u64::from(has_new_reach);
-        self.counts.roll_calls += u64::from(has_new_reach);
-        self.counts.maydays += u64::from(has_new_reach || has_moved);
+        self.counts.maydays += u64::from(has_moved);
+        let Revisions { status, roster, commands, roll_calls, maydays, messages, .. } = &mut self.counts;
+        for revision in [status, roster, commands, roll_calls, maydays, messages] {
+            *revision += u64::from(has_new_reach);
+        }
     }
 }

@@ -40,6 +40,7 @@ fn reads(all: &Revisions, orders: &[String]) -> Vec<(Request, u64)> {
         (Request::Summary(unit()), all.readings + all.roster + all.commands),
         (Request::Events(EventsQuery::default()), all.events),
         (Request::Inbox(CursorQuery::default()), all.inbox),
+        (Request::Messages(CursorQuery::default()), all.messages),
     ];
     reads.extend(orders.iter().map(|id| (roll_call(id), all.roll_calls)));
     reads
@@ -130,4 +131,32 @@ fn whatever_changes_a_reply_wakes_those_who_wait_for_it() {
             }
         }
     }
+}
+
+/// Bug 2305. The break is out of the readers' own sight, so none of their links changes.
+#[test]
+fn a_far_break_and_a_revocation_raise_the_revisions_of_the_status_and_of_messages() {
+    let mut cluster = Cluster::ready("1x2x2x2", 1);
+    cluster.kill(MATE);
+    let message = NewMessage { to: STRIKE.into(), text: "Spot fire below you".into() };
+    cluster.call(DEVICE, Request::Say { message, key: None }).unwrap();
+    cluster.run_for(2 * MINUTE);
+    let mut missed = Vec::new();
+    for step in 0..160 {
+        let before = READERS.map(|node| look(&mut cluster, node, &[]));
+        match step {
+            0 => _ = cluster.cut("d1"),
+            40 => _ = cluster.cut("d1-s1-c2"),
+            80 => cluster.heal(),
+            120 => _ = cluster.call("ic", revocation(MATE)).unwrap(),
+            _ => {}
+        }
+        cluster.run_for(2 * SECOND);
+        for (node, (old_revisions, old, _)) in READERS.into_iter().zip(before) {
+            let (_, new, new_revisions) = look(&mut cluster, node, &[]);
+            let parts = (0..old.len()).filter(|&it| old[it] != new[it] && old_revisions[it] == new_revisions[it]);
+            missed.extend(parts.map(|part| format!("step {step}, {node}: {} became {}", old[part], new[part])));
+        }
+    }
+    assert!(missed.is_empty(), "{}", missed.join("\n"));
 }
