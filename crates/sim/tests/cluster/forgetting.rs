@@ -232,3 +232,19 @@ fn a_radio_s_home_learns_that_an_order_to_it_was_cancelled_after_it_left() {
     cluster.run_for(2 * MINUTE);
     assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Cancelled], "bug 128");
 }
+
+/// Bug 2307.
+#[test]
+fn an_order_of_which_only_the_header_has_outlived_its_issuers_disk_is_swept_once_it_has_expired() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    let ridge = cluster.cut("d2");
+    let [_, second] = ["d2", "d1"].map(|to| cluster.at("ic").issue(NewCommand { expires_s: Some(300), ..notice(to) }));
+    cluster.expect_delivery(DEVICE, &second);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.mend(ridge);
+    cluster.run_for(MINUTE);
+    let held = |cluster: &mut Cluster| ["ic", "d1", DEVICE].map(|node| cluster.at(node).counter("held_commands"));
+    assert_eq!(held(&mut cluster), [2; 3]);
+    cluster.run_for(HOUR + 30 * MINUTE);
+    assert_eq!(held(&mut cluster), [0; 3]);
+}
