@@ -12,15 +12,10 @@ Each is to be reproduced and fixed, or refuted, and then gets a file of its own.
 | --- | --- | --- |
 | 1745 | A newcomer to a moved crew takes an order of its old chain. | Let notices wait for the new crew's word. |
 | 402 | A replacement obeys a reassignment that had been overruled. | |
-| 110 | The ends of a stream of telemetry can't tell if their bases stray. | An occasional checksum. |
 | 720 | After two lost disks, an older undated position can beat a later one. | Extend `maybe_elsewhere`. |
 | 216 | A large store serves before its check ends. Three repairs were once seen after records were put away. | Be `stale` until checked. |
 | 705 | A read that never returns stops a running node. | |
 | 1061 | The day's roster can order one move twice. | Go by the receipt. |
-| 1263 | `post revoke --after` orders deeds by an allowance of 30 s. | Use only the honest post's bounds. |
-| 1390 | Two ends may push one change to each other for good. Twelve orderings did not show it. | |
-| 1720 | A child with no route to any other unit never learns its parent's new address. | A doubt. |
-| K38 | A resumed snapshot of a virtual machine repeats nonces. | Start anew on a jump of the clock. |
 | presence | A radio showed a cut-off crew-mate as present after 63 to 68 s. | Age presence on the way down. |
 | false moves | A captured relay's false move at the highest version sticks. | Cap the jump in version. |
 | revocations | A cut-off division can't revoke, and orders outrun a revocation. | Send them in the orders' class. |
@@ -30,7 +25,6 @@ Each is to be reproduced and fixed, or refuted, and then gets a file of its own.
 | ids | Two units that were given one id count as one. | Bind the id to the key. |
 | rivals | A thief can shut out the second of two new relays. | Let a post's signed choice win. |
 | bounds | A post's revocation, and a failed link between the posts, take memory beyond promise 12. | Fetch by division, and tunnel the posts' session. |
-| the record | A node that can't read its store says that its earlier record is lost. A tester saw this. | A gap of its own kind. |
 
 ## Test
 None.

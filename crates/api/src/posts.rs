@@ -76,6 +76,9 @@ pub struct Deed {
     /// It only fills a tier, and gives no one a key or a name. Honest radios may have been put there since, so a revocation keeps it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub harmless: bool,
+    /// This post missed it, and knows of it only from a later move. Any post's relay may have made it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unseen: bool,
     /// A revocation has kept it, and no later one can void it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub kept: bool,

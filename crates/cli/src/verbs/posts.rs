@@ -81,6 +81,7 @@ impl Ruling {
         let fate = |(place, deed): (usize, &Deed)| match last.map(|last| &deeds[last]) {
             _ if void.contains(&place) => Some(Fate::Void),
             _ if deed.harmless || keep.contains(&place) || last == Some(place) => Some(Fate::Keep),
+            _ if deed.unseen => self.unsure,
             Some(last) if deed.is_surely_before(last) => Some(Fate::Keep),
             Some(last) if !last.is_surely_before(deed) => self.unsure,
             _ => Some(Fate::Void),
@@ -89,7 +90,7 @@ impl Ruling {
         let unsure = Vec::from_iter(unsure.map(|(_, deed)| format!("{} ({})", deed.id, deed.what)));
         ensure!(
             unsure.is_empty(),
-            "that post can't tell whether these came before {}: {}. Nothing was changed. \
+            "that post can't tell whether these came before {}, or are another relay's: {}. Nothing was changed. \
              Name each with --keep or --void, or settle the rest with --unsure keep or --unsure void",
             self.after,
             unsure.join(", ")

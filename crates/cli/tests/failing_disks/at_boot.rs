@@ -235,3 +235,14 @@ fn a_hosts_reserve_makes_room_for_the_stores_of_its_first_single_resource() {
     eventually(|| (stores().filter(|unit| unit.path().join("reserve").exists()).count() == 3).then_some(()));
     incident.until("status", |status| !status.to_string().contains("store_unread"));
 }
+
+/// Bug 2361.
+#[test]
+fn a_node_that_cannot_read_its_store_does_not_call_its_record_lost() {
+    let mut incident = with_a_mayday(Signal::TERM);
+    incident.start(DEVICE);
+    let radio = Rebooted::after(&mut incident, DEVICE, |incident| pull_card(incident, DEVICE));
+    radio.until(&incident, "status", |_| true);
+    let said = incident.ok(&format!("record {}", radio.at));
+    assert!(said.contains("can't open its store") && !said.contains("is lost"), "{said}");
+}

@@ -54,7 +54,7 @@ impl Lookup<'_> {
     /// Whether this node knows that it lacks something which bears on the unit.
     fn lacks_records_of(&self, unit: NodeId) -> bool {
         let tree = &self.incident.tree;
-        let may_lack_radios = || !tree.is_post(unit) && !tree.is_crew(unit) && !self.replica.in_void_units().is_empty();
+        let may_lack_radios = || !tree.is_post(unit) && !tree.is_crew(unit) && self.replica.has_radios_in_void_units();
         self.saver.unread.is_some() || tree.lacks_a_move_in(unit) || may_lack_radios()
     }
 

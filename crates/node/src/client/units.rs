@@ -156,7 +156,14 @@ impl Lookup<'_> {
             let names = self.names_to_act_on(&nodes);
             Doubt::new(code, format!("{what}: {}. {advice}", first_few(&names))).about(names)
         });
-        lost.chain(self.doubts_of_clashing_units(is_ours)).chain(lists).collect()
+        lost.chain(self.doubts_of_clashing_units(is_ours)).chain(lists).chain(self.doubt_of_unknown_strays()).collect()
+    }
+
+    fn doubt_of_unknown_strays(&self) -> Option<Doubt> {
+        let text = "Some radios are in crews that have no place in the tree, as a revoked post added them or a unit above them. \
+                    They may be working with this unit. The status of a command post names them.";
+        let is_unknown = u64::from(self.replica.counted_in_void_units()) > self.replica.in_void_units().len();
+        (is_unknown && !self.is_device && !self.incident.tree.is_crew(self.me)).then(|| Doubt::new("needs_crew", text))
     }
 
     /// A retired unit whose name has been given again has its code.

@@ -145,7 +145,7 @@ impl Node {
         self.reply(replies);
     }
 
-    /// Tells the time in microseconds since 1970, after each input and before `poll_output`. Only the record has a use for it.
+    /// Tells the time in microseconds since 1970, after each input and before `poll_output`. It dates the record, and a post's changes to the roster.
     pub fn set_wall_clock(&mut self, now: Micros, unix_us: i64) {
         let now = now as Time + self.clock_offset;
         self.saver.recorder.iter_mut().for_each(|recorder| recorder.set_wall_clock(now, unix_us));

@@ -96,6 +96,8 @@ pub struct Replica {
     /// For the moves that it has heard of since the start.
     last_moves: BTreeMap<NodeId, LastMove>,
     started_at: Time,
+    /// When a post's revocation last took anything back, or else the start.
+    voided_at: Time,
     /// Counts changes of crew, and of who is on the roster.
     pub moves: u64,
     borders: Borders,
@@ -157,6 +159,7 @@ impl Replica {
             off_shift: IdSet::default(),
             last_moves: BTreeMap::new(),
             started_at: now,
+            voided_at: now,
             moves: 0,
             borders: Borders::default(),
             path_period: Period::NONE,

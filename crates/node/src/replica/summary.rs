@@ -20,7 +20,8 @@ pub struct Published {
     /// Every member has been heard since.
     pub oldest: Option<Time>,
     pub totals: Totals,
-    /// For a division, which devices it counts: see [`super::borders::Borders::digest`].
+    /// For a division, which devices it counts: see [`super::borders::Borders::digest`]. For the top, how many
+    /// are [in void units](Replica::in_void_units).
     pub members: u32,
     /// Whether the totals are as they were a second before. If so they are worth passing on at once.
     pub is_settled: bool,
@@ -67,6 +68,7 @@ impl Replica {
         let parts: Vec<Published> = divisions.filter_map(part).collect();
         summary.totals.take_readings(parts.iter().map(|part| &part.totals));
         summary.oldest = parts.iter().map(|part| part.oldest).min().flatten();
+        summary.members = self.in_void_units().len() as u32;
         Some(summary)
     }
 

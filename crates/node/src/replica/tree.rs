@@ -9,7 +9,7 @@ mod model;
 use echelon_crdt::{CommandId, Entry, IdSet};
 use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId, name};
 
-use super::{Interest, Replica};
+use super::{Interest, Published, Replica};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Nearness {
@@ -182,7 +182,8 @@ impl Replica {
     }
 
     /// The radios on the roster that are in no known unit, as theirs was added by a post that has been revoked. Any unit's order may be
-    /// meant for them. It leaves out those of whose next move this node would not hear.
+    /// meant for them. Once a post has [counted them](Self::counted_in_void_units), it leaves out those of whose next move this
+    /// node would not hear.
     pub fn in_void_units(&self) -> IdSet {
         if !self.tree().may_name_void_changes() {
             return IdSet::default();
@@ -190,12 +191,25 @@ impl Replica {
         let (tree, view) = (self.tree(), self.own_interest());
         let away = IdSet::from_iter(self.away.keys().map(|device| device.0));
         let placed = IdSet::union(tree.children(tree.top()).map(|division| self.placed_in(division)));
-        let is_followed =
-            |&device: &u32| tree.is_post(self.me) || device == self.me.0 || view.wants_roster_of(tree, NodeId(device));
+        let is_counted = self.summary_from_post().is_some_and(|summary| summary.at > Some(self.voided_at));
+        let is_ours = |&device: &u32| !is_counted || device == self.me.0 || view.wants_roster_of(tree, NodeId(device));
         self.on_roster(&IdSet::union([&away, self.amendments.enrolled()]).minus(&placed))
             .iter()
-            .filter(is_followed)
+            .filter(is_ours)
             .collect()
+    }
+
+    /// How many such radios there are by a post's last word, which has those that this node has never heard of.
+    pub fn counted_in_void_units(&self) -> u32 {
+        self.summary_from_post().filter(|_| self.tree().may_name_void_changes()).map_or(0, |summary| summary.members)
+    }
+
+    fn summary_from_post(&self) -> Option<&Published> {
+        self.summaries.get(&self.tree().top()).filter(|_| !self.tree().is_post(self.me))
+    }
+
+    pub fn has_radios_in_void_units(&self) -> bool {
+        self.counted_in_void_units() > 0 || !self.in_void_units().is_empty()
     }
 
     /// The history of units that have gone home from other divisions, unless an order or a roll call here names them. Sorted.

@@ -66,6 +66,11 @@ impl Watermarks {
         all.filter(|watermark| watermark.units.contains(unit.0)).map(|watermark| watermark.at).max()
     }
 
+    /// The same by a neighbour's own word.
+    pub fn own_of(&self, peer: NodeId) -> Option<Time> {
+        self.by_peer.get(&peer).map(|watermark| watermark.at)
+    }
+
     /// The same for the rows of all these units together.
     pub fn of_all(&self, mut units: IdSet) -> Option<Time> {
         let mut all = Vec::from_iter(self.by_peer.values().chain(&self.stranded));

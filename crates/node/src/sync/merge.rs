@@ -10,7 +10,7 @@ use crate::change::Forgotten;
 use crate::disk::Row;
 use crate::disk::record::Fact;
 use crate::peer::{Class, Cue, Key, Part, Source};
-use crate::replica::{LastMove, Published, clearing_in};
+use crate::replica::{LastMove, Published, Replica, clearing_in};
 
 impl Replicating<'_> {
     /// Keeps the link to `source` from sending a record that it has just brought, or has it answer an older copy.
@@ -147,7 +147,10 @@ impl Replicating<'_> {
 
     pub(crate) fn merge_summary(&mut self, unit: NodeId, summary: Published) {
         if unit != self.me && self.replica.summaries.get(&unit).is_none_or(|known| known.at < summary.at) {
+            let adrift = |replica: &Replica| replica.tree().is_top(unit) && replica.has_radios_in_void_units();
+            let before = adrift(self.replica);
             self.replica.summaries.insert(unit, summary);
+            self.changes.extend((adrift(self.replica) != before).then_some(Change::Heard));
             self.changes.push_back(Change::Readings);
             if self.replica.units_above().any(|above| above == unit) {
                 self.saver.mark(self.now, Row::Summary(unit));
@@ -195,6 +198,9 @@ impl Replicating<'_> {
         }
         for (index, (part, is_there)) in parts(&after).into_iter().enumerate() {
             if is_there && before.as_ref().is_none_or(|before| !parts(before)[index].1) {
+                if part == Part::Cancel || self.incident.tree.is_post(id.issuer()) {
+                    self.note_arrival_of(Key::Command(id, part));
+                }
                 self.spread_command(id, part, source);
             }
         }

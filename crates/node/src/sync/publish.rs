@@ -43,7 +43,9 @@ impl Replicating<'_> {
             // It dates who is in each crew too. Only a comparison finds the cards that an earlier session left behind.
             let is_level = (way == Way::Up && exchange.resync.is_level()) || Some(peer) == level_deputy;
             let owes_cards = || exchange.outbox.owed_cards().next().is_some();
-            let may_rise = is_level && !owes_starts && !owes_cards();
+            let is_deed = |key| matches!(key, Key::Amendment(_) | Key::TreeChange(_));
+            let owes_deeds = Some(peer) == other_post && exchange.outbox.owed(Class::Roster).any(is_deed);
+            let may_rise = is_level && !owes_starts && !owes_cards() && !owes_deeds;
             let has_risen = may_rise && exchange.telemetry.raise_watermark(now, || ours.clone());
             if has_risen {
                 exchange.outbox.mark(Class::Roster, Key::Watermark);

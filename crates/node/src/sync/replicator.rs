@@ -241,7 +241,7 @@ impl Replicating<'_> {
                 self.introduce_to_deputy(id);
             }
             Change::Tree(_) => self.answer_all_as_crew(),
-            Change::Amendment(ref amendment) => self.date_amendment(amendment.id()),
+            Change::Amendment(ref amendment) => self.note_arrival_of(crate::peer::Key::Amendment(amendment.id())),
             Change::Twin(id) => self.raise_clash(id),
             Change::Compared(Section::Orders, _) => {
                 self.state.arrival = None;

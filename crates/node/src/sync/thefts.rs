@@ -4,6 +4,7 @@
 //! have meant them before the theft. They stay with those who took them, who offer them in each comparison. The first unit to refuse
 //! one passes it to the posts, where it is an alarm until a post has cancelled that order. No disk keeps it, as it keeps coming.
 
+mod arrivals;
 mod evidence;
 mod posts;
 mod rivals;
@@ -42,7 +43,7 @@ pub struct Forgeries {
     /// On a post, the orders and cancellations of a relay that it doubts, each with when that was last so.
     withheld: BTreeMap<(CommandId, bool), (Time, Entry)>,
     /// On one of two posts.
-    arrivals: Option<Box<posts::Arrivals>>,
+    arrivals: Option<Box<arrivals::Arrivals>>,
 }
 
 impl Forgeries {
@@ -108,7 +109,6 @@ impl Replicating<'_> {
         self.state.forgeries.served_since = self.review_rivals(self.state.forgeries.served_since);
         self.release_withheld(None);
         self.pass_on_evidence();
-        self.watch_other_post();
         self.undo_stolen_clearings();
     }
 

@@ -96,6 +96,7 @@ impl Replicating<'_> {
             self.replica.tree_changed_at.remove(&earlier.id());
         }
         self.replica.tree_changed_at.extend(made_since.filter(|_| !self.is_device).map(|at| (id, at)));
+        self.note_arrival_of(Key::TreeChange(id));
         // An addition has no age if it comes from its relay's key, or its post has restarted. It is new all the same if every unit
         // in view has been heard, and none knew of it.
         let is_new = change.name().is_some()

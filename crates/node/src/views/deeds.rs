@@ -11,6 +11,7 @@ use ed25519_dalek::Signature;
 
 use super::View;
 use crate::client::{Outcome, bad_request};
+use crate::peer::{Key as Record, Part};
 use crate::replica::clearing_in;
 use crate::signing::Statement;
 
@@ -36,12 +37,6 @@ fn read_cursor(cursor: &str, prefix: &str) -> Outcome<(u32, Time)> {
 struct Made {
     earliest: Option<Time>,
     latest: Option<Time>,
-}
-
-impl Made {
-    fn by_age(at: Option<Time>) -> Self {
-        Self { earliest: at, latest: at.map(|at| at + AGE_SLACK) }
-    }
 }
 
 impl View<'_> {
@@ -104,6 +99,16 @@ impl View<'_> {
         ends.into_iter().flatten().min().map(|node| node.0)
     }
 
+    /// The age that a deed is said to have bounds it from both sides only if this post has not seen it come.
+    fn made(&self, deed: Record, said_at: Option<Time>) -> Made {
+        match self.replicator.forgeries.witnessed(deed) {
+            Some((earliest, came_at)) => {
+                Made { earliest: earliest.max(said_at).min(Some(came_at)), latest: Some(came_at) }
+            }
+            None => Made { earliest: said_at, latest: said_at.map(|at| at + AGE_SLACK) },
+        }
+    }
+
     fn deed(&self, signature: &Signature, what: String, made: Made, record: Deed) -> Row {
         let id = hex::encode(&signature_digest(signature)[..6]);
         let min_age_ms = self.age_ms(made.latest.map(|at| at.min(self.now))).unwrap_or(0);
@@ -126,7 +131,8 @@ impl View<'_> {
         let changes = self.incident.tree.changes().iter().map(|held| &held.change);
         let changes = changes.filter(|change| nodes.contains(&change.unit.0));
         changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
-            let at = Made::by_age(self.replica.tree_changed_at.get(&change.id()).copied());
+            let at =
+                self.made(Record::TreeChange(change.id()), self.replica.tree_changed_at.get(&change.id()).copied());
             let from = self.rival_move(change, key).map_or(change.parents().nth(1), |rival| rival.parents().next());
             let moved = from.map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
             let filler = change.parents().next().map(Act::add_hosted);
@@ -164,11 +170,10 @@ impl View<'_> {
             if let Some(it) =
                 self.saver.amendment(self.replica, id)?.filter(|it| it.ban().is_none() && it.is_under(key))
             {
-                let [earliest, latest] = self.replicator.forgeries.amended_between(id);
                 deeds.push(self.deed(
                     &it.signature,
                     describe(&it),
-                    Made { earliest, latest },
+                    self.made(Record::Amendment(id), None),
                     Deed::Roster(it.clone()),
                 ));
             }
@@ -190,7 +195,7 @@ impl View<'_> {
                 deeds.push(self.deed(
                     &body.signature,
                     format!("gave {order}: {:?}", body.text),
-                    Made::by_age(at),
+                    self.made(Record::Command(id, Part::Body), at),
                     record,
                 ));
             }
@@ -200,7 +205,7 @@ impl View<'_> {
                 deeds.push(self.deed(
                     &cancel.signature,
                     format!("cancelled {order}"),
-                    Made { earliest: at, ..Made::default() },
+                    Made { earliest: at, ..self.made(Record::Command(id, Part::Cancel), None) },
                     Deed::Other(vec![cancel.signature]),
                 ));
             }

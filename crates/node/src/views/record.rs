@@ -19,10 +19,14 @@ const PAGE_LINES: usize = 2_000;
 const LINE_BYTES: usize = 200;
 
 /// Its `kind` and its text.
-fn describe_gap(cause: GapCause, since: WallMs) -> (&'static str, String) {
+fn describe_gap(cause: GapCause, since: WallMs, is_unread: bool) -> (&'static str, String) {
     let since = if since == WallMs::MIN { "its first start".to_owned() } else { time_text(since) };
     let again = "What it fetches again has the time of that.";
     match cause {
+        GapCause::EmptyDisk if is_unread => (
+            "store_unread",
+            "The node can't open its store. The earlier lines are missing until it can, and those that follow are not saved.".to_owned(),
+        ),
         GapCause::EmptyDisk => (
             "empty_disk",
             format!("The node started on an empty disk. If it has run before, that record is lost. {again}"),
@@ -172,7 +176,7 @@ impl View<'_> {
             None => None,
         };
         let (kind, text) = match (fact, fact.wording()) {
-            (&Fact::Gap { cause, since }, _) => Some(describe_gap(cause, since)).unzip(),
+            (&Fact::Gap { cause, since }, _) => Some(describe_gap(cause, since, self.saver.unread.is_some())).unzip(),
             (&Fact::Clock(by), _) => {
                 let way = if by < 0 { "back" } else { "forward" };
                 (None, Some(format!("The wall clock has jumped {way} by {} s.", (by.unsigned_abs() + 500) / 1_000)))

@@ -13,7 +13,8 @@ const ASKS_FOR: Timer = Timer::new(15 * SECOND, 12);
 
 impl Replica {
     /// `tree` may lack changes that this one has.
-    pub fn take_back(&mut self, tree: Topology, void: &[AmendmentId]) {
+    pub fn take_back(&mut self, tree: Topology, void: &[AmendmentId], now: Time) {
+        self.voided_at = now;
         let Amendments { records, enrolled, retired, shut_out, contested, by_name, successors, .. } =
             &mut self.amendments;
         (*enrolled, *retired, *shut_out, *contested, *by_name, *successors) = Default::default();

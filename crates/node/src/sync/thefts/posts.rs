@@ -2,65 +2,17 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{IdSet, SECOND, Time};
-use echelon_incident::{Act, Amendment, AmendmentId, NodeId, TreeChange, signature_digest};
+use echelon_crdt::IdSet;
+use echelon_incident::{Act, Amendment, NodeId, TreeChange, signature_digest};
 use ed25519_dalek::Signature;
 
-use super::{Forgeries, Replicating};
+use super::Replicating;
 use crate::change::{Change, Reshaping};
 use crate::disk::Row;
 use crate::disk::record::Fact;
 use crate::peer::Cue;
 
-const AGES_KEPT_FOR: Time = 24 * 3_600 * SECOND;
-/// An amendment has crossed a link between the posts that has been alive for this long, and whose ends agree.
-const CROSSES_WITHIN: Time = 30 * SECOND;
-
-/// An amendment has no age, so a post dates the other's by when they come.
-#[derive(Default)]
-pub(super) struct Arrivals {
-    linked_since: Option<Time>,
-    /// All that the other post had signed by then have come.
-    whole_until: Option<Time>,
-    /// Those of the last day: when each came, and the earliest that it can have been made.
-    amended: Vec<(Time, Option<Time>, AmendmentId)>,
-}
-
-impl Forgeries {
-    /// The earliest and the latest that it can have been made.
-    pub fn amended_between(&self, id: AmendmentId) -> [Option<Time>; 2] {
-        let mut all = self.arrivals.iter().flat_map(|arrivals| &arrivals.amended);
-        all.find(|&&(.., known)| known == id).map_or([None; 2], |&(at, earliest, _)| [earliest, Some(at)])
-    }
-}
-
 impl Replicating<'_> {
-    /// At every tick.
-    pub(super) fn watch_other_post(&mut self) {
-        let Some(other) = self.incident.tree.other_post(self.me) else { return };
-        let arrivals = self.state.forgeries.arrivals.get_or_insert_default();
-        let link = self.peers.get(&other).filter(|peer| peer.is_alive).and_then(|peer| peer.exchange.as_ref());
-        let is_level = link.is_some_and(|exchange| exchange.resync.is_level());
-        arrivals.linked_since = link.and(arrivals.linked_since.or(Some(self.now)));
-        if is_level && arrivals.linked_since.is_some_and(|since| self.now - since >= CROSSES_WITHIN) {
-            arrivals.whole_until = Some(self.now - CROSSES_WITHIN);
-        }
-    }
-
-    /// Only one that comes to a post whose picture is current is likely to be new.
-    pub(in crate::sync) fn date_amendment(&mut self, id: AmendmentId) {
-        let Some(Arrivals { whole_until, amended, .. }) = self.state.forgeries.arrivals.as_deref_mut() else { return };
-        if self.progress.ready && self.progress.heard.lacking(self.replica).is_empty() {
-            // A new relay can't vouch for all that an earlier one has signed.
-            let (tree, amendment) = (&self.incident.tree, self.replica.amendments.records().get(&id));
-            let relays = tree.other_post(self.me).map(|post| self.incident.keys.relays_of_post(tree, post));
-            let mut earlier = relays.iter().flatten().skip(1);
-            let is_vouched_for = !earlier.any(|(_, key)| amendment.is_none_or(|it| it.is_under(key)));
-            amended.drain(..amended.partition_point(|&(at, ..)| self.now - at > AGES_KEPT_FOR));
-            amended.push((self.now, whole_until.filter(|_| is_vouched_for), id));
-        }
-    }
-
     pub(super) fn follow_warrant(&mut self, change: &TreeChange) {
         match change.act {
             _ if !self.incident.tree.is_post(change.unit) => {}
@@ -127,7 +79,7 @@ impl Replicating<'_> {
             let (name, parent) = (self.replica.name(node), before.parent(node).unwrap_or(before.top()));
             self.saver.note(self.now, node, || Fact::Voided { name, parent });
         }
-        self.replica.take_back(before.without(&ids), &amendments);
+        self.replica.take_back(before.without(&ids), &amendments, self.now);
         let back = retired.minus(self.replica.amendments.retired());
         self.replica.notes.newest_at_retirement.retain(|radio, _| !back.contains(radio.0));
         let rows = ids.into_iter().map(Row::TreeChange).chain(amendments.into_iter().map(Row::Amendment));

@@ -1,7 +1,7 @@
 //! A post's word on the roster neither undoes the other's later one, nor leans on one that may be a thief's.
 
 use echelon_incident::NodeId;
-use echelon_sim::{Cluster, SECOND};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::support::*;
 
@@ -94,9 +94,9 @@ fn an_honest_radio_in_a_crew_that_the_thief_added_is_not_dropped_in_silence() {
     }
 }
 
+/// Bug 2037.
 #[test]
-#[should_panic(expected = "bug 2037")]
-fn open_a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile() {
+fn a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile() {
     let mut cluster = Cluster::ready("1x1x1x2", 1);
     let copy = cluster.snapshot("ic");
     cluster.cut("d1");
@@ -111,11 +111,12 @@ fn open_a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhil
     cluster.restart("ic", first_disk);
     cluster.run_for(MINUTE);
     assert!(!cluster.at(DEVICE).status().revoked, "bug 2037");
+    assert!(cluster.at("ic").status().doubts.iter().any(|doubt| doubt.code == "maybe_revoked"));
 }
 
+/// Bug 2035.
 #[test]
-#[should_panic(expected = "bug 2035")]
-fn open_a_divisions_own_roll_call_minds_an_honest_radio_that_was_enrolled_in_the_thiefs_crew() {
+fn a_divisions_own_roll_call_minds_an_honest_radio_that_was_enrolled_in_the_thiefs_crew() {
     let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
     cluster.call("ic", addition("Ghosts", STRIKE)).unwrap();
     cluster.run_for(20 * SECOND);
@@ -130,4 +131,11 @@ fn open_a_divisions_own_roll_call_minds_an_honest_radio_that_was_enrolled_in_the
     let roll = cluster.at("d1").roll_call(&order);
     assert_eq!(roll.applied, 2);
     assert!(roll.stale || roll.partial.is_some() || !roll.pending.is_empty(), "bug 2035");
+
+    cluster.restart("d1", StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    assert!(cluster.at("d1").roll_call(&order).stale);
+    assert!(cluster.at("d1").status().doubts.iter().any(|it| it.code == "needs_crew"));
+    cluster.call("ic2", revocation("Sawyer")).unwrap();
+    cluster.expect("the doubt ends", |cluster| !cluster.at("d1").roll_call(&order).stale);
 }

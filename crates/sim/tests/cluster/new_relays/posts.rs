@@ -1,6 +1,6 @@
 //! The authority's key replaces and revokes a command post.
 
-use echelon_incident::{Credentials, NodeId};
+use echelon_incident::{Credentials, NodeId, Settings, Tree};
 
 use super::*;
 
@@ -234,18 +234,20 @@ fn the_id_of_a_voided_radio_is_not_given_out_again() {
     assert!(keys.len() > 100 && keys.iter().all(|key| Credentials::from_text(key).unwrap().node != spy));
 }
 
+/// Bug 2217.
 #[test]
-#[should_panic(expected = "bug 2217")]
-fn open_a_post_that_missed_the_first_of_a_thiefs_two_moves_lists_both() {
+fn a_post_that_missed_the_first_of_a_thiefs_two_moves_lists_both() {
     let mut cluster = Cluster::changing("3x1x1x1", true, &[], 1);
     cluster.kill("ic2");
     ["d2", "d3"].into_iter().for_each(|parent| _ = cluster.call("ic", transfer(STRIKE, parent)).unwrap());
     cluster.run_for(MINUTE);
     cluster.start("ic2", StartDisk::Kept);
     cluster.run_for(MINUTE);
-    let listed = deeds(&mut cluster, "ic2", "ic", 0).deeds.len();
-    assert!(listed > 0);
-    assert_eq!(listed, 2, "bug 2217");
+    let list = deeds(&mut cluster, "ic2", "ic", 0).deeds;
+    assert_eq!(list.len(), 2, "bug 2217");
+    let first = list.iter().find(|deed| deed.unseen).unwrap();
+    assert_eq!(first.moved, Some([STRIKE, "d1"].map(str::to_owned)));
+    assert!(list.iter().any(|deed| deed.earlier.as_ref() == Some(&first.id)));
 }
 
 /// Bug 2266.
@@ -257,4 +259,57 @@ fn the_way_back_from_a_thiefs_move_is_to_where_the_other_post_put_the_unit_meanw
     }
     cluster.run_for(MINUTE);
     assert_eq!(deeds(&mut cluster, "ic2", "ic", 0).deeds[0].moved, Some([STRIKE, "d2"].map(str::to_owned)));
+}
+
+/// Bug 2360.
+#[test]
+fn enrolments_that_are_slow_to_cross_do_not_seem_younger_than_they_are() {
+    let (shape, settings) = ("1x8x5x1".parse().unwrap(), Settings { posts_kbps: 20.0, ..Settings::default() });
+    let chart = echelon_scenario::Chart::new(shape, true, &[]).unwrap();
+    let mut cluster = Cluster::charted(Tree::from_shape(shape), chart, settings, Default::default(), 1);
+    cluster.run_until_ready();
+    cluster.kill("d1");
+    cluster.run_for(2 * MINUTE);
+    for number in 0..1_200 {
+        let crew = format!("d1-s{}-c{}", 1 + number % 8, 1 + number / 8 % 5);
+        let call = cluster.begin_call("ic", enrolment(newcomer(&format!("Engine {number:040}"), &crew)));
+        if number % 20 == 19 {
+            cluster.expect("they are saved", |cluster| cluster.take_outcome(call).is_some());
+        }
+    }
+    cluster.run_for(4 * MINUTE);
+    let list = deeds(&mut cluster, "ic2", "ic", 0).deeds;
+    let too_young = list.iter().filter(|deed| deed.age_ms.unwrap() < 240_000);
+    assert_eq!((list.len(), too_young.count()), (1_200, 0));
+}
+
+fn passes_for_earlier(was_off: bool) -> bool {
+    use echelon_node::wire::{Age, Item};
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    cluster.run_for(10 * MINUTE);
+    let honest = cluster.at("ic").evacuate("ic");
+    cluster.run_for(MINUTE);
+    let mut thief = Captured::take(&mut cluster, "ic");
+    let told = if was_off { "d1" } else { "ic2" };
+    if was_off {
+        cluster.kill("ic2");
+    }
+    thief.expect(&mut cluster, "a session", |thief, cluster| thief.peers.contains(&cluster.id(told)));
+    let mut order = thief.evacuation(NodeId::IC, cluster.id(CREW));
+    let Item::Command { age, .. } = &mut order else { unreachable!() };
+    *age = Age::at_most(8 * MINUTE as i64);
+    thief.say(&mut cluster, told, &[order]);
+    if was_off {
+        cluster.start("ic2", StartDisk::Kept);
+        cluster.run_for(MINUTE);
+    }
+    let list = deeds(&mut cluster, "ic2", "ic", 0).deeds;
+    let [forged, honest] = ["forged", &honest].map(|word| list.iter().find(|deed| deed.what.contains(word)).unwrap());
+    forged.is_surely_before(honest)
+}
+
+/// Bug 2360.
+#[test]
+fn a_thiefs_order_that_is_said_to_be_old_does_not_pass_for_earlier_than_the_last_honest_one() {
+    assert!(!passes_for_earlier(false));
 }
