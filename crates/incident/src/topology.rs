@@ -10,6 +10,7 @@
 //! An id is only a name: it says nothing of a node's place or rank. Sets of ids are short on the air because neighbours are
 //! numbered consecutively, but nothing outside this module may depend on that.
 
+mod berths;
 mod changes;
 mod hosting;
 mod ids;
@@ -227,10 +228,12 @@ impl Topology {
     }
 
     /// The units that a unit dials besides its parent. In a ring of two each is the other's next, and the first dials.
+    /// A hosted unit has none, but for the deputy's division, which has the deputy.
     pub fn spare_neighbours(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + use<> {
         let ring = self.ring_next(unit).filter(|&next| unit < next || self.ring_next(next) != Some(unit));
-        let is_hosted = self.is_hosted(unit);
-        ring.filter(|_| !self.is_post(unit)).into_iter().chain(self.standby(unit)).filter(move |_| !is_hosted)
+        let host = self.host_of(unit);
+        let spares = ring.filter(|_| !self.is_post(unit)).into_iter().chain(self.standby(unit));
+        spares.filter(move |&spare| host == unit || host == spare)
     }
 }
 

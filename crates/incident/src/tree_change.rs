@@ -248,6 +248,10 @@ impl TreeChange {
             let [ours, theirs] = [self, other].map(|claim| (claim.seen.len(), claim.id()));
             return self.act == other.act && ours > theirs;
         }
+        if other.adds_to_berth() {
+            let prevails = !self.adds_to_berth() || self.id() > other.id();
+            return self.unit == other.unit && self.name().is_some() && prevails;
+        }
         self.unit == other.unit
             && self.act.rivals(&other.act)
             // An earlier relay's key must still check what it signed.
@@ -355,6 +359,9 @@ impl TreeChange {
                 let is_first = tree.deputy_key().is_none() && *parent == tree.top();
                 return is_first && name == DEPUTY_NAME && address.iter().all(is_address);
             }
+            Act::Add { parent, .. } if self.adds_to_berth() => {
+                self.seen.is_empty() && tree.fits_berth(self.by, self.unit, *parent)
+            }
             Act::Add { name, address, .. } => {
                 tree.is_added(self.unit) && name::check(name).is_ok() && address.iter().all(is_address)
             }
@@ -392,6 +399,7 @@ impl TreeChange {
         match self.claimant() {
             Some(key) => tree.replacement_with(self.unit, key).is_some() && self.is_under(key),
             None if tree.is_post(self.unit) => keys.may_change_post(tree, self, &bytes),
+            None if self.adds_to_berth() => keys.all_of(tree, self.by).any(|key| self.is_under(key.as_bytes())),
             None => tree.is_post(self.by) && keys.is_by(tree, self.by, &bytes, &self.signature),
         }
     }

@@ -48,12 +48,19 @@ impl Topology {
 
     /// The node itself, and each unit above it as far as its host.
     pub fn up_to_host(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
-        std::iter::successors(Some(node), |&node| self.is_hosted(node).then(|| self.parent(node))?)
+        std::iter::successors(Some(node), |&node| self.hosted_under(node))
+    }
+
+    /// A hosted unit's parent, or the deputy for the division of its berth, whose parent is the top.
+    fn hosted_under(&self, node: NodeId) -> Option<NodeId> {
+        let parent = self.is_hosted(node).then(|| self.parent(node))??;
+        let signer = self.changes_of(node).find(|change| change.adds_to_berth()).map(|change| change.by);
+        signer.filter(|_| self.is_top(parent)).or(Some(parent))
     }
 
     /// The units that a node's process runs beside its own, from the top down.
     pub fn hosted_by(&self, host: NodeId) -> Vec<NodeId> {
-        let children = self.children(host).filter(|&child| self.is_hosted(child) && !self.is_deputy(host));
+        let children = self.children(host).filter(|&child| self.hosted_under(child) == Some(host));
         children.flat_map(|child| [vec![child], self.hosted_by(child)].concat()).collect()
     }
 

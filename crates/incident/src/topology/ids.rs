@@ -71,13 +71,20 @@ impl Topology {
 
     /// The same for a hosted unit. It follows from the parent alone, so two posts that each add one add the same unit.
     pub fn free_hosted_id(&self, parent: NodeId, tier: Tier) -> Option<NodeId> {
+        self.hosted_ids(parent, tier).find(|&id| self.is_unused(id))
+    }
+
+    /// They lie far apart, as those of named units form runs.
+    pub(super) fn hosted_ids(&self, parent: NodeId, tier: Tier) -> impl Iterator<Item = NodeId> + use<> {
+        /// Odd, so that every id has its turn.
+        const STRIDE: u32 = 0x85eb_ca6b;
         /// Odd, so that parents of one tier count from different places.
         const SPREAD: u32 = 0x9e37_79b9;
         let (first, start) = (self.added_ids_of(tier).start, (parent.0 + 1).wrapping_mul(SPREAD) % IDS_PER_TIER);
-        (0..IDS_PER_TIER).map(|step| NodeId(first + (start + step) % IDS_PER_TIER)).find(|&id| self.is_unused(id))
+        (0..IDS_PER_TIER).map(move |step| NodeId(first + step.wrapping_mul(STRIDE).wrapping_add(start) % IDS_PER_TIER))
     }
 
-    fn is_unused(&self, unit: NodeId) -> bool {
+    pub(super) fn is_unused(&self, unit: NodeId) -> bool {
         self.changes_of(unit).next().is_none() && !self.is_retired(unit)
     }
 

@@ -95,6 +95,12 @@ impl Overlay {
             told.insert_all(if *gone { &taken } else { &it.saved_by });
             overlay.retired.insert_all(&taken);
         }
+        // A post may have retired a host before it heard of that one's berth.
+        for Held { change, .. } in held.iter().filter(|it| it.change.adds_to_berth()) {
+            if overlay.retired.contains(change.by.0) && overlay.retired.insert(change.unit.0) {
+                told.insert(change.unit.0);
+            }
+        }
         overlay.leaving = overlay.retired.minus(&told);
         overlay.robbed = held.iter().filter(|it| it.change.tells_of_theft()).map(|it| it.change.unit.0).collect();
         let retired = overlay.retired.clone();

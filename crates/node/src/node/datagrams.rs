@@ -1,6 +1,6 @@
 //! Hands a datagram to the link layer, and each item in it to the part that it is for.
 
-use echelon_incident::{NodeId, Radio};
+use echelon_incident::{NodeId, Radio, Tier};
 use echelon_link::{Address, Incoming, Mismatch, RadioId, Refusal};
 
 use super::Node;
@@ -54,6 +54,11 @@ impl Node {
             }
             Incoming::Opened(peer) => self.open_exchange(peer),
             Incoming::Answer(welcome) if self.framer().dismisses(welcome.peer) => self.counters.handshakes_refused += 1,
+            Incoming::Answer(welcome) if self.asks_for_berth(welcome.peer) => {
+                self.counters.handshakes_refused += 1;
+                self.endpoint.forget(welcome.peer);
+                self.replicator().add_berth();
+            }
             Incoming::Answer(welcome) => self.framer().transmit(welcome),
             Incoming::Dismissed(reason) if self.framer().protests(&reason) => {}
             Incoming::Dismissed(reason) => self.replicator().receive_dismissal(&reason),
@@ -69,10 +74,12 @@ impl Node {
                 // The next hail may be long in coming.
                 [invitation.clone(), invitation].into_iter().for_each(|copy| self.framer().transmit(copy));
             }
-            Incoming::Invited(crew) => self.router().follow_invitation(crew),
+            Incoming::Invited(crew) if self.incident.tree.is_crew(crew) => self.router().follow_invitation(crew),
+            Incoming::Invited(host) => {
+                self.router().ask_for_berth(host).into_iter().for_each(|hello| self.framer().transmit(hello));
+            }
             Incoming::Tipped(tip) => self.router().follow_tip(tip),
-            Incoming::Hailed(reach, _) => self.writer().note_hail(reach.root),
-            Incoming::Ignored => {}
+            Incoming::Hailed(..) | Incoming::Ignored => {}
             Incoming::Refused(refusal, hint) => {
                 *match refusal {
                     Refusal::Malformed => &mut self.counters.packets_malformed,
@@ -83,6 +90,11 @@ impl Node {
                 hint.into_iter().for_each(|hint| self.framer().transmit(hint));
             }
         }
+    }
+
+    /// For a peer whose hello has come.
+    fn asks_for_berth(&self, peer: NodeId) -> bool {
+        self.incident.tree.is_device(peer) && self.incident.tree.tier(self.me) < Tier::Crew
     }
 
     fn open_exchange(&mut self, id: NodeId) {

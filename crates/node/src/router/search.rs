@@ -1,9 +1,11 @@
 //! A radio may be in range of a crew that its card does not name, and that has never heard it. So one whose crews have long
 //! failed to lead to some unit above it hails all the others. A crew answers if it leads further, and only then is it dialled.
+//!
+//! A single resource may have no crew near. So once none has answered, it also hails the higher units, and asks one to host a crew.
 
 use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
-use echelon_link::Reach;
+use echelon_link::{Reach, Tip, Transmit};
 use rand::seq::IndexedRandom;
 
 use super::Routing;
@@ -16,6 +18,10 @@ const SEARCH_AFTER: Timer = Timer::new(10 * SECOND, 4);
 const AT_ONCE: usize = 4;
 /// A slow link needs this long for a handshake.
 const DIALLED_FOR: Timer = Timer::new(10 * SECOND, 6);
+/// A berth stays for good, so crews have this long to answer first.
+const BERTH_AFTER: Time = 2 * SECOND;
+/// Room for the longest addition to a berth.
+const ADDITION_BYTES: u16 = 128;
 
 /// Hails in a tick, by a radio that hears no one or has a mayday open. They take about half of its air.
 const HAILS_IN_NEED: usize = 40;
@@ -38,6 +44,10 @@ pub struct Search {
     next: [u32; 2],
     /// The crews that have answered, each with until when it is dialled.
     pub(super) answered: Vec<(NodeId, Time)>,
+    /// The one unit that is being asked for a berth, and until when.
+    host: Option<(NodeId, Time)>,
+    /// Whether that has been dialled since the last tick.
+    has_asked: bool,
 }
 
 /// Up to `count` of the crews from `next` on, going round once at most.
@@ -95,6 +105,10 @@ impl Routing<'_> {
         }
         let is_searching = self.is_searching();
         self.route.hosts.search.answered.retain(|&(_, until)| is_searching && now < until);
+        self.route.hosts.search.has_asked = false;
+        if let Some((host, _)) = self.route.hosts.search.host.take_if(|&mut (_, until)| until <= now) {
+            self.endpoint.forget(host);
+        }
         let former: Vec<NodeId> = self.former_units_missed().collect();
         if !former.is_empty() {
             reach.gaps.extend(former.choose_multiple(self.random, Reach::GAPS_MAX.saturating_sub(reach.gaps.len())));
@@ -121,7 +135,12 @@ impl Routing<'_> {
             _ => HAILS_WITHOUT_DIVISION,
         };
         let known: IdSet = self.peers.keys().map(|crew| crew.0).collect();
-        let unknown = tree.units_of_tier(tree.top(), Tier::Crew).minus(tree.retired()).minus(&known);
+        let needs_berth = self.needs_berth();
+        let all = if needs_berth { tree.units_in(tree.top()) } else { tree.units_of_tier(tree.top(), Tier::Crew) };
+        let asked = self.route.hosts.search.host.map(|(host, _)| host);
+        let likeliest = tree.chain_of_command(tree.host_of(own)).chain(tree.ring_next(tree.host_of(own))).chain(asked);
+        let likeliest: IdSet = likeliest.filter(|_| needs_berth).map(|unit| unit.0).collect();
+        let unknown = all.minus(tree.retired()).minus(&known).minus(&likeliest);
         let near = unknown.intersection(&tree.units_in(tree.division_of(own)));
         let far = unknown.minus(&near);
         let [next_near, next_far] = &mut self.route.hosts.search.next;
@@ -131,13 +150,32 @@ impl Routing<'_> {
         }
         let mut crews = take_turn(&near, next_near, count - (count / 4).min(far.len() as usize));
         crews.extend(take_turn(&far, next_far, count - crews.len()));
-        // A single resource may have no crew near. If `ic` hosts none yet, this makes it add one.
-        let has_berth = || tree.hosted_by(tree.top()).into_iter().any(|unit| tree.is_crew(unit));
-        crews.extend(Some(tree.top()).filter(|_| root == self.me && tree.is_hosted(own) && !has_berth()));
+        crews.extend(likeliest.iter().map(NodeId));
         crews
     }
 
-    /// Whether this crew answers a device that reaches only so far. When a unit returns, some crews hear of it before others,
+    fn needs_berth(&self) -> bool {
+        self.is_searching()
+            && self.incident.tree.is_hosted(self.replica.crew_of(self.me))
+            && self.present_root() == self.me
+            && self.now - self.route.hosts.search.since >= SEARCH_AFTER.at(self.replica.path_period) + BERTH_AFTER
+    }
+
+    /// For a unit above the crews that has answered a hail. A hello proves to it that a radio asks, and an enquiry fetches the additions.
+    /// One that had a berth is asked too, as it may have lost its disk.
+    pub fn ask_for_berth(&mut self, host: NodeId) -> Option<Transmit> {
+        (self.incident.tree.is_unit(host) && self.needs_berth()).then_some(())?;
+        let berth = self.incident.tree.berth_of(host);
+        berth.into_iter().for_each(|crew| self.follow_invitation(crew));
+        let (search, until) = (&mut self.route.hosts.search, self.now + DIALLED_FOR.at(self.replica.path_period));
+        let is_chosen = search.answered.iter().all(|&(crew, _)| Some(crew) == berth)
+            && search.host.get_or_insert((host, until)).0 == host;
+        (is_chosen && !std::mem::replace(&mut search.has_asked, true)).then_some(())?;
+        self.follow_tip(Tip { from: host, bytes: ADDITION_BYTES });
+        self.endpoint.dial(self.now, host).map(|(hello, _)| hello)
+    }
+
+    /// Whether this unit answers a device that reaches only so far. When a unit returns, some crews hear of it before others,
     /// and must not draw their devices away.
     pub fn leads_beyond(&self, theirs: &Reach) -> bool {
         let tree = &self.incident.tree;
@@ -151,7 +189,10 @@ impl Routing<'_> {
             is_higher(root, theirs.root) || (root != theirs.root && theirs.gaps.iter().any(|&gap| may_reach(root, gap)))
         };
         let was_of_use = || self.has_root_settled() && self.route.hosts.search.root.is_some_and(is_of_use);
-        tree.is_crew(self.me) && (!tree.is_unit(theirs.root) || (was_of_use() && is_of_use(self.present_root())))
+        match tree.is_crew(self.me) {
+            true => !tree.is_unit(theirs.root) || (was_of_use() && is_of_use(self.present_root())),
+            false => !(tree.is_unit(theirs.root) || self.is_device || tree.is_hosted(self.me)),
+        }
     }
 
     pub fn follow_invitation(&mut self, crew: NodeId) {

@@ -6,6 +6,7 @@ mod amend;
 mod answers;
 mod arrival;
 mod bans;
+mod berths;
 mod callers;
 mod clashes;
 mod clearings;

@@ -109,9 +109,6 @@ impl Drafting<'_> {
         if std::mem::take(&mut self.own.reviews_revocations) {
             self.review_open_revocations(&mut draft);
         }
-        if std::mem::take(&mut self.own.owes_berth) {
-            self.draft_own_berth(&mut draft);
-        }
         let hash = |request: &Request| key_of(request).map(|key| KeyHash::from(blake3::hash(key.as_bytes())));
         while draft.own.acknowledgments.len() < BATCH_WRITES_MAX
             && let Some((id, request)) =

@@ -46,8 +46,6 @@ pub struct Own {
     /// On `ic`: how many amendments it held at its last look at the open revocations, and whether another is due.
     pub(super) amendments_reviewed: usize,
     pub(super) reviews_revocations: bool,
-    /// On `ic`: a single resource that has lost its relay has hailed it.
-    pub(super) owes_berth: bool,
 
     pub card: OwnCard,
 }
@@ -69,7 +67,7 @@ impl Own {
 
     /// After a refused batch, the inbox waits until the disk may be tried again.
     pub fn has_work(&self, may_retry: bool) -> bool {
-        !self.requests.is_empty() || ((self.inbox_may_grow || self.reviews_revocations || self.owes_berth) && may_retry)
+        !self.requests.is_empty() || ((self.inbox_may_grow || self.reviews_revocations) && may_retry)
     }
 
     pub fn has_cancellation(&self, id: CommandId) -> bool {

@@ -7,7 +7,7 @@ use echelon_incident::{Act, NodeId, Tier, Topology};
 use super::noun;
 use crate::client::Outcome;
 use crate::writer::enrol::conflict;
-use crate::writer::{Draft, Drafting, Writing};
+use crate::writer::{Draft, Drafting};
 
 /// Where a newcomer goes.
 pub(in crate::writer) struct Berth {
@@ -18,28 +18,7 @@ pub(in crate::writer) struct Berth {
     missing: Vec<(NodeId, NodeId)>,
 }
 
-impl Writing<'_> {
-    /// Only a crew serves radios, and a single resource may reach none but the one that its dead relay ran. So `ic` adds a hosted
-    /// one of its own. A hail may be forged, but can do no more than that, and only once.
-    pub fn note_hail(&mut self, radio: NodeId) {
-        let (replica, tree) = (&self.sync.replica, &self.sync.incident.tree);
-        let is_stranded = || {
-            let crew = replica.crew_of(radio);
-            tree.is_hosted(crew) && !(replica.reach().contains(crew.0) && replica.is_present(radio))
-        };
-        self.own.owes_berth |= tree.is_top(self.sync.me)
-            && self.sync.progress.ready
-            && tree.is_device(radio)
-            && is_stranded()
-            && !tree.hosted_by(self.sync.me).into_iter().any(|unit| tree.is_crew(unit));
-    }
-}
-
 impl Drafting<'_> {
-    pub(in crate::writer) fn draft_own_berth(&self, draft: &mut Draft) {
-        self.find_berth(self.me, Tier::Crew, |_| true).iter().for_each(|berth| _ = self.draft_berth(draft, berth));
-    }
-
     /// The unit itself if it is of that tier, and otherwise a hosted one below it which `has_room`. It changes nothing yet.
     pub(in crate::writer) fn find_berth(
         &self,

@@ -150,14 +150,45 @@ fn a_silent_host_is_named_once() {
     assert_eq!(cluster.at("ic2").status().unheard, ["ic"]);
 }
 
+/// Bug 2033.
 #[test]
-#[should_panic(expected = "bug 2033")]
-fn open_a_dozer_whose_relay_has_died_is_served_by_another_division() {
-    let mut cluster = with_a_dozer("2x1x1x2", "d1");
-    cluster.bring_in_range(DEVICE, "d2");
-    cluster.kill("d1");
-    let mayday = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
-    cluster.expect("bug 2033", |cluster| cluster.at("ic").has_critical(&mayday));
+fn a_dozer_whose_relay_has_died_is_served_by_any_unit_that_it_reaches() {
+    for host in ["d2", "ic2", STRIKE, "d2-s1"] {
+        let mut cluster = Cluster::changing("2x1x1x2", true, &[], 1);
+        employ(&mut cluster, "ic", DEVICE, "d1");
+        cluster.expect_service(DEVICE);
+        cluster.bring_in_range(DEVICE, host);
+        cluster.kill("d1");
+        let mayday = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.expect(host, |cluster| {
+            cluster.at("ic").has_critical(&mayday) && !cluster.at(DEVICE).entries_for(&order).is_empty()
+        });
+        cluster.start("d1", StartDisk::Kept);
+        cluster.expect("the roll call is whole", |cluster| {
+            let roll = cluster.at("ic").roll_call(&order);
+            roll.pending.is_empty() && roll.partial.is_none() && !roll.stale
+        });
+    }
+}
+
+#[test]
+fn a_unit_needs_no_other_to_serve_a_stranded_dozer_even_on_an_empty_disk() {
+    for (host, dead) in [("ic2", "d1"), ("d1", "ic2")] {
+        let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
+        employ(&mut cluster, "ic", DEVICE, STRIKE);
+        cluster.expect_service(DEVICE);
+        cluster.bring_in_range(DEVICE, host);
+        ["ic", dead, STRIKE].into_iter().for_each(|node| cluster.kill(node));
+        for _ in 0..2 {
+            let mayday = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
+            let order = cluster.at(host).evacuate("d1");
+            cluster.expect(host, |cluster| {
+                cluster.at(host).has_critical(&mayday) && !cluster.at(DEVICE).entries_for(&order).is_empty()
+            });
+            cluster.restart(host, StartDisk::Empty);
+        }
+    }
 }
 
 /// Bug 2286.
