@@ -80,14 +80,15 @@ impl Framing<'_> {
             let has_turn = (self.now / SECOND + Time::from(radio.0)) % (period / SECOND) == 0
                 && self.now - session.heard_at() < TOLD_AGAIN_EVERY;
             let crew = self.replica.crew_of(radio);
+            let is_of_radio = |it: &Message| matches!(it, Message::HeardAt { radio: other, .. } if *other == radio);
             if with.address_told_to.replace(crew) != Some(crew) || has_turn {
                 for upstream in Vec::from_iter(self.peers.live_upstreams().map(|(id, _)| id)) {
                     self.peers.post(
                         self.now,
                         upstream,
                         Class::Repair,
-                        Message::HeardAt(radio, address.clone()),
-                        |to| to.count_messages(|it| matches!(it, Message::HeardAt(other, _) if *other == radio)) == 0,
+                        Message::HeardAt { to: crew, radio, address: address.clone() },
+                        |to| to.count_messages(is_of_radio) == 0,
                     );
                 }
             }

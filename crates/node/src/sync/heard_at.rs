@@ -18,8 +18,8 @@ impl Replicating<'_> {
         }
     }
 
-    pub(super) fn receive_heard_at(&mut self, radio: NodeId, address: String, from: NodeId) {
-        let (crew, now) = (self.replica.crew_of(radio), self.now);
+    pub(super) fn receive_heard_at(&mut self, crew: NodeId, radio: NodeId, address: String, from: NodeId) {
+        let now = self.now;
         if crew == self.me && self.endpoint.session(radio).is_none() {
             return self.save_heard_at(radio, address);
         }
@@ -31,9 +31,13 @@ impl Replicating<'_> {
                 Way::Spare => false,
             };
             let goes =
-                leads_there && exchange.outbox.count_messages(|it| matches!(it, Message::HeardAt(..))) < QUEUED_MAX;
+                leads_there && exchange.outbox.count_messages(|it| matches!(it, Message::HeardAt { .. })) < QUEUED_MAX;
             if goes {
-                exchange.outbox.post(now, Class::Repair, Message::HeardAt(radio, address.clone()));
+                exchange.outbox.post(
+                    now,
+                    Class::Repair,
+                    Message::HeardAt { to: crew, radio, address: address.clone() },
+                );
             }
             goes
         });

@@ -262,7 +262,7 @@ impl Replicating<'_> {
             Message::Standing { stream, numbers, backing } => {
                 self.receive_standing(origin.peer, stream, &numbers, backing)
             }
-            Message::HeardAt(radio, address) => self.receive_heard_at(radio, address, origin.peer),
+            Message::HeardAt { to, radio, address } => self.receive_heard_at(to, radio, address, origin.peer),
             Message::AskWords(id) => self.tell_words(id, origin.peer),
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),

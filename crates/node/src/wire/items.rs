@@ -240,8 +240,12 @@ pub enum Message {
     Forgery(Box<super::Forgery>),
     /// Asks for the body of a cancelled command.
     AskWords(CommandId),
-    /// For a radio's crew: the IP address and port at which another crew has heard it.
-    HeardAt(NodeId, String),
+    /// For one unit: the IP address and port at which a crew has heard a radio.
+    HeardAt {
+        to: NodeId,
+        radio: NodeId,
+        address: String,
+    },
     /// From one post to the other: it enrolled this radio at least so long ago.
     EnrolledAgo(NodeId, Age),
 }

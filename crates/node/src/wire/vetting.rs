@@ -40,8 +40,9 @@ impl Item {
             Self::Message { message: Message::SinceWhen(device, _) | Message::Since(device, ..), .. } => {
                 tree.is_device(*device)
             }
-            Self::Message { message: Message::HeardAt(radio, address), .. } => {
-                tree.is_device(*radio)
+            Self::Message { message: Message::HeardAt { to, radio, address }, .. } => {
+                tree.is_unit(*to)
+                    && tree.is_device(*radio)
                     && address.parse::<std::net::SocketAddr>().is_ok_and(|it| it.to_string() == *address)
             }
             Self::Message { message: Message::Forgery(forgery), .. } => match forgery.as_ref().clone() {
@@ -139,7 +140,7 @@ impl Item {
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())
             }
             Self::Message { message: Message::OutOfReach(..) | Message::Since(..), .. } | Self::Gap { .. } => false,
-            Self::Message { message: Message::Standing { .. } | Message::HeardAt(..), .. } => false,
+            Self::Message { message: Message::Standing { .. } | Message::HeardAt { .. }, .. } => false,
             Self::Message { message: Message::SinceWhen(device, _), .. } => *device == sender,
             // The telemetry receiver checks each entry of the readings.
             Self::Message { .. } | Self::Readings(_) => true,
