@@ -167,3 +167,13 @@ test("the question of a list says how many are out of contact", async () => {
   await see(ic.getByRole("dialog"), "It goes to 3 devices");
   await see(ic.getByRole("dialog"), "1 out of contact");
 });
+
+test("a question takes the keys from the moment that it is asked, however long the next frame takes", async () => {
+  const page = await open("ic");
+  await see(page, /\d of \d present/);
+  const focused = await button(page, "Evacuate everyone").evaluate((/** @type {HTMLElement} */ it) => {
+    it.click();
+    return document.activeElement?.matches("dialog[open] textarea");
+  });
+  assert.ok(focused);
+});

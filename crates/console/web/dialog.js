@@ -1,7 +1,7 @@
 // Asks before a write, and stays open until the write is saved or given up.
 
 import { explain, Writer } from "./api.js";
-import { button, h, redraw, warning } from "./dom.js";
+import { button, h, redraw, showModal, warning } from "./dom.js";
 import { Feed } from "./feed.js";
 import { uncovered } from "./taps.js";
 
@@ -32,8 +32,7 @@ export function ask(question) {
   if (busy.length > 0 && !question.isUrgent) return;
   const asked = { question, writer: new Writer(), isBusy: false, problem: "", id: `asked-${asks++}` };
   open = [asked, ...busy];
-  redraw();
-  requestAnimationFrame(() => elementOf(asked)?.showModal());
+  showModal(() => elementOf(asked));
 }
 
 /** Whether a question is open that an urgent one would take the place of. */

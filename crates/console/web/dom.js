@@ -103,6 +103,16 @@ export function redraw() {
   requestAnimationFrame(drawIfDue);
 }
 
+/**
+ * Opens a dialog that the next drawing has. Keys that came while it waited for a frame would be lost.
+ * @param {() => HTMLDialogElement | null} find
+ */
+export function showModal(find) {
+  redraw();
+  drawIfDue();
+  find()?.showModal();
+}
+
 function drawIfDue() {
   if (!isDue) return;
   isDue = false;

@@ -1,7 +1,7 @@
 // The record of one order or one device: who was told what, and when.
 
 import { get, getLongFile, Refusal } from "./api.js";
-import { button, h, quoted, redraw, warning } from "./dom.js";
+import { button, h, quoted, redraw, showModal, warning } from "./dom.js";
 import { uncovered } from "./taps.js";
 import { count } from "./words.js";
 
@@ -47,8 +47,7 @@ async function read(title, query) {
   /** @type {Reading} */
   const reading = { title, query, lines: [], subjects: new Map(), total: 0, isWhole: false, problem: "" };
   open = reading;
-  redraw();
-  requestAnimationFrame(() => document.querySelector("dialog")?.showModal());
+  showModal(() => document.querySelector("dialog"));
   try {
     for (let after = ""; open === reading && !reading.isWhole; redraw()) {
       /** @type {{lines: Line[], next: string | null}} */
