@@ -48,3 +48,48 @@ fn an_archive_that_is_killed_leaves_no_file_under_its_name() {
     incident.ok("archive out/old.csv --to 2020-01-01");
     assert_eq!(fs::read_dir(incident.path("out")).unwrap().count(), 1);
 }
+
+#[test]
+fn an_enrolment_leaves_alone_the_draft_of_one_that_is_under_way() {
+    let incident = Incident::whole();
+    let (lock, others) = (held_draft(&incident), incident.path("incident/nodes/.echelon-draft/node.key"));
+    fs::write(&others, "secret").unwrap();
+    let mut verb = incident.command("enrol Hand --crew d1-s1-c1").spawn().unwrap();
+    let files = format!("/proc/{}/fd", verb.id());
+    common::eventually(|| {
+        let mut open = fs::read_dir(&files).into_iter().flatten().flatten().flat_map(|file| file.path().read_link());
+        (open.any(|path| path.ends_with(".echelon-draft")) || verb.try_wait().unwrap().is_some()).then_some(())
+    });
+    assert!(others.exists(), "the other's draft was removed");
+    drop(lock);
+    assert!(verb.wait().unwrap().success() && incident.path("incident/nodes/Hand/node.key").exists());
+}
+
+/// As a verb holds it while it makes a folder.
+fn held_draft(incident: &Incident) -> fs::File {
+    let draft = incident.path("incident/nodes/.echelon-draft");
+    let lock = fs::create_dir(&draft).and_then(|()| fs::File::open(draft)).unwrap();
+    lock.lock().unwrap();
+    lock
+}
+
+#[test]
+fn the_note_of_a_roster_that_was_killed_after_its_folder_was_made_blocks_no_later_one() {
+    let incident = Incident::whole();
+    let roster = |names: &[&str]| {
+        let rows = String::from_iter(names.iter().map(|name| format!("d1,d1-s1,d1-s1-c1,{name}\n")));
+        fs::write(incident.path("day.csv"), format!("division,strike_team,crew,device\n{rows}")).unwrap();
+        "enrol --roster day.csv --apply"
+    };
+    // The run waits for the draft with its note written.
+    let (lock, note) = (held_draft(&incident), incident.path("incident/roster.pending"));
+    let mut run = incident.command(roster(&["Hand"])).spawn().unwrap();
+    let noted = common::eventually(|| fs::read(&note).ok().filter(|noted| !noted.is_empty()));
+    drop(lock);
+    assert!(run.wait().unwrap().success());
+    fs::write(note, noted).unwrap();
+
+    incident.ok("enrol Hand --replace --crew d1-s1-c1 --out spare");
+    incident.ok(roster(&["Hand", "Other"]));
+    assert!(incident.path("incident/nodes/Other/node.key").exists());
+}

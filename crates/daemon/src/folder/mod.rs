@@ -15,6 +15,7 @@ mod incident_dir;
 mod node_folder;
 mod shared;
 mod spare;
+mod staging;
 
 pub use addresses::AddressBook;
 pub use files::FolderError;

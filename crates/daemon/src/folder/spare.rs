@@ -13,13 +13,11 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::files::{self, At, FolderError};
 use super::node_folder::Config;
+use super::staging::Staging;
 use super::{Endpoints, NodeFolder, SharedFiles};
 
 /// In a folder whose enrolment had an idempotency key, the request and its reply.
 const RECEIPT: &str = "enrolment.json";
-
-/// Where a folder is made, beside its place. One of the shared files is locked meanwhile, so one that is found there is a killed verb's.
-const DRAFT: &str = ".echelon-draft";
 
 /// Made before the device is enrolled, so that what can go wrong does so before any key has been killed.
 pub struct SpareFolder {
@@ -126,11 +124,8 @@ impl SpareFolder {
         }
         endpoints.listen = listen.unwrap_or(endpoints.listen);
 
-        let parent = path.with_file_name(".");
-        let _lock = File::open(self.dir.join(files::SHARED[0])).and_then(|lock| lock.lock().map(|()| lock)).at(path)?;
-        _ = fs::remove_dir_all(parent.join(DRAFT));
-        let staging = tempfile::Builder::new().prefix(DRAFT).rand_bytes(0).tempdir_in(parent).at(path)?;
-        let draft = NodeFolder(staging.path().join("node"));
+        let staging = Staging::beside(path).at(path)?;
+        let draft = NodeFolder(staging.path.join("node"));
         draft.create(&credentials.name(&self.shared.incident.founding), &credentials, endpoints)?;
         for name in files::SHARED {
             fs::copy(self.dir.join(name), draft.path().join(name)).at(&path.join(name))?;

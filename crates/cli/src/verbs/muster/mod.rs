@@ -68,7 +68,7 @@ struct Muster<'a> {
 
 pub fn run(file: &Path, args: &MusterArgs, out: Option<&Path>, session: &SessionArgs) -> Result<()> {
     let muster = Muster { session: session.open()?, args, dir: &session.target.dir, out };
-    let pending = args.apply.then(|| Pending::claim(muster.dir)).transpose()?;
+    let pending = args.apply.then(|| Pending::claim(muster.dir, |name| muster.folder(name))).transpose()?;
     let mut report = muster.compare(file)?;
     if !muster.session.json {
         crate::output::lines(report.notes.clone())?;
@@ -146,7 +146,8 @@ impl Muster<'_> {
         }
         let twins = units.doubts.iter().filter(|doubt| doubt.code == "one_name_two_units" && !steps.is_empty());
         problems.extend(twins.map(|doubt| doubt.text.clone()));
-        steps.splice(..0, Pending::unfinished(self.dir).filter(|step| step.newcomer().is_some_and(is_in)));
+        let unfinished = Pending::unfinished(self.dir, |name| self.folder(name));
+        steps.splice(..0, unfinished.filter(|step| step.newcomer().is_some_and(is_in)));
         ensure!(
             problems.is_empty(),
             "{} can't be applied, and nothing was changed:\n{}",
@@ -226,8 +227,9 @@ impl Muster<'_> {
         pending: &mut Pending,
         add: impl FnOnce(FolderPlace, Option<String>) -> Result<Vec<Doubt>>,
     ) -> Result<Vec<Doubt>> {
-        let out = self.out.and(step.newcomer()).map(|name| self.folder(name));
-        match add(FolderPlace { dir: self.dir, out: out.as_deref(), listen }, Some(pending.begin(step)?)) {
+        let folder = self.folder(step.newcomer().unwrap_or_default());
+        let place = FolderPlace { dir: self.dir, out: self.out.and(Some(&folder)), listen };
+        match add(place, Some(pending.begin(step, &folder)?)) {
             Ok(doubts) => pending.end().map(|()| doubts),
             // No repeat can mend this, as when the first try went to the other post.
             Err(error) if matches!(error.downcast_ref(), Some(CallError::Refused(it)) if it.code == ErrorCode::Conflict) =>

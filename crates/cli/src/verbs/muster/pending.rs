@@ -5,23 +5,35 @@ use std::fs::{File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::BufReader;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use echelon_daemon::folder::NodeFolder;
+use serde::{Deserialize, Serialize};
 
 use super::plan::Step;
 
 const NAME: &str = "roster.pending";
 
+/// An idempotency key, its step, and what `holder` gave for the step's folder before it.
+#[derive(Serialize, Deserialize)]
+struct Note(String, Step, #[serde(default)] Option<String>);
+
+/// The public key in a folder, or nothing.
+fn holder(folder: &Path) -> String {
+    let identity = NodeFolder::open(folder).and_then(|folder| folder.identity());
+    identity.map(|(_, key)| hex::encode(key.public_key())).unwrap_or_default()
+}
+
 /// Only one run has it at a time.
 pub struct Pending {
     file: File,
-    /// With its idempotency key.
-    noted: Option<(String, Step)>,
+    noted: Option<Note>,
 }
 
 impl Pending {
-    pub fn claim(dir: &Path) -> Result<Self> {
+    /// `folder` gives the place of a newcomer's folder.
+    pub fn claim(dir: &Path, folder: impl Fn(&str) -> PathBuf) -> Result<Self> {
         let path = dir.join(NAME);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.with_context(|| format!("nothing was changed, as {} can't be written", path.display()))?;
@@ -32,21 +44,25 @@ impl Pending {
             result => result?,
         }
         File::open(dir)?.sync_all()?;
-        Ok(Self { noted: read(&file), file })
+        let pending = Self { noted: read(&file, folder), file };
+        if pending.noted.is_none() {
+            pending.end()?;
+        }
+        Ok(pending)
     }
 
-    pub fn unfinished(dir: &Path) -> Option<Step> {
-        read(&File::open(dir.join(NAME)).ok()?).map(|(_, step)| step)
+    pub fn unfinished(dir: &Path, folder: impl Fn(&str) -> PathBuf) -> Option<Step> {
+        read(&File::open(dir.join(NAME)).ok()?, folder).map(|Note(_, step, _)| step)
     }
 
     /// Gives the step's idempotency key.
-    pub fn begin(&mut self, step: &Step) -> Result<String> {
-        if let Some((key, _)) = self.noted.take().filter(|(_, noted)| noted == step) {
+    pub fn begin(&mut self, step: &Step, folder: &Path) -> Result<String> {
+        if let Some(Note(key, ..)) = self.noted.take().filter(|Note(_, noted, _)| noted == step) {
             return Ok(key);
         }
         let key = format!("roster-{:x}", RandomState::new().hash_one(step.newcomer()));
         self.end()?;
-        self.file.write_all_at(&serde_json::to_vec(&(&key, step))?, 0)?;
+        self.file.write_all_at(&serde_json::to_vec(&Note(key.clone(), step.clone(), Some(holder(folder))))?, 0)?;
         self.file.sync_all()?;
         Ok(key)
     }
@@ -56,7 +72,9 @@ impl Pending {
     }
 }
 
-/// A note that is cut short is of a request that was never sent.
-fn read(file: &File) -> Option<(String, Step)> {
-    serde_json::from_reader(BufReader::new(file)).ok()
+/// A note that is cut short is of a request that was never sent. One whose folder has a new key has done its job.
+fn read(file: &File, folder: impl Fn(&str) -> PathBuf) -> Option<Note> {
+    let note: Note = serde_json::from_reader(BufReader::new(file)).ok()?;
+    let now = holder(&folder(note.1.newcomer()?));
+    (now.is_empty() || note.2.as_ref().is_none_or(|before| *before == now)).then_some(note)
 }
