@@ -162,7 +162,8 @@ impl Replicating<'_> {
         for id in self.replica.amendment_ids(device) {
             exchange.outbox.mark(Class::Urgent, Key::Amendment(id));
         }
-        if self.incident.tree.is_device(peer) && !self.is_device && self.replica.cards().get(&device).is_some() {
+        let needs_card = self.incident.tree.is_device(peer) || self.replica.maydays.open_of(device).next().is_some();
+        if needs_card && !self.is_device && self.replica.cards().get(&device).is_some() {
             exchange.outbox.mark(Class::Roster, Key::Card(device));
         }
     }

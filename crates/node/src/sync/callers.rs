@@ -5,9 +5,10 @@ use echelon_incident::{Act, Held, NodeId};
 
 use super::Replicating;
 use super::spread::Way;
-use crate::peer::{Class, Key, Peer};
+use crate::peer::{Class, Key, Outbox, Peer};
 use crate::presence::PRESENT_FOR;
 use crate::replica::Replica;
+use crate::wire::Message;
 
 impl Replica {
     /// Whether a node's unit is still bound by a chain that it has been moved out of.
@@ -21,6 +22,12 @@ impl Replica {
         let changes = tree.lineage(crew).take_while(move |_| tree.is_crew(crew)).flat_map(|unit| tree.changes_of(unit));
         let moves = changes.filter(move |change| change.is_move() && (change.unit == crew || change.takes_along(crew)));
         moves.filter_map(|change| tree.change(change.id()))
+    }
+
+    /// Whether it has an open mayday, and would seem to be in a moved crew without its card.
+    pub(super) fn is_caller_from_moved_crew(&self, device: NodeId) -> bool {
+        let is_moved = |home| self.moves_of_crew(home).next().is_some();
+        self.maydays.open_of(device).next().is_some() && self.tree().parent(device).is_some_and(is_moved)
     }
 
     /// The units that a caller's crew has left without word of that caller.
@@ -68,12 +75,19 @@ impl Replicating<'_> {
     }
 
     /// The old chain still lists these, and no comparison covers them there. The answer to each is its clearing, if it has one.
+    /// Nor does a caller's next card come there unasked.
     pub(super) fn ask_after_moving_callers(&mut self) {
         let maydays = &self.replica.maydays;
         let moving = maydays.callers().filter(|&caller| self.is_being_moved(caller) && self.is_stray(caller));
         let ids = self.newest_maydays(moving.flat_map(|caller| maydays.open_of(caller)));
         for upstream in Vec::from_iter(self.peers.live_upstreams().map(|(id, _)| id)) {
             ids.iter().for_each(|&id| self.repair(upstream, Key::Mayday(id)));
+            for caller in ids.iter().map(|id| id.device()) {
+                let is_unasked = |outbox: &Outbox| {
+                    outbox.count_messages(|it| matches!(it, Message::WhoIs(of) if *of == caller)) == 0
+                };
+                self.peers.post(self.now, upstream, Class::Roster, Message::WhoIs(caller), is_unasked);
+            }
         }
     }
 

@@ -75,6 +75,7 @@ impl Replicating<'_> {
         let cards =
             replica.cards().iter().filter(|(device, card)| !interest.wants_card(replica, *device, card.crew.value));
         let foreign = cards.map(|(id, _)| id).filter(|&id| self.is_at_rest(Row::Card(id), Key::Card(id)));
+        let foreign = foreign.filter(|&id| !replica.is_caller_from_moved_crew(id));
         foreign.collect::<Vec<_>>().into_iter().for_each(|device| self.disown(device));
         let (me, tree, interest) = (self.me, &self.incident.tree, &self.route.interest);
         self.replica.summaries.retain(|&unit, _| unit == me || interest.touches(tree, unit));

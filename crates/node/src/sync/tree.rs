@@ -11,6 +11,7 @@ use crate::change::{Change, Reshaping};
 use crate::disk::Row;
 use crate::peer::{Class, Cue, Key, Source};
 use crate::replica::{Interest, Nearness};
+use crate::signing::is_genuine;
 
 /// Few nodes that have run for longer have yet to hear of a change.
 const AGES_KEPT_FOR: Time = 24 * 3_600 * SECOND;
@@ -39,9 +40,12 @@ impl Replicating<'_> {
         self.answer_source(Some(from), Key::TreeChange(change.id()), false);
         // A side that offers what is held here lacks a change, or word of one, that has taken those units elsewhere. The two ends
         // then compare it in different sections, or in none if it is history.
-        let is_known = tree.change(change.id()).is_some() || tree.is_spent(change);
-        let units =
-            if is_known && !self.is_from_above(Some(from)) { units_behind(tree, change) } else { IdSet::default() };
+        let is_behind = match self.is_from_above(Some(from)) {
+            // No answer is an addition, so the two ends can't answer each other for ever.
+            true => tree.is_spent(change) && change.name().is_some(),
+            false => tree.is_spent(change) || tree.change(change.id()).is_some(),
+        };
+        let units = if is_behind { units_behind(tree, change) } else { IdSet::default() };
         let moves_them = |held: &TreeChange| (held.is_move() || held.retirees().is_some()) && held.changes_any(&units);
         let others = tree.changes().iter().map(|held| &held.change).take_while(|_| !units.is_empty());
         let later = tree.changes_of(change.unit).filter(|held| held.supersedes(change));
@@ -242,6 +246,8 @@ impl Replicating<'_> {
                 && ![Receipts::APPLIED, Receipts::SHOWN, Receipts::OUTSIDE]
                     .iter()
                     .any(|&rung| replica.has_receipt(id, rung, radio))
+                // No radio that has heard of a theft takes the thief's.
+                && is_genuine(&replica.incident, id, entry, None)
         };
         let lacking = |id| radios.iter().filter(|&&radio| waits_for(id, radio)).map(|radio| radio.0).collect::<IdSet>();
         let owed = Vec::from_iter(replica.standing().map(|id| (id, lacking(id))).filter(|(_, it)| !it.is_empty()));

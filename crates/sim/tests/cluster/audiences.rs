@@ -256,3 +256,15 @@ fn one_that_is_outside_does_not_keep_its_moved_crew_in_the_old_division() {
     stay(&mut cluster, DEVICE, INSIDE, 10 * SECOND);
     assert_eq!((cluster.at(DEVICE).inbox(), cluster.at("ic").roll_call(&id).left), (vec![], vec![DEVICE.to_owned()]));
 }
+
+/// Bug 2386.
+#[test]
+fn an_outsider_that_is_revoked_while_it_lacks_the_cancellation_is_released() {
+    let (mut cluster, id) = spared(drainage("ic"));
+    cluster.cut(DEVICE);
+    cluster.at("ic").call(cancel(&id)).unwrap();
+    let revocation = echelon_api::Revocation { device: DEVICE.into() };
+    cluster.call("ic", Request::Revoke { revocation, key: None }).unwrap();
+    let roll_call = cluster.at("ic").roll_call(&id);
+    assert!(outside(&roll_call).is_empty() && roll_call.released[0].device == DEVICE, "{roll_call:?}");
+}

@@ -11,6 +11,7 @@ mod overtaking;
 mod prerequisites;
 mod rates;
 mod retirements;
+mod settling;
 
 use echelon_api::{ErrorCode, Reply, Request, UnitChange};
 use echelon_sim::{Cluster, SECOND, StartDisk};

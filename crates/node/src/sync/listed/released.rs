@@ -55,7 +55,8 @@ impl Replicating<'_> {
     /// good, if it holds now.
     pub(in crate::sync) fn list_released_outsiders(&mut self, radios: &IdSet) {
         let replica = &*self.replica;
-        let outside = replica.orders_to_areas().filter_map(|(id, entry, _)| {
+        let uncancelled = replica.orders_to_areas().filter(|(_, entry, _)| entry.cancel.is_none());
+        let outside = uncancelled.filter_map(|(id, entry, _)| {
             let said = replica.receipts.get(&id)?.rung(Receipts::OUTSIDE)?.intersection(radios);
             Some((id, replica.still_outside(entry, &said, &IdSet::default())))
         });

@@ -80,3 +80,16 @@ fn a_clearing_ends_the_doubt_though_the_moved_crew_is_cut_off() {
     clear(&mut cluster, "ic", &id);
     expect_lists(&mut cluster, [0, 0]);
 }
+
+/// Bug 2385. No card of the caller concerns the old division any more, so none goes there unasked.
+#[test]
+fn the_old_division_learns_that_a_silent_caller_has_joined_another_crew_elsewhere() {
+    for (unit, parent) in [(CREW, "d2-s1"), (STRIKE, "d2")] {
+        let (mut cluster, _) = moved_without_the_caller(unit, parent, Some("d2-s2-c1"));
+        cluster.heal();
+        expect_lists(&mut cluster, [0, 1]);
+        assert!(!cluster.run_until(15 * MINUTE, |cluster| list(cluster, "d1").total == 1), "it is listed again");
+        let left_behind = if unit == CREW { "d1-s1-c2-u1" } else { "d1" };
+        assert_eq!(list(&mut cluster, left_behind).total, 0);
+    }
+}
