@@ -64,4 +64,4 @@ Its test plants wrong answers in a real record, one at a time, and breaks each o
 Seed 11 ran once, with about 375,000 calls and 219 faults in all. `links`, `nets` and `nets-tree` passed.
 
 `links-tree` failed "an area spares those well outside", in 1 of 57 checks. That radio's disk was unwritable from 275.7 to 276.7 s, it refused its fixes, and its inbox had the order at 276.9 s.
-That is what [2007](bugs/2007-full-disk-spares-a-radio.md)'s fix means it to do, so `_lacked_a_fix` is out of date: it should also accept a fix that the disk refused while the order stood. The judge is not yet changed.
+That is what [2007](bugs/2007-full-disk-spares-a-radio.md)'s fix means it to do, so `_lacked_a_fix` was out of date ([2380](bugs/2380-field-check-and-a-refused-fix.md)).

@@ -13,7 +13,9 @@ from audit.field.rules import judge
 from audit.record import Record
 
 PLANS = ("links", "links-tree", "nets", "nets-tree")
-RUN_S = 560
+STORMS = 2
+RUN_S = 900
+"""Only a run that hangs takes this long. It leaves room for quiet minutes that start afresh."""
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
 
 
@@ -32,7 +34,7 @@ def check(path: Path, examples: int) -> tuple[bool, list[str]]:
     ]
 
 
-def run(binary: Path, out: Path, seed: int, examples: int, plan: str) -> tuple[bool, list[str]]:
+def run(binary: Path, out: Path, seed: int, storms: int, examples: int, plan: str) -> tuple[bool, list[str]]:
     root = out / plan
     root.mkdir()
     command = [
@@ -45,6 +47,7 @@ def run(binary: Path, out: Path, seed: int, examples: int, plan: str) -> tuple[b
         str(root),
         plan,
         str(seed),
+        str(storms),
     ]
     try:
         subprocess.run(command, check=True, timeout=RUN_S, stderr=subprocess.PIPE, text=True)
@@ -62,6 +65,7 @@ def main() -> int:
     source.add_argument("--check", type=Path, metavar="RECORD", help="judge a saved record again")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--plans", nargs="+", choices=PLANS, default=PLANS)
+    parser.add_argument("--short", action="store_true", help="stop after the first storm")
     parser.add_argument("--examples", type=int, default=3, help="how many failures of each rule to print")
     parser.add_argument("--keep", action="store_true", help="keep the records and logs even if all passes")
     args = parser.parse_args()
@@ -73,7 +77,9 @@ def main() -> int:
         out, plans = Path(tempfile.mkdtemp(prefix="echelon-field-")), sorted(set(args.plans))
         print(f"Seed {args.seed}. The records and logs are in {out}.", flush=True)
         with ProcessPoolExecutor(len(plans)) as pool:
-            play = partial(run, args.binary.resolve(), out, args.seed, args.examples)
+            play = partial(
+                run, args.binary.resolve(), out, args.seed, 1 if args.short else STORMS, args.examples
+            )
             results = dict(zip(plans, pool.map(play, plans), strict=True))
         if all(passed for passed, _ in results.values()) and not args.keep:
             shutil.rmtree(out)

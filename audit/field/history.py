@@ -79,6 +79,8 @@ class History:
         self.endings: dict[str, Write] = defaultdict(Write)
         """Cancellations and clearings, by the words of what they end."""
         self.reports: dict[str, list[Call]] = defaultdict(list)
+        self.refused_reports: dict[str, list[Call]] = defaultdict(list)
+        """Those that a disk had no room for."""
         self.moves: dict[str, list[tuple[Call, str]]] = defaultdict(list)
         """By device, each call that may have sent it to a crew."""
         self._settings: dict[tuple[str, str], list[Call]] = defaultdict(list)
@@ -87,6 +89,8 @@ class History:
     def _index_writes(self) -> None:
         words: dict[str, str] = {}
         for call in self.sent:
+            if call.status == 507 and "position" in (call.body or {}):
+                self.refused_reports[call.node].append(call)
             if not (call.ok or call.status in (0, 500)):
                 continue
             if call.path == "/v1/placement":

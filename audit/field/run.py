@@ -15,7 +15,6 @@ from audit.field.incident import Incident
 from audit.record import Fault, Recorder
 
 SHAPE = "2x2x3x4"
-STORMS = 2
 STORM_S = 115
 READY_S = 45
 QUIET_S = 61
@@ -33,6 +32,16 @@ async def _watch(incident: Incident, clients: Clients) -> None:
             await asyncio.sleep(0.2)
 
 
+async def _quiet(incident: Incident) -> None:
+    """Waits for a quiet minute. No link is counted on while the machine stalls, so that starts it afresh."""
+    began = looked = incident.now()
+    while looked < began + QUIET_S:
+        await asyncio.sleep(min(0.1, began + QUIET_S - looked))
+        before, looked = looked, incident.now()
+        if looked - before > air.STALL_S:
+            began = looked
+
+
 async def _storm(incident: Incident, clients: Clients, plan: str, seed: int, number: int) -> None:
     def rng(part: str) -> random.Random:
         return random.Random(f"{plan} {seed} {number} {part}")
@@ -47,28 +56,28 @@ async def _storm(incident: Incident, clients: Clients, plan: str, seed: int, num
         incident.calm.set()
     await asyncio.gather(*(clients.report(device, rng(device.name)) for device in incident.serving("device")))
     incident.recorder.note(f"healed {number}")
-    await asyncio.sleep(QUIET_S)
+    await _quiet(incident)
     # A reassignment that a fault held up moves its device after the heal, and the quiet starts then.
     await asyncio.sleep(min(30, incident.last_move + QUIET_S - incident.now()))
 
 
-async def _play(incident: Incident, plan: str, seed: int) -> None:
+async def _play(incident: Incident, plan: str, seed: int, storms: int) -> None:
     clients = Clients(incident, seed)
     await asyncio.gather(*(node.start() for node in incident.serving()))
     while incident.now() < READY_S and not all([await clients.look(node) for node in incident.serving()]):
         await asyncio.sleep(1)
     async with asyncio.TaskGroup() as tasks:
         watching = tasks.create_task(_watch(incident, clients))
-        for number in range(1, STORMS + 1):
+        for number in range(1, storms + 1):
             await _storm(incident, clients, plan, seed, number)
             await asyncio.gather(*(clients.read_all(node, "quiet") for node in incident.serving()))
             await asyncio.sleep(LOOK_AGAIN_S)
-        await asyncio.sleep(QUIET_S)
+        await _quiet(incident)
         await asyncio.gather(*(clients.read_all(node, "last") for node in incident.serving()))
         watching.cancel()
 
 
-def main(binary: Path, root: Path, plan: str, seed: int) -> None:
+def main(binary: Path, root: Path, plan: str, seed: int, storms: int) -> None:
     if os.getpid() != 1:
         sys.exit("A run needs namespaces of its own. Start it with `python3 -m audit.field`.")
     control, far_end = multiprocessing.Pipe()
@@ -81,7 +90,7 @@ def main(binary: Path, root: Path, plan: str, seed: int) -> None:
         recorder.note("plan", {"plan": plan, "seed": seed, "shape": SHAPE, "wall_clock": time.time()})
         incident = Incident(binary, root, plan.startswith("nets"), recorder, control)
         incident.make(SHAPE)
-        asyncio.run(_play(incident, plan, seed))
+        asyncio.run(_play(incident, plan, seed, storms))
         control.send("end")
         tally, stalls = control.recv()
         for start, end in stalls:
@@ -90,4 +99,4 @@ def main(binary: Path, root: Path, plan: str, seed: int) -> None:
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3], int(sys.argv[4]))
+    main(Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3], int(sys.argv[4]), int(sys.argv[5]))

@@ -135,6 +135,14 @@ def told(route: str, lie: Lie, liars: list[str] | None = None) -> Record:
     return replace(RECORD, calls=[doctor(call) for call in RECORD.calls])
 
 
+def all_in_the_east() -> Record:
+    record = deepcopy(RECORD)
+    for call in record.calls:
+        if "position" in (call.body or {}):
+            call.body["position"]["lon"] = EAST
+    return record
+
+
 class FieldJudge(unittest.TestCase):
     def assert_wrong(self, rule: str, record: Record) -> None:
         self.assertIn(("wrong", rule), list(judge(record).failures))
@@ -163,11 +171,27 @@ class FieldJudge(unittest.TestCase):
         self.assert_wrong("only targets get an order", told("inbox", put(entries=entries), DEVICES[-1:]))
 
     def test_an_area_binds_someone_far_outside(self) -> None:
-        record = deepcopy(RECORD)
-        for call in record.calls:
-            if "position" in (call.body or {}):
-                call.body["position"]["lon"] = EAST
-        self.assert_wrong("an area spares those well outside", record)
+        self.assert_wrong("an area spares those well outside", all_in_the_east())
+
+    def test_an_area_binds_a_radio_whose_disk_has_refused_its_last_fix(self) -> None:
+        """Bug 2380."""
+        record, rule = all_in_the_east(), ("wrong", "an area spares those well outside")
+        read, entry = judge(record).failures[rule][0]
+        issue = next(call for call in record.calls if (call.body or {}).get("text") == entry["text"])
+        fixes = [c for c in record.calls if c.node == read.node and c.ok and "position" in (c.body or {})]
+        last = max((fix for fix in fixes if fix.end < issue.start), key=lambda fix: fix.start)
+        other = next(device for device in DEVICES if device != read.node)
+        for node, at, is_excused in [
+            (read.node, last.end, True),
+            (read.node, read.start, True),
+            (read.node, last.start - 0.01, False),
+            (read.node, read.end + 0.01, False),
+            (other, last.end, False),
+        ]:
+            with self.subTest(node=node, at=at):
+                refusal = replace(last, node=node, start=at, end=at, status=507)
+                failures = judge(replace(record, calls=[*record.calls, refusal])).failures[rule]
+                self.assertEqual((read, entry) not in failures, is_excused)
 
     def test_an_order_is_applied_after_its_expiry(self) -> None:
         calls = [

@@ -100,12 +100,17 @@ def _entries(h: History, v: Verdict, read: Call, before: Call | None) -> None:
 
 
 def _lacked_a_fix(h: History, order: Write, read: Call) -> bool:
-    """Whether the device has gone a minute without a fix since the issue. Once it is bound, it stays so."""
+    """Whether the device has been without a good fix since the issue. Once it is bound, it stays so."""
+    saved = [fix for fix in h.reports[read.node] if fix.ok and fix.boot == read.boot]
     good_until = order.start
-    for fix in h.reports[read.node]:
-        if fix.ok and fix.boot == read.boot and fix.end <= good_until:
+    for fix in saved:
+        if fix.end <= good_until:
             good_until = max(good_until, fix.start + DEADLINE_S)
-    return good_until < read.end
+    # A fix that its disk refuses spoils the one before, until it saves another.
+    since = max((fix.start for fix in saved if fix.end < order.start), default=0)
+    return good_until < read.end or any(
+        fix.boot == read.boot and since < fix.start < read.end for fix in h.refused_reports[read.node]
+    )
 
 
 def _deliveries(h: History, v: Verdict, orders: dict[str, Write], read: Call) -> None:
