@@ -45,12 +45,32 @@ The first rule on a sender's wait blamed about ten seeds of 100, in which the se
 The checker's own ideal history gave a roll call as whole past a ridge, and had to be mended.
 
 ## Still not judged or drawn
-- A list of maydays is not required to become whole. The rule failed the gate before bug 2014 was fixed, and has not been tried since. It is `judge_awaited`, on each final list. Nor is its `absent` judged.
+- A list of maydays that is falsely whole, and its `absent`.
 - Single resources. The checker's tree gives each unit a process and links of its own, and a hosted unit has neither.
 - New addresses, a replaced post and a later deputy.
 - Two radios with one name ([1583](bugs/1583-six-more-wrong-seeds.md)).
 - A link that neither end has an address for, which is the limit in bug 1003. The checker counts it as a path, and so blames seed 91002762.
 
-## Three more rules, not yet in force
+## Three more rules
 
-[A patch](stricter-checker.patch) removes the excuse of bug 1750 and one walk of an emptied radio, and requires lists of maydays to become whole. The histories and six seeds pass with it. The gate has not been run on it.
+| rule | on the gate |
+| --- | --- |
+| No node keeps a doubt to itself, which ends the excuse of bug 1750 | Nothing failed |
+| The holder of an emptied radio no longer walks to a founding crew | Nothing failed |
+| Lists of maydays become whole | Seeds 8, 23188, 41365 and 66224 were late |
+
+In all four, callers were still changing crews near the heal or after it, some by reassignments that had been held up. A caller marks its frames until it has compared with a crew.
+If its last frame to the old crew has the mark, that crew says `behind` for the 58 s that it shows the caller as present. It hears no presence from other divisions, so it can't tell that radio from one that fell silent with a mayday unsent.
+We weighed dropping the mark when a card puts the caller elsewhere. That card may come from the caller itself, ahead of the mayday, so it risks a false all-clear to save some seconds of doubt.
+The rule therefore does not hold within 75 s of a caller's move.
+
+## Fresh seeds
+
+Each run is `echelon sim --audiences --extras --season deputy,add_unit,move_unit,retire,replace_relay --swarm FIRST..LAST`.
+The three options had hardly been run together, and most of the wrong seeds needed two of them.
+
+| build | first seed | seeds | wrong | late with no bad link |
+| --- | ---: | ---: | ---: | ---: |
+| `10142a9f` | 2380001 | about 700, as we stopped it | 31 | 4 |
+
+We shrank a wrong seed by leaving out steps and load while its message stayed. That gave bugs [2381](bugs/2381-checker-blames-four-true-waits.md) in the checker, and [2383](bugs/2383-retirement-never-returns-to-its-post.md), [2385](bugs/2385-old-division-never-hears-of-a-caller.md) and [2386](bugs/2386-revoked-radio-passes-for-outside.md) in the node.

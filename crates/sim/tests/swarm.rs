@@ -50,6 +50,11 @@ fn the_first_seeds_show_no_fault_with_orders_to_lists_and_areas() {
 }
 
 #[test]
+fn the_first_seeds_show_no_fault_with_messages_shifts_and_retirements_as_gone() {
+    assert_no_fault(1..=24, |seed| echelon_sim::swarm::with_extras(seed, &scenario_text(seed)));
+}
+
+#[test]
 fn rebuilding_from_the_tree_at_random_changes_no_reply_and_no_packet() {
     (1..=24).into_par_iter().for_each(|seed| {
         let scenario = scenario_text_with(seed, &[]).parse().unwrap();

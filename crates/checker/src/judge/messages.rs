@@ -3,6 +3,7 @@
 use echelon_api::{Message, NewMessage};
 use echelon_incident::{NodeId, Tier};
 
+use super::wholeness::may_have_left_unheard;
 use crate::facts::messages::List;
 use crate::facts::{Call, Fate, Read, Write};
 use crate::findings::{Breach, Findings};
@@ -104,7 +105,9 @@ impl<'a> Case<'a> {
         let may_be_mate = truth.tree.is_device(node) && self.goes_to_devices();
         if read.is_final {
             let is_owed = is_above || node == self.to || (may_be_mate && truth.placements.ends_in(node, self.to));
-            let survives = holders.iter().any(|&(.., until)| until == NEVER);
+            // A message is not signed, so no one takes a mate's word for it.
+            let can_pass_it_on = |holder| holder == call.node || truth.tree.is_unit(holder);
+            let survives = holders.iter().any(|&(holder, _, until)| until == NEVER && can_pass_it_on(holder));
             findings.check_settled(Promise::Critical, !(is_owed && survives), || self.what(read, "ended without"));
         } else if is_above || (may_be_mate && stays_in(node, self.to) && stays_in(call.node, self.to)) {
             let from = call.done.max(truth.facts.faults.of(node).last_start(read.at).unwrap_or(0));
@@ -149,9 +152,27 @@ impl<'a> Case<'a> {
             truth.facts.faults.of(read.node).losses.iter().any(|it| it.is_new_radio && it.started > sent);
         let is_sender = read.node == self.call.node && !is_new_radio;
         if read.is_final && is_sender && truth.placements.ends_in(read.node, self.to) {
-            findings.check_settled(Promise::Converged, shown.is_delivered(), || {
+            findings.check_settled(Promise::Converged, self.awaits_only_the_gone(shown), || {
                 format!("{}: {shown:?}", self.what(read, "still waited for the receipts of"))
             });
         }
+    }
+
+    /// A retirement on paper takes no one off the ground. So the sender may await whoever went home without confirming it, and a
+    /// retired radio that its unit last knew to be in a serving crew.
+    fn awaits_only_the_gone(&self, shown: &Message) -> bool {
+        let truth = self.truth;
+        let may_have_stayed = |device| {
+            truth.facts.faults.of(device).gone.is_some_and(|gone| {
+                let mut crews = truth.placements.of(device).crews_within(truth.knew_since(device, self.to, gone), gone);
+                crews.any(|crew| truth.tree.exists(crew) && truth.tree.contains(self.to, crew))
+            })
+        };
+        let may_be_there = |device| may_have_left_unheard(truth, device) || may_have_stayed(device);
+        let unseen = truth.facts.setup.unseen(shown.partial.as_ref());
+        shown.received == Some(true)
+            && shown.pending.iter().flatten().all(|name| truth.tree.find(name).is_some_and(may_be_there))
+            && unseen.iter().all(|&unit| may_have_left_unheard(truth, unit))
+            && !(shown.stale && unseen.is_empty())
     }
 }

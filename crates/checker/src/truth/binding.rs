@@ -93,12 +93,22 @@ impl Truth<'_> {
             let part = part.or(bound.contains(saved).then_some(unit))?;
             // An evacuation comes to a team for as long as it binds any of its crews.
             let is_evacuation = order.issue.command.kind == CommandKind::Evacuate;
-            let has_crossed = order.sent <= saved || (is_evacuation && order.sent <= self.saved_by_all(moved));
+            let by_all = self.saved_by_all(moved);
+            let was_unaware =
+                || order.sent <= self.heard_by(unit, order.issuer, by_all) && self.first_awaited(order, unit);
+            let has_crossed = order.sent <= saved || (is_evacuation && (order.sent <= by_all || was_unaware()));
             let there = || self.placements.maybe_in(device, part).within(saved, self.heard_by(device, unit, saved));
             (has_crossed && saved != NEVER).then(there)
         };
         let followed = Spans::of(self.may_follow_from(order, device), NEVER);
         moves.filter_map(unheard).fold(followed.or(&bound), |all, unheard| all.or(&unheard))
+    }
+
+    /// Whether the issuer's first roll call awaited a unit, or a crew of it.
+    fn first_awaited(&self, order: &Order, unit: NodeId) -> bool {
+        let first = self.facts.commands.rolls.get(&(order.id, order.issuer)).and_then(|rolls| rolls.first());
+        let awaited = self.facts.setup.unseen(first.and_then(|roll| roll.partial.as_ref()));
+        awaited.into_iter().any(|it| self.units_above(it).contains(&unit))
     }
 
     /// From when an evacuation may bind a radio wherever it is, or else [`NEVER`]. It does so if a move on paper took the

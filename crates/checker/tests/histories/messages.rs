@@ -1,18 +1,23 @@
 //! Messages, and their receipts.
 
-use echelon_api::{CursorQuery, Message, Messages, NewMessage, Reply, Request};
+use echelon_api::{CursorQuery, Message, Messages, NewMessage, Partial, Reply, Request};
 use echelon_checker::Promise::{Converged, Critical, Saved, TrueAcknowledgments, TrueAge};
 use echelon_checker::history::{Disk, Micros, Outcome};
 
 use crate::History;
 use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, read, s, write};
+use crate::reshaping::with_retired;
 
 const SENDER: &str = "d2-s2-c1-u1";
 const MATE: &str = "d2-s2-c2-u1";
 
 fn said(at: Micros, from: &str, to: &str) -> (History, Message) {
+    said_in(History::new(), at, from, to)
+}
+
+fn said_in(mut history: History, at: Micros, from: &str, to: &str) -> (History, Message) {
     let fields = serde_json::json!({"id": "m", "from": from, "to": to, "text": "Spot fire", "age_ms": null});
-    let (mut history, message) = (History::new(), serde_json::from_value::<Message>(fields).unwrap());
+    let message = serde_json::from_value::<Message>(fields).unwrap();
     let request = Request::Say { message: NewMessage { to: to.into(), text: message.text.clone() }, key: None };
     history.add(write(at + 1, from, request, Outcome::Reply(Reply::Said(message.clone()))));
     (history, message)
@@ -95,4 +100,34 @@ fn the_senders_wait_has_ended_at_the_check() {
     ending(all.clone()).passes();
     ending(Message { stale: true, ..all.clone() }).breaks(&[Converged], "still waited");
     ending(Message { pending: Some(vec![MATE.into()]), ..all }).breaks(&[Converged], "still waited");
+}
+
+/// Bug 2381.
+#[test]
+fn a_message_must_outlive_its_senders_disk_only_if_a_unit_has_it() {
+    let is_owed = |holder| {
+        let (mut history, message) = warning();
+        history.restart(SENDER, s(85), s(86), Disk::Empty);
+        let history = history.listing(holder, s(81), &[&message]).listing("ic", CHECK + s(1), &[]);
+        history.report().to_string().contains("ended without the message")
+    };
+    assert_eq!(["d2-s2-c1", MATE].map(is_owed), [true, false]);
+}
+
+/// Bug 2381. `d1-s1-c1` is behind the ridge from before its retirement until it has gone.
+#[test]
+fn a_sender_may_wait_for_good_only_for_those_who_went_home_unheard() {
+    let is_wrong = |team: &str, is_crew_awaited| {
+        let (sender, crew) = (format!("{team}-c2-u1"), format!("{team}-c1"));
+        let (history, message) = said_in(with_retired(&crew, s(110)), s(250), &sender, team);
+        let partial = Some(Partial { out_of_reach: vec![crew.clone()], ..Partial::default() });
+        let shown = match is_crew_awaited {
+            true => Message { stale: true, partial, ..delivered(&message) },
+            false => Message { pending: Some(vec![format!("{crew}-u1")]), ..delivered(&message) },
+        };
+        history.listing(&sender, CHECK + s(1), &[&shown]).report().to_string().contains("still waited")
+    };
+    for is_crew_awaited in [false, true] {
+        assert_eq!(["d1-s1", "d1-s2"].map(|team| is_wrong(team, is_crew_awaited)), [false, true]);
+    }
 }

@@ -155,6 +155,25 @@ fn the_old_chain_binds_a_moved_team_no_more_once_it_has_saved_the_move() {
     late_order(s(210), s(211)).passes();
 }
 
+/// Bug 2381. The team and its crews have saved the move by 201 s.
+#[test]
+fn the_old_chain_may_bind_a_moved_team_while_its_issuer_shows_that_it_has_yet_to_hear_of_that() {
+    let is_wrong = |at, awaited: &str| {
+        let history = with_moved_team().with_units("d1-s1-c1", s(201), CHECK, &[]);
+        let mut history = history.with_units("d1-s1-c2", s(201), CHECK, &[]);
+        let order = echelon_api::InboxEntry { issuer: "d1".into(), ..entry(EntryType::Applied, "later") };
+        let command = history.issue(at, &order, "d1", 5);
+        history.deliver(HIDDEN, at + s(1) / 10, order);
+        let read = at + 50_001;
+        history.read_again("d1", read, |reply| matches!(reply, echelon_api::Reply::RollCall(_)));
+        let partial = Some(echelon_api::Partial { behind: vec![awaited.into()], ..Default::default() });
+        alter!(history, "d1", read..read + s(1) / 10, RollCall(roll) => (roll.command, roll.partial) = (command.clone(), partial.clone()));
+        history.report().to_string().contains("which did not bind it then")
+    };
+    let cases = [(s(210), "d1-s1-c1"), (s(210), "d1-s2-c1"), (s(270), "d1-s1-c1")];
+    assert_eq!(cases.map(|(at, awaited)| is_wrong(at, awaited)), [false, true, true]);
+}
+
 #[test]
 fn a_moved_team_is_counted_once_while_it_moves() {
     for (devices, words) in [(20, "counted 20 devices"), (12, "counted 12 devices")] {

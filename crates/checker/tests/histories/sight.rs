@@ -3,9 +3,9 @@
 use echelon_api::Partial;
 use echelon_checker::Promise::{CaughtUp, Converged, TrueAcknowledgments, TrueAge};
 use echelon_checker::chart::TreeChange;
-use echelon_checker::history::Micros;
+use echelon_checker::history::{Disk, Micros, Outcome};
 
-use crate::model::{CHECK, MOVER, Plot, s, tree_call};
+use crate::model::{CHECK, MOVER, Plot, WITNESS, s, tree_call, write};
 use crate::reshaping::{with_moved_team, with_retired};
 use crate::{History, alter};
 
@@ -53,8 +53,9 @@ fn a_roll_call_counts_a_newcomer_that_its_crew_had_heard_by_its_stated_moment() 
 
 #[test]
 fn at_the_check_no_roll_call_or_list_waits_for_a_unit_that_is_there() {
-    let mut histories = [(); 2].map(|()| History::new());
-    let [rolls, commands] = &mut histories;
+    let mut histories = [(); 3].map(|()| History::new());
+    let [rolls, commands, maydays] = &mut histories;
+    alter!(maydays, "ic", CHECK.., Maydays(list) => list.partial = awaiting("d1"));
     alter!(rolls, "ic", CHECK.., RollCall(roll) => roll.partial = awaiting("d1"));
     alter!(commands, "ic", CHECK.., Commands(list) => list.partial = awaiting("d1"));
     histories.iter().for_each(|history| history.breaks(&[Converged], "still partial, for want of d1"));
@@ -81,4 +82,17 @@ fn a_roll_call_may_wait_for_good_only_for_a_unit_that_left_unheard_and_is_not_sa
     };
     let verdicts = [is_wrong("d1-s1-c1", false), is_wrong("d1-s1-c1", true), is_wrong("d1-s2-c1", false)];
     assert_eq!(verdicts, [false, true, true]);
+}
+
+#[test]
+fn a_list_of_maydays_may_be_partial_at_the_check_only_just_after_a_caller_has_moved() {
+    let is_wrong = |before_check| {
+        let mut history = History::new();
+        let request = serde_json::from_value(serde_json::json!({"place": {"crew": "d2-s2-c1"}})).unwrap();
+        history.add(write(CHECK - before_check + 1, WITNESS, request, Outcome::Unknown));
+        history.restart(WITNESS, CHECK - before_check + s(1), CHECK - before_check + s(2), Disk::Kept);
+        alter!(history, "ic", CHECK.., Maydays(list) => list.partial = awaiting("d2"));
+        history.report().to_string().contains("for its maydays, was still partial")
+    };
+    assert_eq!([s(70), s(80)].map(is_wrong), [false, true]);
 }

@@ -181,3 +181,19 @@ fn a_restarted_radio_may_catch_up_with_a_thief_only_until_it_must_know_of_the_th
     };
     assert_eq!([is_wrong(s(170), true), is_wrong(s(170), false), is_wrong(s(230), true)], [false, true, true]);
 }
+
+/// Bug 2381.
+#[test]
+fn a_roll_call_may_wait_for_good_only_for_a_crew_that_lacks_what_a_thief_has_cancelled() {
+    let is_wrong = |is_cancelled: bool, has_it| {
+        let mut history = with_theft();
+        let cancellation = write(s(152), THIEF, Request::Cancel { id: "o4".into(), key: None }, Outcome::Unknown);
+        history.add(cancellation.into_iter().filter(|_| is_cancelled));
+        alter!(history, "d2-s1-c1", CHECK.., Commands(list) => list.commands.retain(|it| has_it || it.id != "o4"));
+        alter!(history, "ic", CHECK.., RollCall(roll) => if roll.command.id == "o4" {
+            roll.partial = Some(echelon_api::Partial { behind: vec!["d2-s1".into()], ..Default::default() });
+        });
+        history.report().to_string().contains("still partial")
+    };
+    assert_eq!([is_wrong(true, false), is_wrong(true, true), is_wrong(false, false)], [false, true, true]);
+}

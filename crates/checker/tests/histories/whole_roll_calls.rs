@@ -165,18 +165,18 @@ fn nodes_agree_on_who_is_in_doubt_and_who_is_released() {
 }
 
 #[test]
-fn a_node_keeps_a_doubt_to_itself_only_after_a_restart_or_a_move_close_to_the_issue() {
+fn no_node_keeps_a_doubt_to_itself_even_after_a_restart_or_a_move_close_to_the_issue() {
     let cases = [
-        (95, Some(("ic", 240)), false),
-        (95, None, true),
-        (75, None, false),
-        (69, Some(("ic", 240)), true),
-        (95, Some(("ic", 2)), true),
-        (95, Some(("ic", 72)), true),
-        (95, Some(("ic", 93)), false),
-        (95, Some((MOVER, 240)), true),
+        (95, Some(("ic", 240))),
+        (95, None),
+        (75, None),
+        (69, Some(("ic", 240))),
+        (95, Some(("ic", 2))),
+        (95, Some(("ic", 72))),
+        (95, Some(("ic", 93))),
+        (95, Some((MOVER, 240))),
     ];
-    for (issued, restart, is_wrong) in cases {
+    for (issued, restart) in cases {
         let (mut history, command) = movers_crew(s(issued));
         if let Some((node, at)) = restart {
             history.restart(node, s(at), s(at + 1), Disk::Kept);
@@ -184,7 +184,7 @@ fn a_node_keeps_a_doubt_to_itself_only_after_a_restart_or_a_move_close_to_the_is
         let on = |node| roll_call(CHECK + s(1), node, &command, [&[], &[WITNESS], &[]]);
         history.add([doubting_mover(on("ic")), on("d2")]);
         let examples = history.report().promises[&Converged].examples.join("\n");
-        assert_eq!(examples.contains("in doubt and released, but"), is_wrong, "{examples}");
+        assert!(examples.contains("in doubt and released, but"), "{examples}");
     }
 }
 

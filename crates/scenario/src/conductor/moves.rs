@@ -6,7 +6,7 @@
 //! the one that it is with. It may learn of such a move only later, so its user also looks at it from then on, and does
 //! the same when it says that it hears a strange crew.
 
-use echelon_api::{CommandKind, ErrorCode, Inbox, Reply, Request, Status};
+use echelon_api::{CommandKind, Inbox, Reply, Request, Status};
 use echelon_incident::NodeId;
 
 use super::observers::RETRY_AFTER;
@@ -19,7 +19,6 @@ use crate::{Micros, Outcome, SECOND};
 const LOCATE_EVERY: Micros = 2 * SECOND;
 const GLANCE_EVERY: Micros = 5 * SECOND;
 const REJOIN_AGAIN_AFTER: Micros = SECOND;
-const REJOIN_FOR: Micros = 30 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Trail {
@@ -27,8 +26,6 @@ pub(super) struct Trail {
     turn: u64,
     /// It has lost a disk, and has not yet named a crew within its reach.
     lost: bool,
-    /// Since when it has refused to join the crew that it is with, after that.
-    refused_since: Option<Micros>,
     /// Its user looks at it now and then.
     is_watched: bool,
     reassignments: usize,
@@ -43,7 +40,7 @@ impl Conductor {
 
     pub(super) fn follow_lost_disk(&mut self, device: NodeId) {
         let trail = &mut self.contact(device).trail;
-        (trail.lost, trail.refused_since) = (true, None);
+        trail.lost = true;
         if !std::mem::replace(&mut trail.is_watched, true) {
             self.schedule(self.now + GLANCE_EVERY, Task::Glance(device));
         }
@@ -107,22 +104,9 @@ impl Conductor {
                 self.locate(at, device);
             }
             Outcome::Unknown => self.locate(at, device),
-            // On private links, an emptied radio can't learn where an added crew is dialled unless that summons it.
-            Outcome::Refused(error)
-                if error.code == ErrorCode::NotFound && self.has_asked_in_vain(at, device, crew) =>
-            {
-                let founder = self.nearest_crew(device, true);
-                founder.into_iter().for_each(|crew| self.grant(at, device, Wish::Move { crew }, None));
-            }
             _ if self.contact(device).trail.lost => self.locate(at + REJOIN_AGAIN_AFTER, device),
             _ => {}
         }
-    }
-
-    fn has_asked_in_vain(&mut self, at: Micros, device: NodeId, crew: NodeId) -> bool {
-        let may_be_so = self.tree().added_with(crew).is_some() && !self.graph.is_child_on_net(device);
-        let trail = &mut self.contact(device).trail;
-        may_be_so && trail.lost && *trail.refused_since.get_or_insert(at) + REJOIN_FOR <= at
     }
 
     pub(super) fn follow_inbox(&mut self, at: Micros, device: NodeId, inbox: &Inbox) {

@@ -83,28 +83,6 @@ impl Replay<'_> {
         truth.is_owed(order, device) && truth.surely_bound(order, device).touches(from, until)
     }
 
-    /// Whether it was surely in reach while the command stood. Proof may yet come that ends a doubt about any other.
-    fn was_target(&self, device: NodeId) -> bool {
-        let (truth, order) = (self.truth, self.order);
-        truth.is_owed(order, device) && truth.surely_bound(order, device).touches(order.done, order.expiry.0)
-    }
-
-    /// Whether a post or the issuer had ruled a device out, and has since lost the proof: it has restarted, or a later move has
-    /// left the stay's time less sure. It tells no other node of such a doubt, which is never about a true target.
-    fn has_own_doubt(&self, device: NodeId) -> bool {
-        let (truth, order, placement) = (self.truth, self.order, self.truth.placements.of(device));
-        let has_started = |node, since| truth.facts.faults.of(node).started_within(since, NEVER);
-        let left = truth.seemed_bound(order, device).iter().last().map_or(0, |(_, until)| until);
-        let is_blurred = left.saturating_add(AGE_ERROR_MAX) >= order.sent
-            || (placement.has_shifted(left + 1, NEVER)
-                && placement.units.iter().chain([&device]).any(|&node| has_started(node, left)));
-        // After a start, all that it knows of the move is that it came before that.
-        let lacks_times = |node| is_blurred || has_started(node, order.sent.saturating_sub(AGE_ERROR_MAX));
-        let node =
-            self.last.map(|roll| roll.read.node).filter(|&node| node == order.issuer || truth.tree.is_post(node));
-        self.is_in(RollList::Maybe, device) && !self.was_target(device) && node.is_some_and(lacks_times)
-    }
-
     /// At the check, a node has each device in the same list as the issuer. Below the issuer it answers for its own only.
     pub(super) fn judge_agreement(&self, issuers: &Self, findings: &mut Findings) {
         let truth = self.truth;
@@ -128,12 +106,7 @@ impl Replay<'_> {
             let name = truth.name(outsider.unwrap_or_default());
             format!("{} differed from the issuer on whether {name} is outside", self.what(roll))
         });
-        let is_excused = |device| {
-            [self, issuers].iter().any(|one| one.has_own_doubt(device))
-                && [self, issuers].iter().all(|one| one.places(device) == [0; 3])
-        };
-        let odd = devices
-            .find(|&device| covers(device) && places(self, device) != places(issuers, device) && !is_excused(device));
+        let odd = devices.find(|&device| covers(device) && places(self, device) != places(issuers, device));
         findings.check_settled(Promise::Converged, odd.is_none(), || {
             let device = odd.unwrap_or_default();
             let (name, here, there) = (truth.name(device), places(self, device), places(issuers, device));
