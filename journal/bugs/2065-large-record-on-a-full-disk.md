@@ -1,18 +1,27 @@
-Status: open
+Status: fixed
 
-# 2065: A salvage on a full disk leaves out a record that does not fit
+# 2065: A salvage on a full disk left out a record that did not fit
 
 ## Found by
 Reading, while fixing [2055](2055-salvage-erases-the-record.md).
 
 ## How it showed
-The node runs on without its earlier record. Only the damaged store has that, as the log says. If half the reserve can't be had otherwise, that store is deleted.
+The node ran on without its earlier record. Only the damaged store had that, and it was deleted if half the reserve could not be had otherwise.
 
 ## Cause
-A salvage is a copy, and its only room is the reserve.
+A salvage is a copy, and its only room was the reserve.
 
 ## Fix
-None yet. It could free each page of the damaged file once its rows are copied, by punching holes. A salvage must then be able to go on after a crash, and a page of a long row must outlast the page that leads to it.
+The vital rows are copied first, as before, and the damaged store becomes `data/draining`. Before the node next opens its store, the record is moved over, and each page of the damaged file becomes a hole once its rows are saved (`store/src/salvage/record.rs`).
+Old versions of pages go first, then the pages of other rows, and then those of the record. So a move that is cut short goes on with whatever pages are left. If the disk fills all the same, the rest is deleted to make room for maydays, and the log says so.
+
+## What failed
+We first planned to make holes during the salvage's own copy. But that copy is tried up to four times with fewer rows, and must leave the damaged store whole until the node has been seen to start. Our first build kept half the reserve during the move, and moved whole pages. A page of long rows did not fit in the other half.
+
+A file system without holes, such as FAT, has no way to give room back from the middle of a file. There the record stays in the damaged store, and the log says so.
+
+## Cost
+The damaged store is of no use afterwards, so its telemetry can't be read from it either. The node starts only when the move has ended, or after 30 s without its store.
 
 ## Test
-`open_a_record_that_is_larger_than_the_reserve_outlasts_a_salvage_on_a_full_disk`.
+`a_record_that_is_larger_than_the_reserve_outlasts_a_salvage_on_a_full_disk` in `failing_disks` was an expected failure. `a_move_of_the_record_that_is_cut_short_goes_on` in `crates/store/tests/record_move.rs` covers a move that is run again.

@@ -14,7 +14,6 @@ Each is to be reproduced and fixed, or refuted, and then gets a file of its own.
 | 402 | A replacement obeys a reassignment that had been overruled. | |
 | 720 | After two lost disks, an older undated position can beat a later one. | Extend `maybe_elsewhere`. |
 | 216 | A large store serves before its check ends. Three repairs were once seen after records were put away. | Be `stale` until checked. |
-| 705 | A read that never returns stops a running node. | |
 | 1061 | The day's roster can order one move twice. | Go by the receipt. |
 | presence | A radio showed a cut-off crew-mate as present after 63 to 68 s. | Age presence on the way down. |
 | false moves | A captured relay's false move at the highest version sticks. | Cap the jump in version. |

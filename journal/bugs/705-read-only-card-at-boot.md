@@ -47,4 +47,4 @@ The outside case gave 0 of 2 radios on `ab17874`, and gives 2 of 2.
 ## A read that never returns
 That held a start up for as long as it hung. The store is now opened on a thread of its own. After 30 s the node starts as on an empty disk, with `store_unread`, and the first start takes over when it ends.
 `a_read_that_never_returns_does_not_keep_a_node_from_starting` failed without that. An idle device had 1,840 to 1,916 kB of anonymous memory with the thread, and 1,848 to 1,892 without, in three starts each.
-A read that hangs while the node runs still stops it.
+A read that hangs while the node runs is [2362](2362-hung-read-stops-a-running-node.md).

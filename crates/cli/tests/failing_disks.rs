@@ -338,8 +338,9 @@ fn a_salvage_with_no_room_for_telemetry_keeps_the_orders_and_the_record() {
     assert!(incident.ok("record").starts_with(&record));
 }
 
+/// Bug 2065.
 #[test]
-fn open_a_record_that_is_larger_than_the_reserve_outlasts_a_salvage_on_a_full_disk() {
+fn a_record_that_is_larger_than_the_reserve_outlasts_a_salvage_on_a_full_disk() {
     if !may_mount() {
         return;
     }
@@ -363,8 +364,9 @@ fn open_a_record_that_is_larger_than_the_reserve_outlasts_a_salvage_on_a_full_di
     incident.start("ic");
     assert!(data.join("damaged-1").exists());
     assert_eq!(count(&incident, "orders --stale", "commands"), 1);
-    // It runs in a process of its own, where `should_panic` would not reach.
-    assert!(!incident.ok("record").contains("south"), "bug 2065 is fixed, so assert that the line is there");
+    incident.ok("order evacuate ic north");
+    let record = incident.ok("record");
+    assert!(["south", "The disk was damaged", "north"].iter().all(|words| record.contains(words)), "{record}");
 }
 
 #[test]
@@ -451,4 +453,19 @@ fn a_read_that_never_returns_does_not_keep_a_node_from_starting() {
     assert!(incident.json(&format!("maydays --node {DEVICE}")).to_string().contains("store_unread"));
     fs::remove_file(incident.path("hang")).unwrap();
     incident.until(&format!("maydays --node {DEVICE}"), |list| list["total"] == 1 && list["doubts"].is_null());
+}
+
+/// Bug 2362.
+#[test]
+fn a_read_that_never_returns_does_not_stop_a_running_node() {
+    let mut incident = with_a_mayday(Signal::TERM);
+    let mut command = with_shim(&incident, "node incident/nodes/d1-s1-c1-u1 --listen 127.0.0.1:0 --api 127.0.0.1:0");
+    command.env("HANG", incident.path("hang")).env("FAULT", incident.path("none"));
+    incident.start_with(DEVICE, command);
+    assert_eq!(whole_events(&incident), 301);
+    fs::write(incident.path("hang"), "").unwrap();
+    incident.refused(&format!("events --node {DEVICE}"), "has not returned");
+    assert_lists_the_mayday(&incident, DEVICE);
+    fs::remove_file(incident.path("hang")).unwrap();
+    assert_eq!(whole_events(&incident), 301);
 }

@@ -17,7 +17,7 @@ use tracing::warn;
 use crate::clock;
 use crate::folder::{At, FolderError, make_data_folder, random_bytes};
 use crate::writer::{Losses, Storage, Writer};
-pub use stopgap::{Opened, Stopgap};
+pub use stopgap::{NoRows, Opened, Stopgap};
 
 /// A read that fails looks like damage, so a start is tried this often.
 const TRIES: u32 = 3;
@@ -131,6 +131,10 @@ impl Boot {
 
     fn try_open(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {
         make_data_folder(&self.data).map_err(StoreError::from)?;
+        if Store::move_salvaged_record(&self.data, self.load(), |disk| echelon_node::mend_record(disk))? == Some(false)
+        {
+            warn!("the disk is too full for all of the record, so a part of it is lost");
+        }
         let (mut store, reader) = Store::open_within(&self.data, self.load(), patience)?;
         self.convert(&reader, |batch| store.commit(batch))?;
         Ok((self.node_on(reader)?, store))
@@ -181,9 +185,12 @@ impl Boot {
             }
         }
         let (salvage, lost) = copied?;
+        let lost = if salvage.record_follows() { lesser[0].1 } else { lost };
         warn!(damage, lost, "the store was damaged; neighbours will refill what they have");
-        let aside = salvage.adopt()?;
-        if aside.exists() {
+        let (record_follows, aside) = (salvage.record_follows(), salvage.adopt()?);
+        if record_follows {
+            warn!("there is no room for a copy of the record, so it is being moved out of the damaged store");
+        } else if aside.exists() {
             warn!(moved_to = %aside.display(), "the damaged store has been set aside");
         } else {
             warn!("the damaged store has been deleted, as the disk is full");

@@ -31,6 +31,7 @@ use crate::clock::{Timer, now, with_wall_clock};
 use crate::folder::AddressBook;
 use crate::handle::{Message, Responder};
 use crate::monitor::{self, MismatchLog, Monitor};
+use crate::reader::time_reads;
 use crate::writer::{Losses, News, Storage};
 
 /// Clients' requests are numbered from zero.
@@ -93,6 +94,7 @@ impl Driver {
     /// Runs until the store proves damaged, and returns what is wrong with it. The store is closed by then.
     pub async fn drive(&mut self, mut node: Node, mut storage: Storage) -> io::Result<String> {
         self.count_losses(&storage);
+        time_reads(&mut node)?;
         self.modems.roles().for_each(|role| node.attach_radio(role));
         // `Reader::open_alone` says why this is kept.
         let mut _first_reader;
@@ -141,7 +143,10 @@ impl Driver {
                     News::Committed(result) => {
                         self.finish_batch(&mut node, result.map_err(|error| DiskError(error.to_string())));
                     }
-                    News::Opened(opened) => (storage, _first_reader) = self.take_store(&mut node, *opened),
+                    News::Opened(opened) => {
+                        (storage, _first_reader) = self.take_store(&mut node, *opened);
+                        time_reads(&mut node)?;
+                    }
                 },
                 fired = self.timer.sleep_until(timeout) => fired?,
             }

@@ -1,7 +1,8 @@
 //! Runs a node on real sockets and disks, and serves its HTTP API.
 //!
 //! One thread runs the node, its socket, its timer and the HTTP connections. A second one commits to the store, so
-//! that no fsync delays a packet. A third comes and goes to serialise large replies, and another to open a radio's modem.
+//! that no fsync delays a packet. A third reads it, so that no read can hang the node. One more comes and goes to serialise large
+//! replies, and another to open a radio's modem.
 
 mod boot;
 mod clock;
@@ -12,6 +13,7 @@ mod handle;
 mod http;
 mod map;
 mod monitor;
+mod reader;
 mod run;
 mod writer;
 

@@ -14,6 +14,9 @@ pub trait Directory: Send + Sync {
     /// None unless it is a unit, as only those are dialled. Several if it is unknown which of its relays was started.
     fn keys_to_dial(&self, unit: NodeId) -> Vec<[u8; 32]>;
 
+    /// For a dialler whose key for this unit may be from a stolen post.
+    fn revocations_of_posts(&self) -> Vec<Vec<u8>>;
+
     /// Whether it is an added unit of which no news has come, or a revoked post, which may have a new relay.
     fn lacks_key(&self, unit: NodeId) -> bool;
 
@@ -49,7 +52,16 @@ pub trait Directory: Send + Sync {
 
 impl Directory for Incident {
     fn keys_to_dial(&self, unit: NodeId) -> Vec<[u8; 32]> {
-        self.keys.serving_link_keys(&self.tree, self.tree.host_of(unit))
+        let (tree, unit) = (&self.tree, self.tree.host_of(unit));
+        // The earlier relay may be the true one, and the only way to the rest of that revocation.
+        match tree.last_replacement(unit).is_some_and(|change| tree.awaits_ruling(change)) {
+            true => self.keys.link_keys_ever(tree, unit).collect(),
+            false => self.keys.serving_link_keys(tree, unit),
+        }
+    }
+
+    fn revocations_of_posts(&self) -> Vec<Vec<u8>> {
+        self.tree.short_revocations().flat_map(|(_, change)| postcard::to_stdvec(&**change)).collect()
     }
 
     fn lacks_key(&self, unit: NodeId) -> bool {

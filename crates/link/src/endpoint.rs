@@ -202,8 +202,8 @@ impl<T> Endpoint<T> {
             return Some((Transmit { peer: unit, heard_at: None, bytes }, air_time));
         }
         let link = self.links.entry(unit).or_default();
-        if link.dial.is_none() {
-            let keys = self.identity.directory.keys_to_dial(unit);
+        let keys = self.identity.directory.keys_to_dial(unit);
+        if link.dial.as_ref().is_none_or(|dial| dial.dials.len() != keys.len()) {
             let dials = keys.into_iter().map(|key| self.identity.dial(key, link.ticket)).collect::<Option<_>>()?;
             link.dial = Some(Box::new(Dialling { dials, began: now, terms_at: now + TERMS_AFTER }));
         }
@@ -478,8 +478,10 @@ impl<T> Endpoint<T> {
         drop(offers);
         let Some((peer, welcome)) = known.or_else(|| self.offer(now, from, copies, hello)) else {
             // A dialler that is set up wrong asks for the terms by itself.
-            let (proof, terms) = (self.proof_of_new_key(), self.terms.to_bytes());
-            let hint = proof.as_deref().map_or(Packet::Terms(&terms), Packet::NewKey);
+            let (mut proofs, terms) = (self.identity.directory.revocations_of_posts(), self.terms.to_bytes());
+            proofs.extend(self.proof_of_new_key());
+            let proof = proofs.iter().cycle().nth(copies.into());
+            let hint = proof.map_or(Packet::Terms(&terms), |proof| Packet::NewKey(proof));
             return Incoming::Refused(Refusal::Stranger, self.hint(from, hint, hello));
         };
         let answer = Transmit { peer, heard_at: Some(from), bytes: Packet::Welcome(&welcome).to_bytes() };

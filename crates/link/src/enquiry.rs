@@ -137,14 +137,10 @@ impl Enquiry {
                 let last = tree.last_address_change(unit)?;
                 ((last.version().generation, last.version().tag) > self.address).then_some(last)
             }
-            // A revoked post with no spare. Only the shortest part of its revocation is sure to fit.
+            // A revoked post with no spare.
             Some(_) if theirs == keys.unit_link_key(tree, unit) => {
                 let present = keys.unit(tree, unit)?.to_bytes();
-                let length = |change: &TreeChange| match &change.act {
-                    Act::Distrust { key, kept, .. } if *key == present => Some(kept.len()),
-                    _ => None,
-                };
-                tree.changes_of(unit).filter(|it| length(it).is_some()).min_by_key(|it| length(it))
+                tree.short_revocations().find(|&(key, _)| *key == present).map(|(_, change)| change)
             }
             // Whoever knows only of a post's revocation has no key for it.
             _ => tree.last_replacement(unit).filter(|_| theirs.is_some() || tree.is_post(unit)),

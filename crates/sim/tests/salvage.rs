@@ -780,3 +780,26 @@ fn a_mayday_that_is_retried_is_listed_once_though_the_row_of_its_token_was_lost(
     post.run_for(&mut cluster, MINUTE);
     assert_eq!(post.criticals().len(), 1);
 }
+
+/// Bug 2363.
+#[test]
+fn a_record_that_has_lost_all_since_its_archive_has_the_lines_that_come_next() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.kill("d1");
+    (0..200).for_each(|number| {
+        _ = cluster.at("ic").issue(echelon_api::NewCommand { text: format!("{number:0500}"), ..notice(DEVICE) })
+    });
+    cluster.run_for(10 * MINUTE);
+    cluster.set_wall_clock("ic", 3 * 86_400);
+    cluster.run_for(SECOND);
+    cluster.call("ic", Request::Archive(echelon_api::Archiving { to: "2027-08-15".to_owned(), from: None })).unwrap();
+    cluster.run_for(10 * MINUTE);
+    cluster.kill("ic");
+    let mut image = cluster.disk("ic");
+    image.retain(|key, _| !key.starts_with(b"E") && !key.starts_with(b"es"));
+    let mut post = Guest::start(&cluster, "ic", cluster.id("ic"), mended(&cluster, "ic", image), 0).unwrap();
+    let order = post.evacuate("ic");
+    post.run_for(&mut cluster, 10 * SECOND);
+    let record = post.call(Request::Record(Default::default())).map(echelon_api::body_of!(Record)).unwrap();
+    assert!(record.lines.iter().any(|line| line.id.as_ref() == Some(&order)));
+}

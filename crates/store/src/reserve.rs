@@ -77,6 +77,12 @@ impl Reserve {
         self.refill()
     }
 
+    pub fn hold_only(&mut self, bytes: u64) {
+        self.give(self.held_bytes.saturating_sub(bytes));
+        self.whole_bytes = bytes;
+        self.refill();
+    }
+
     fn take(&mut self, bytes: u64) -> io::Result<()> {
         match fallocate(&self.file, FallocateFlags::empty(), self.held_bytes, bytes) {
             Err(Errno::OPNOTSUPP) => self.file.write_all_at(&vec![0; bytes as usize], self.held_bytes)?,

@@ -37,7 +37,7 @@ pub struct Opened {
     pub successor: Option<Node>,
 }
 
-struct NoRows;
+pub struct NoRows;
 
 impl Disk for NoRows {
     fn scan(&self, _: &[u8], _: &[u8], _: Visit<'_>) -> Result<(), DiskError> {

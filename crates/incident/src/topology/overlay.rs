@@ -79,7 +79,15 @@ pub(super) fn join(held: &mut Vec<Held>, Held { change, saved_by }: Held) {
 /// Whether a unit is a founder, or has been put under one that is known. Added units have the ids past the deputy's.
 pub(super) fn is_known(held: &[Held], deputy: NodeId, unit: NodeId) -> bool {
     let is_under_known = |it: &Held| it.change.parents().take(1).any(|parent| is_known(held, deputy, parent));
-    unit < deputy || held[of_unit(held, unit)].iter().any(is_under_known)
+    unit < deputy || (held[of_unit(held, unit)].iter().any(is_under_known) && !may_be_void(held, deputy, unit))
+}
+
+/// Once a post has been revoked, an honest move is no proof that its unit's addition stands.
+fn may_be_void(held: &[Held], deputy: NodeId, unit: NodeId) -> bool {
+    let has = |unit, test: fn(&TreeChange) -> bool| held[of_unit(held, unit)].iter().any(|it| test(&it.change));
+    unit > deputy
+        && !has(unit, |change| change.name().is_some())
+        && [NodeId::IC, deputy].into_iter().any(|post| has(post, TreeChange::tells_of_theft))
 }
 
 impl Overlay {
@@ -106,8 +114,9 @@ impl Overlay {
         let retired = overlay.retired.clone();
         // The deputy is no one's child.
         overlay.adds_deputy = held[of_unit(&held, deputy)].iter().any(|it| it.change.name().is_some());
+        let has_place = |unit| unit != deputy && !may_be_void(&held, deputy, unit);
         let units = held.chunk_by(|one, next| one.change.unit == next.change.unit);
-        for of_unit in units.filter(|of_unit| of_unit[0].change.unit != deputy) {
+        for of_unit in units.filter(|of_unit| has_place(of_unit[0].change.unit)) {
             let unit = of_unit[0].change.unit.0;
             let is_unaware = |it: &&Retirees| !it.units.contains(unit) && !it.left.contains(unit);
             overlay.place(of_unit, |parent| {

@@ -113,6 +113,25 @@ impl Topology {
         self.is_post(unit) && self.is_distrusted(unit, key)
     }
 
+    /// For each relay of a post that is revoked, the shortest part of that revocation. Only that is sure to fit a packet.
+    pub fn short_revocations(&self) -> impl Iterator<Item = (&Key, &Arc<TreeChange>)> {
+        let all = self.chain_of_command(self.top()).flat_map(|post| self.changes_of(post));
+        let mut parts = Vec::from_iter(all.filter_map(|change| match &change.act {
+            Act::Distrust { key, kept, .. } => Some((key, kept.len(), change)),
+            _ => None,
+        }));
+        parts.sort_by_key(|&(key, length, _)| (key, length));
+        parts.dedup_by_key(|&mut (key, ..)| key);
+        parts.into_iter().map(|(key, _, change)| (key, change))
+    }
+
+    /// Whether its signer is revoked, and the part that says whether this stays valid has yet to come.
+    pub fn awaits_ruling(&self, change: &TreeChange) -> bool {
+        let is_ruled_on =
+            |key| self.kept_of(change.by, key).any(|(it, _)| it.covers(&signature_digest(&change.signature)));
+        self.was_robbed(change.by) && self.short_revocations().any(|(key, _)| !is_ruled_on(key) && change.is_under(key))
+    }
+
     /// Whether every part has come of a list of so many parts.
     pub fn has_whole_list(&self, unit: NodeId, key: &Key, count: u32) -> bool {
         (0..count).all(|index| self.kept_of(unit, key).any(|(part, _)| part == Part { index, count }))

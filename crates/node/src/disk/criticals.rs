@@ -7,19 +7,23 @@
 use std::collections::BTreeSet;
 
 use echelon_crdt::{EventId, Incarnation, Sample};
-use echelon_incident::layout::{self, Decode, Encode, Tail};
+use echelon_incident::layout::{self, Decode, Encode, Tail, layouts};
 
 use super::Saver;
 use super::layouts::Stored;
 use super::salvage::parse_critical_key;
 use super::schema::{Row, Table, critical_key, decode, get, put};
-use crate::replica::{Maydays, is_mayday};
+use crate::replica::{HiddenSpan, Maydays, is_mayday};
 use crate::{Disk, DiskError, Write};
 
 const STRICT_FORMAT: u32 = 2;
 /// The only kind that made a mayday there, in any letter case.
 const STRICT_KIND: &str = "mayday";
 const FORMAT_WITH_BITS: u32 = 4;
+
+layouts! { Stored:
+    struct HiddenSpan { ward: echelon_incident::NodeId, first: u64, end: Option<u64>, unshown: u64 }
+}
 
 pub struct CriticalRow {
     pub by: Incarnation,

@@ -81,6 +81,8 @@ pub(super) fn mend_salvaged(disk: &dyn Disk, inbox: u64) -> Result<Vec<Write>, D
         head.indexed = span.last.saturating_add(1);
         true
     })?;
+    // No read finds an entry whose number is an archived one's.
+    head.indexed = head.indexed.max(archive::archived(disk)?.map_or(0, |gap| gap.number.saturating_add(1)));
     head.next = head.indexed;
     index::scan_log(disk, head.indexed, |entry, bytes| {
         (head.next, head.unindexed_bytes) = (entry.number.saturating_add(1), head.unindexed_bytes + bytes as u64);

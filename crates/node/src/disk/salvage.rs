@@ -26,7 +26,7 @@ use super::schema::{
 };
 use super::sound;
 use super::tokens::put_token;
-use crate::replica::is_sound_clearing;
+use crate::replica::{HiddenSpan, is_sound_clearing};
 use crate::telemetry::badness;
 use crate::{Disk, DiskError, StartError, Write};
 
@@ -64,6 +64,7 @@ pub fn mend_salvaged(
         true
     })?;
     let held = mending.number_criticals(credentials.node)?;
+    mending.hide_wards_events()?;
     let tracks = mending.list_in_tracks(held, credentials.node)?;
     mending.bridge_history(&tracks)?;
     meta.clock = meta.clock.max(mending.number_inbox()?).max(mending.last_issue()?);
@@ -92,6 +93,12 @@ pub fn mend_salvaged(
     meta.ledger = mending.ledger;
     mending.writes.extend([put(Table::Format.key(&[]), &format), put(Table::Meta.key(&[]), &meta)]);
     Ok(mending.writes)
+}
+
+/// The same for a mended disk that has been given its record only since.
+pub fn mend_record(disk: &dyn Disk) -> Result<Vec<Write>, DiskError> {
+    let meta: Option<Meta> = get(disk, &Table::Meta.key(&[]))?;
+    super::record::mend_salvaged(disk, meta.map_or(0, |meta| meta.ledger.counts.inbox))
 }
 
 struct Mending<'a> {
@@ -179,6 +186,18 @@ impl Mending<'_> {
             self.ledger.counts.criticals += 1;
         }
         Ok(held)
+    }
+
+    /// Each event has one place again, so only the radios that are still wards have theirs hidden.
+    fn hide_wards_events(&mut self) -> Result<(), DiskError> {
+        let mut spans = Vec::new();
+        self.keep(Table::HiddenPlaces, |_, old: Vec<HiddenSpan>| {
+            let lasting = old.into_iter().filter(|span| span.end.is_none());
+            spans.extend(lasting.map(|span| HiddenSpan::open(span.ward, 0)));
+            false
+        })?;
+        self.writes.extend((!spans.is_empty()).then(|| put(Row::HiddenPlaces.key(), &spans)));
+        Ok(())
     }
 
     /// A track that is lost, or is older than its events, is made again from them.

@@ -101,6 +101,10 @@ impl Saver {
         std::mem::replace(&mut self.disk, disk)
     }
 
+    pub fn disk_mut(&mut self) -> &mut Box<dyn Disk + Send> {
+        &mut self.disk
+    }
+
     pub fn due(&self) -> Option<Time> {
         self.out.is_none().then(|| if self.may_use_reserve() { self.due } else { self.due.max(self.retry_at) })
     }

@@ -62,6 +62,8 @@ pub enum Table {
     Criticals = b'K',
     /// The critical events in order of arrival.
     CriticalOrder = b'k',
+    /// On a witness, where in that order it hides each ward's events.
+    HiddenPlaces = b'w',
     /// By device, token and place in that order, the critical events that have a token.
     Tokens = b'j',
     /// The maydays that are open.
@@ -201,6 +203,7 @@ pub enum Row {
     Sweep(StreamId),
     Catalogue,
     Silences,
+    HiddenPlaces,
     Retirement(NodeId),
     Unconfirmed(NodeId),
     HeardAt(NodeId),
@@ -236,6 +239,7 @@ impl Row {
             Self::Memo(id, row) => row.key(id),
             Self::MaydaysAdopted => Table::MaydaysAdopted.key(&[]),
             Self::Catalogue => Table::Catalogue.key(&[]),
+            Self::HiddenPlaces => Table::HiddenPlaces.key(&[]),
             Self::Silences => Table::Silences.key(&[]),
             Self::Retirement(radio) => Table::Retirements.key(&radio.0.to_be_bytes()),
             Self::HeardAt(radio) => Table::HeardAt.key(&radio.0.to_be_bytes()),

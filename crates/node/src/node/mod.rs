@@ -174,6 +174,11 @@ impl Node {
         self.saver.replace_disk(disk)
     }
 
+    /// For putting something in front of the disk that it has.
+    pub fn disk_mut(&mut self) -> &mut Box<dyn Disk + Send> {
+        self.saver.disk_mut()
+    }
+
     /// An error means that nothing of the batch was written.
     pub fn handle_persisted(&mut self, now: Micros, result: Result<(), DiskError>) {
         let refusal = |error| {

@@ -154,6 +154,8 @@ fn read_replica(
     replica.maydays = read_maydays(disk, incident, clock)?;
     replica.memos = crate::disk::read_memos(disk, tree)?;
     // Without them an issuer only keeps some cancellations for longer.
+    replica.notes.hidden_places = get(disk, &Row::HiddenPlaces.key())?.unwrap_or_default();
+    replica.notes.hidden_places.retain(|span| tree.is_device(span.ward));
     let silences: Silences = get(disk, &Row::Silences.key()).ok().flatten().unwrap_or_default();
     replica.silences = silences.into_iter().filter(|&(at, _)| sound::time(at)).collect();
     Table::Retirements.each(

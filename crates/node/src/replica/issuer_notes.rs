@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use echelon_crdt::{CommandId, IdSet, Receipts};
 use echelon_incident::NodeId;
 
-use super::Replica;
+use super::{HiddenSpan, Replica};
 
 #[derive(Default)]
 pub struct IssuerNotes {
@@ -15,6 +15,7 @@ pub struct IssuerNotes {
     pub unconfirmed: BTreeMap<NodeId, u32>,
     /// Where this start has heard the radios that the next may have to summon.
     pub heard_at: BTreeMap<NodeId, String>,
+    pub hidden_places: Vec<HiddenSpan>,
 }
 
 impl Replica {

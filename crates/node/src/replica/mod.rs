@@ -50,6 +50,7 @@ use start_order::StartsHeard;
 use std::cell::RefCell;
 pub use summary::Published;
 pub use tree::Nearness;
+pub use wards::HiddenSpan;
 pub use watermarks::Watermark;
 use watermarks::Watermarks;
 

@@ -139,7 +139,10 @@ impl Replica {
     /// The radios that have been retired with their units, and may still be on the ground.
     pub fn leaving(&self) -> IdSet {
         let untold = self.tree().leaving().intersection(&self.tree().devices()).minus(self.amendments.shut_out());
-        IdSet::union([untold, self.staying_on()])
+        // An honest retirement may list a radio whose enrolment is void.
+        let void = untold.iter().take_while(|_| self.tree().may_name_void_changes());
+        let void = void.filter(|&radio| self.lacks_enrolment(NodeId(radio))).collect();
+        IdSet::union([untold.minus(&void), self.staying_on()])
     }
 
     /// For a retired unit, whether a relay or a radio in it may still be on the ground.

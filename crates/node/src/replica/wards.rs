@@ -1,10 +1,27 @@
 //! A device that works directly for `ic` is a *ward*. Every unit above it is on the disk of `ic`, so the units on the next machines down
-//! keep a second copy of its card, critical events, maydays and messages. They are its *witnesses*.
+//! keep a second copy of its card, critical events, maydays, messages and orders. They are its *witnesses*.
 
 use echelon_crdt::IdSet;
 use echelon_incident::{NodeId, Topology};
 
 use super::{Interest, Replica};
+
+/// A span of a witness's log of critical events, in which it hides one ward's.
+#[derive(Clone, Copy)]
+pub struct HiddenSpan {
+    pub ward: NodeId,
+    pub first: u64,
+    /// `None` until that radio joins this unit.
+    pub end: Option<u64>,
+    /// The first place whose event has yet to be shown since.
+    pub unshown: u64,
+}
+
+impl HiddenSpan {
+    pub fn open(ward: NodeId, first: u64) -> Self {
+        Self { ward, first, end: None, unshown: first }
+    }
+}
 
 impl Interest {
     /// Whether that side has a witness, or is on the way to one.
@@ -32,6 +49,12 @@ impl Interest {
 }
 
 impl Replica {
+    /// Whether a device's critical event has this place in the log only as a witness's copy.
+    pub fn hides_place(&self, device: NodeId, place: u64) -> bool {
+        let mut spans = self.notes.hidden_places.iter().filter(|span| span.ward == device);
+        spans.any(|span| span.first <= place && span.end.is_none_or(|end| place < end))
+    }
+
     /// Whether this unit can have had the device's records only as a witness. Its clients are then not shown them.
     pub fn has_only_witnessed(&self, device: NodeId) -> bool {
         let tree = self.tree();

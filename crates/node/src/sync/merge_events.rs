@@ -176,6 +176,7 @@ impl Replicating<'_> {
             if id.device() == self.me {
                 self.changes.push_back(Change::DiskWasOld(Forgotten::Events));
             }
+            self.weigh_ward(id.device());
             // If it can't be taken now, our holdings differ from the sender's until a resync brings it again.
             if !self.saver.keep_critical(self.now, id, sample) {
                 self.counters.criticals_deferred += 1;
@@ -213,6 +214,7 @@ impl Replicating<'_> {
     /// At every tick.
     pub(super) fn review_criticals(&mut self) {
         self.count_later_tries();
+        self.show_events_of_former_wards();
         self.state.floods.drop_old(self.now);
         self.state.recent.peaks.drop_old(self.now);
         for peer in self.peers.values_mut() {

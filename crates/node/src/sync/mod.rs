@@ -16,6 +16,7 @@ mod dates;
 mod early_cards;
 mod enrolment_ages;
 mod floods;
+mod former_wards;
 mod gaps;
 mod handover;
 mod heard_at;

@@ -193,9 +193,13 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// For telemetry.
     fn is_wanted(&self, id: TrackId) -> bool {
+        self.is_asked_for(id) && !self.view.replica.has_only_witnessed(id.device)
+    }
+
+    fn is_asked_for(&self, id: TrackId) -> bool {
         self.view.incident.tree.is_device(id.device)
-            && !self.view.replica.has_only_witnessed(id.device)
             && self.origin.is_none_or(|origin| origin == self.view.replica.amendments.current_radio(id.device))
     }
 
@@ -228,7 +232,8 @@ impl Search<'_> {
                 } else if self.given.has(id) {
                     // Its place speaks for it from here on.
                     self.given.remove(id);
-                } else if self.is_wanted(id.track)
+                } else if self.is_asked_for(id.track)
+                    && !view.replica.hides_place(id.device(), *place)
                     && let Some(sample) = view.saver.critical(id)?
                     && !view.saver.is_later_try(id, &sample)?
                 {

@@ -61,7 +61,12 @@ impl Drafting<'_> {
         let is_doubted = |key: &_| tree.is_stolen(unit, key) || tree.suspects_of(self.me, unit).any(|it| it == key);
         let keys = self.incident.keys.all_of(tree, unit).map(|key| key.to_bytes());
         let unnamed = keys.filter(|key| !tree.is_distrusted(unit, key));
-        Ok(unnamed.flat_map(|key| Act::distrust(key, if is_doubted(&key) { &none } else { &known })).collect())
+        let new = unnamed.flat_map(|key| Act::distrust(key, if is_doubted(&key) { &none } else { &known }));
+        // What another relay has signed may yet be voided as a thief's.
+        let lists = tree.changes_of(unit).filter(|change| matches!(change.act, Act::Distrust { .. }));
+        let (own, others): (Vec<_>, Vec<_>) = lists.partition(|change| change.is_under(&self.credentials.public_key()));
+        let again = others.into_iter().filter(|other| own.iter().all(|it| it.act != other.act));
+        Ok(new.chain(again.map(|change| change.act.clone())).collect())
     }
 
     /// The digests of all the unit's signatures that this post holds.

@@ -1,5 +1,6 @@
 //! A unit gets a new relay, in place of one that is burnt or stolen.
 
+mod after_a_thief;
 mod any_key;
 mod evidence;
 mod posts;

@@ -1,6 +1,7 @@
 //! Makes a new store of what can still be read of a damaged one.
 
 mod pages;
+mod record;
 
 use std::fs::{self, File};
 use std::io;
@@ -35,6 +36,7 @@ pub struct Salvage {
     load: Load,
     store: Store,
     is_whole: bool,
+    record_follows: bool,
 }
 
 impl Salvage {
@@ -52,7 +54,7 @@ impl Salvage {
         }
         let (mut store, reader) = Store::open_folder(&folder, load, None)?;
         let mut batch = Vec::new();
-        pages.each_row(|row, is_current| {
+        let mut take = |row: Write, is_current| {
             // A device's starts are few, and no one else may have the order of the last.
             let is_device = matches!(load, Load::Device);
             let is_vital = || row.is_vital() || (is_device && row.is_track());
@@ -67,15 +69,23 @@ impl Salvage {
                 batch.push(row);
             }
             if batch.len() == BATCH_ROWS { store.try_commit(&std::mem::take(&mut batch)) } else { Ok(()) }
-        })?;
+        };
+        pages.each_page(|page| page.rows.into_iter().try_for_each(|(row, _)| take(row, page.is_current)))?;
         store.try_commit(&batch)?;
         let is_whole = last.is_some_and(|last| last.seal.total == store.seal.total);
-        Ok((Self { data: data.to_owned(), load, store, is_whole }, reader))
+        let record_follows =
+            keep == Keep::Vital && !data.join(record::DRAINING).exists() && record::can_have_holes(&data.join(FOLDER));
+        Ok((Self { data: data.to_owned(), load, store, is_whole, record_follows }, reader))
     }
 
     /// Whether the copy is proved to have just the rows of the last commit.
     pub fn is_whole(&self) -> bool {
         self.is_whole
+    }
+
+    /// Whether it lacks the record only until [`Store::move_salvaged_record`].
+    pub fn record_follows(&self) -> bool {
+        self.record_follows
     }
 
     pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
@@ -91,19 +101,33 @@ impl Salvage {
     ///
     /// The damaged one is deleted if there is otherwise no room for half of the reserve, as maydays need that more.
     pub fn adopt(self) -> Result<PathBuf, StoreError> {
-        let Self { data, load, store, .. } = self;
+        let Self { data, load, store, record_follows, .. } = self;
         drop(store);
-        let free = (1..).map(|number| data.join(format!("damaged-{number}"))).find(|path| !path.exists());
-        let aside = free.expect("the numbers don't run out");
         File::open(&data)?.sync_all()?;
-        fs::rename(data.join(FOLDER), &aside)?;
-        finish_adoption(&data)?;
-        if has_half_a_reserve(&data, load).is_ok_and(|has_it| !has_it) {
-            File::open(&data)?.sync_all()?;
-            fs::remove_dir_all(&aside)?;
+        if record_follows {
+            let draining = data.join(record::DRAINING);
+            fs::rename(data.join(FOLDER), &draining)?;
+            return finish_adoption(&data).map(|()| draining);
         }
+        let aside = set_aside(&data, &data.join(FOLDER))?;
+        finish_adoption(&data)?;
+        delete_unless_room(&data, load, &aside)?;
         Ok(aside)
     }
+}
+
+fn set_aside(data: &Path, damaged: &Path) -> io::Result<PathBuf> {
+    let free = (1..).map(|number| data.join(format!("damaged-{number}"))).find(|path| !path.exists());
+    let aside = free.expect("the numbers don't run out");
+    fs::rename(damaged, &aside).map(|()| aside)
+}
+
+fn delete_unless_room(data: &Path, load: Load, aside: &Path) -> io::Result<()> {
+    if has_half_a_reserve(data, load).is_ok_and(|has_it| !has_it) {
+        File::open(data)?.sync_all()?;
+        fs::remove_dir_all(aside)?;
+    }
+    Ok(())
 }
 
 fn has_half_a_reserve(data: &Path, load: Load) -> io::Result<bool> {

@@ -21,7 +21,7 @@ const FIRST_BYTES: &[u8] = b"SQLite format 3\0";
 const ROOT: u32 = 2;
 
 pub struct Pages {
-    page_bytes: usize,
+    pub page_bytes: usize,
     main: Option<File>,
     log_file: Option<File>,
     log: Log,
@@ -29,6 +29,16 @@ pub struct Pages {
     newest: BTreeMap<u32, u64>,
     /// The versions of pages that a damaged commit replaced. It may have moved their rows to a page that is lost.
     before_damage: BTreeSet<(u32, Option<u64>)>,
+}
+
+/// One version of a page.
+pub struct Page {
+    /// Each with the pages that it goes on in, if it is long.
+    pub rows: Vec<(Write, Vec<u32>)>,
+    /// If not, it has since been rewritten or freed, so its rows may have been changed or deleted.
+    pub is_current: bool,
+    /// Its number, unless it is in the log.
+    pub in_main: Option<u32>,
 }
 
 impl Pages {
@@ -49,9 +59,8 @@ impl Pages {
         Ok(Self { page_bytes: page_bytes as usize, main, log_file, log, newest, before_damage })
     }
 
-    /// Visits the rows of every version of every page, older versions first. A row that is not *current* is from a page
-    /// that has since been rewritten or freed, so it may have been changed or deleted.
-    pub fn each_row(&self, mut visit: impl FnMut(Write, bool) -> Result<(), StoreError>) -> Result<(), StoreError> {
+    /// Visits every version of every page, older versions first.
+    pub fn each_page(&self, mut visit: impl FnMut(Page) -> Result<(), StoreError>) -> Result<(), StoreError> {
         let free = self.free_pages();
         // A freed page keeps its old rows. If the list of those is lost with the header, a whole tree tells as much.
         let tree =
@@ -64,7 +73,9 @@ impl Pages {
         for (number, offset, page) in in_main.chain(in_log) {
             let is_newest = offset >= self.newest.get(&number).copied() && is_in_use(number);
             let is_current = is_newest || self.before_damage.contains(&(number, offset));
-            self.rows_of(&page.unwrap_or_default()).try_for_each(|row| visit(row, is_current))?;
+            let (rows, in_main) =
+                (self.rows_of(&page.unwrap_or_default()).collect(), offset.is_none().then_some(number));
+            visit(Page { rows, is_current, in_main })?;
         }
         Ok(())
     }
@@ -121,18 +132,19 @@ impl Pages {
         Some(tree)
     }
 
-    fn rows_of<'a>(&'a self, page: &'a [u8]) -> impl Iterator<Item = Write> + 'a {
+    fn rows_of<'a>(&'a self, page: &'a [u8]) -> impl Iterator<Item = (Write, Vec<u32>)> + 'a {
         // The cells of an interior page start with the number of a child.
         let child_bytes = if page.first() == Some(&INTERIOR) { 4 } else { 0 };
-        cells_of(page).filter_map(move |at| row_of(&self.record(page.get(at + child_bytes..)?)?))
+        let records = cells_of(page).filter_map(move |at| self.record(page.get(at + child_bytes..)?));
+        records.filter_map(|(record, chain)| Some((row_of(&record)?, chain)))
     }
 
     /// A long record goes on in a chain of pages, each of which starts with the number of the next.
-    fn record(&self, mut cell: &[u8]) -> Option<Vec<u8>> {
+    fn record(&self, mut cell: &[u8]) -> Option<(Vec<u8>, Vec<u32>)> {
         let length = take_varint(&mut cell)?;
         let [least, most] = [32, 64].map(|share| (self.page_bytes - 12) * share / 255 - 23);
         if length <= most {
-            return Some(cell.get(..length)?.to_vec());
+            return Some((cell.get(..length)?.to_vec(), Vec::new()));
         }
         let in_cell = Some(least + (length - least) % (self.page_bytes - 4)).filter(|&n| n <= most).unwrap_or(least);
         let (mut record, mut next) = (cell.get(..in_cell)?.to_vec(), number_at(cell, in_cell)?);
@@ -143,7 +155,7 @@ impl Pages {
             next = number_at(&page, 0)?;
         }
         record.truncate(length);
-        Some(record)
+        Some((record, chain.into_iter().collect()))
     }
 }
 

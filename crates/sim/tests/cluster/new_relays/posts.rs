@@ -4,13 +4,13 @@ use echelon_incident::{Credentials, NodeId, Settings, Tree};
 
 use super::*;
 
-fn deeds(cluster: &mut Cluster, node: &str, post: &str, back: u32) -> Deeds {
+pub(super) fn deeds(cluster: &mut Cluster, node: &str, post: &str, back: u32) -> Deeds {
     let read = |query| cluster.call(node, Request::Deeds { name: post.to_owned(), query }).map(body_of!(Deeds));
     Deeds::read_whole(back, read).unwrap()
 }
 
 /// The padding makes it take several parts.
-fn revoke_post(cluster: &mut Cluster, node: &str, list: &Deeds, is_valid: impl Fn(&Deed) -> bool) {
+pub(super) fn revoke_post(cluster: &mut Cluster, node: &str, list: &Deeds, is_valid: impl Fn(&Deed) -> bool) {
     let padding = (0..1_000_u32).map(|it| <[u8; 64]>::try_from(it.to_be_bytes().repeat(16)).unwrap().into());
     let valid = list
         .deeds
@@ -287,13 +287,13 @@ fn passes_for_earlier(was_off: bool) -> bool {
     use echelon_node::wire::{Age, Item};
     let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
     cluster.run_for(10 * MINUTE);
+    if was_off {
+        cluster.kill("ic2");
+    }
     let honest = cluster.at("ic").evacuate("ic");
     cluster.run_for(MINUTE);
     let mut thief = Captured::take(&mut cluster, "ic");
     let told = if was_off { "d1" } else { "ic2" };
-    if was_off {
-        cluster.kill("ic2");
-    }
     thief.expect(&mut cluster, "a session", |thief, cluster| thief.peers.contains(&cluster.id(told)));
     let mut order = thief.evacuation(NodeId::IC, cluster.id(CREW));
     let Item::Command { age, .. } = &mut order else { unreachable!() };
@@ -312,4 +312,10 @@ fn passes_for_earlier(was_off: bool) -> bool {
 #[test]
 fn a_thiefs_order_that_is_said_to_be_old_does_not_pass_for_earlier_than_the_last_honest_one() {
     assert!(!passes_for_earlier(false));
+}
+
+#[test]
+#[should_panic(expected = "bug 2360")]
+fn open_a_post_that_was_off_does_not_trust_the_age_of_a_thiefs_order() {
+    assert!(!passes_for_earlier(true), "bug 2360");
 }

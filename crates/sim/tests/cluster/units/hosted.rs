@@ -199,3 +199,44 @@ fn the_reply_to_a_first_direct_move_names_the_host() {
     let reply = cluster.call("ic", Request::ChangeUnit { name: CREW.to_owned(), change, key: None });
     assert_eq!(reply.map(body_of!(Unit)).unwrap().parent.as_deref(), Some("d1"));
 }
+
+/// Bug 2365.
+#[test]
+fn the_orders_to_a_radio_that_works_for_ic_have_a_second_disk() {
+    let mut cluster = with_a_dozer("2x1x1x2", "ic");
+    let north = cluster.at("ic").evacuate(DEVICE);
+    cluster.expect_delivery(DEVICE, &north);
+    let ridge = cluster.cut(DEVICE);
+    cluster.call("ic", cancel(&north)).unwrap();
+    let south = cluster.at("ic").evacuate(DEVICE);
+    cluster.run_for(25 * MINUTE);
+    assert!(!cluster.at("d2").standing().contains(&south));
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.mend(ridge);
+    cluster.run_for(2 * MINUTE);
+    for node in ["ic", DEVICE] {
+        let standing = cluster.at(node).standing();
+        assert_eq!([&north, &south].map(|id| standing.contains(id)), [false, true], "{node}");
+    }
+}
+
+/// Bug 2367.
+#[test]
+fn a_division_s_reader_and_record_get_the_mayday_of_a_ward_that_joins_it() {
+    let mut cluster = with_a_dozer("2x1x1x2", "ic");
+    let id = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
+    cluster.run_for(MINUTE);
+    cluster.restart("d2", StartDisk::Kept);
+    let cursor = cluster.at("d2").page(EventClass::Critical, None).next;
+    cluster.at("ic").issue(reassignment(DEVICE, "d2-s1-c1"));
+    for _ in 0..2 {
+        cluster.run_for(MINUTE);
+        for after in [Some(cursor.clone()), None] {
+            let events = cluster.at("d2").page(EventClass::Critical, after).events;
+            assert_eq!(events.iter().filter(|event| event.id == id).count(), 1);
+        }
+        let record = cluster.call("d2", Request::Record(RecordQuery::default())).map(body_of!(Record)).unwrap();
+        assert_eq!(record.lines.iter().filter(|line| line.id.as_ref() == Some(&id)).count(), 1);
+        cluster.restart("d2", StartDisk::Kept);
+    }
+}
