@@ -102,6 +102,8 @@ pub struct Access {
     /// When the radio seems to have left that net, unless it hears more of it, and when it last heard anything of its head's rounds.
     leaves_at: Time,
     head_heard_at: Time,
+    /// When it last heard that net's head or standby itself.
+    caller_heard_at: Time,
     /// Whether the head then had a crowd or this standby to wait for.
     is_head_slow: bool,
     /// When another net was last heard on the channel.
@@ -175,6 +177,7 @@ impl Access {
             net_initial: None,
             leaves_at: now + timing.scaled(NET_LEFT_AFTER),
             head_heard_at: now,
+            caller_heard_at: now,
             is_head_slow: false,
             beside_at: LONG_AGO,
             need: Need::None,
@@ -393,12 +396,14 @@ impl Access {
         let may_be_ours = || frame.net_initial == self.initial || is_replaced(frame.net, frame.net_initial);
         let is_on_our_net = is_of_incident && frame.net == self.net && (self.role != Role::Head || may_be_ours());
         let (is_ours, until) = (is_on_our_net && is_heeded, now + Time::from(frame.taken) * self.timing.step());
-        if is_ours && (frame.role != Role::Child || frame.taken > 0) {
-            // Hearing a net that shares the channel is no sign that the knob has been turned.
+        if is_ours {
+            self.caller_heard_at = if frame.role == Role::Child { self.caller_heard_at } else { now };
+            // Hearing a net that shares the channel is no sign that the knob has been turned. A crew-mate can show that it is
+            // shared, but not that a caller is in range.
             let is_shared = now - self.beside_at < NET_LEFT_AFTER_MAX;
             let wait =
                 self.timing.scaled(NET_LEFT_AFTER).max(self.period) * if is_shared { SHARED_PATIENCE } else { 1 };
-            self.leaves_at = now + wait.min(NET_LEFT_AFTER_MAX);
+            self.leaves_at = self.caller_heard_at + wait.min(NET_LEFT_AFTER_MAX);
         }
         self.beside_at = if frame.net == self.net { self.beside_at } else { now };
         // Of two callers whose long bursts have begun together, one waits for the other's round.

@@ -257,8 +257,7 @@ fn two_incidents_whose_stations_have_the_same_ids_take_turns_and_keep_their_lett
 }
 
 #[test]
-#[should_panic(expected = "bug 2040")]
-fn open_a_lost_child_that_hears_only_its_crew_mates_joins_a_live_net_on_its_channel() {
+fn a_lost_child_that_hears_only_its_crew_mates_joins_a_live_net_on_its_channel() {
     let mut channel = Channel::on(2, NetConditions { hidden: 0.0, ..NetConditions::default() });
     let uplink = Uplink { cut_up: true, cut_down: true, ..Uplink::default() };
     channel.medium.tune(channel.now as u64, channel.stations[2].radio, Tuning { channel: 0, uplink, ..Tuning::to(0) });
