@@ -29,6 +29,12 @@ impl Period {
         self.0
     }
 
+    /// What to tell a device that was last told `told`. A crew's period rises with each newcomer, and each change that it passes on
+    /// costs a letter to every device.
+    pub(crate) fn roughly(self, told: Self) -> Self {
+        if self.0 <= 2 * told.0 && told.0 <= 2 * self.0 { told } else { self }
+    }
+
     pub(crate) fn time(self) -> Time {
         Time::from(self.0) * Self::STEP
     }

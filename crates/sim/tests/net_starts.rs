@@ -100,8 +100,7 @@ fn assert_caught_up(bug: &str, text: &str) {
 }
 
 #[test]
-#[should_panic(expected = "bug 2043")]
-fn open_a_crew_that_joins_one_in_a_larger_division_during_a_roll_call_is_current_in_a_minute() {
+fn a_crew_that_joins_one_in_a_larger_division_during_a_roll_call_is_current_in_a_minute() {
     let text = "shape = '2x4x5x10'
         duration_s = 150
         net = { tiers = ['crew', 'strike'] }

@@ -262,6 +262,11 @@ impl Access {
         self.is_crowded
     }
 
+    /// Whether this caller's stations want more air than its last round gave them.
+    pub fn has_waiting(&self) -> bool {
+        self.roll.has_waiting()
+    }
+
     /// How many share the channel with their rounds, counting this one.
     pub fn callers(&self) -> usize {
         self.floor.callers() as usize
@@ -316,6 +321,11 @@ impl Access {
         self.roll.add(station);
     }
 
+    /// Gives a few short turns to a station that may have come, unless it has had some lately.
+    pub fn try_briefly(&mut self, station: NodeId) {
+        self.roll.try_briefly(station);
+    }
+
     /// Now and then gives a turn to a station that should be here, though it has not been heard.
     pub fn seek(&mut self, station: NodeId) {
         self.roll.seek(station);
@@ -324,6 +334,21 @@ impl Access {
     /// For each letter that a station must acknowledge. It is given turns until it is heard.
     pub fn expect(&mut self, station: NodeId, reply: Reply) {
         self.roll.expect(station, reply);
+    }
+
+    /// Tells a caller which stations have yet to introduce themselves. Each goes first for a few turns.
+    pub fn note_strangers(&mut self, is_stranger: impl Fn(NodeId) -> bool) {
+        self.roll.note_strangers(is_stranger);
+    }
+
+    /// Those that are having such turns. Each step takes a round, so bursts should be short meanwhile.
+    pub fn openings(&self) -> impl Iterator<Item = NodeId> {
+        self.roll.openings()
+    }
+
+    /// For a station that is known to have left. It counts as absent until it is heard.
+    pub fn dismiss(&mut self, station: NodeId) {
+        self.roll.dismiss(station);
     }
 
     /// Gives a station a short turn in every round until this time.

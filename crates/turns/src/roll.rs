@@ -15,7 +15,10 @@ const STATIONS_MAX: usize = 512;
 const ABSENT_AFTER_MISSES: u8 = 9;
 /// An absent station is tried this often. One that hears calls again knocks sooner.
 pub(crate) const ABSENT_PERIOD: Time = 8 * SECOND;
+/// One that is there is heard in so many short turns 19 times in 20.
+const BRIEF_TRIES: u8 = 3;
 const FORGOTTEN_AFTER_MISSES: u8 = 14;
+const UNHEARD_MISSES_MAX: u8 = 11;
 /// The turns of one round take no longer than this, so that a door is never far off. After a long burst they take up to twice that.
 const TURNS_FOR: Time = 750 * MILLISECOND;
 /// A routine turn with its acknowledgment takes about so many bytes of air. With the turns that are lost, all stations' take
@@ -33,6 +36,9 @@ const CALLING_BYTES: usize = 21;
 const NEWCOMERS_WITHIN_DOORS: u8 = 28;
 /// For this long a roll call puts off every routine turn.
 const ROLL_CALL_ALONE_FOR: Time = 2_200 * MILLISECOND;
+/// A station that is opening its session goes ahead of the others for so many turns, unless it misses this many in a row.
+const OPENING_TURNS: u8 = 10;
+const OPENING_MISSES_MAX: u8 = 4;
 const FEW_ANSWERS: usize = 5;
 /// The losses that a broadcast allows for, which rest on the last 200 turns or so. A station that loses more is better served by letters.
 const LOSS_MIN: f64 = 0.1;
@@ -71,6 +77,11 @@ struct Station {
     watched_until: Time,
     /// When its turn in this round should be heard to begin.
     turn_at: Option<Time>,
+    /// Whether it has come by a door, and has yet to be heard in a turn.
+    is_new: bool,
+    /// Whether the owner says that it has yet to introduce itself, and the turns that it has had for either reason.
+    is_stranger: bool,
+    opening_turns: u8,
 }
 
 impl Station {
@@ -80,6 +91,13 @@ impl Station {
 
     fn is_answering(&self, now: Time) -> bool {
         self.is_present() && now < self.watched_until
+    }
+
+    fn is_opening(&self) -> bool {
+        (self.is_new || self.is_stranger)
+            && self.heard_at > LONG_AGO
+            && self.opening_turns < OPENING_TURNS
+            && self.misses <= OPENING_MISSES_MAX
     }
 
     /// Whether it has more than its routine to say.
@@ -141,6 +159,9 @@ impl Roll {
                 size: Size::FRAME,
                 watched_until: LONG_AGO,
                 turn_at: None,
+                is_new: false,
+                is_stranger: false,
+                opening_turns: 0,
             });
         }
     }
@@ -148,7 +169,18 @@ impl Roll {
     pub fn seek(&mut self, id: NodeId) {
         if self.misses(id).is_none() {
             self.add(id);
-            self.stations.entry(id).and_modify(|station| station.misses = ABSENT_AFTER_MISSES);
+            self.dismiss(id);
+        }
+    }
+
+    pub fn dismiss(&mut self, id: NodeId) {
+        self.stations.entry(id).and_modify(|station| station.misses = ABSENT_AFTER_MISSES);
+    }
+
+    pub fn try_briefly(&mut self, id: NodeId) {
+        if !self.stations.contains_key(&id) {
+            self.add(id);
+            self.stations.entry(id).and_modify(|station| station.misses = ABSENT_AFTER_MISSES - BRIEF_TRIES);
         }
     }
 
@@ -163,17 +195,21 @@ impl Roll {
 
     pub fn hear(&mut self, now: Time, frame: &Frame, length: usize) {
         let has_knocked = self.stations.get(&frame.from).is_none_or(|station| station.turn_at.is_none());
-        if has_knocked && frame.role == Role::Child && self.misses(frame.from).is_none() {
+        let is_new = has_knocked && frame.role == Role::Child && self.misses(frame.from).is_none();
+        if is_new {
             self.doors_since_newcomer = 0;
         }
         self.add(frame.from);
         let Some(station) = self.stations.get_mut(&frame.from) else { return };
+        if is_new {
+            (station.is_new, station.opening_turns) = (true, 0);
+        }
         if frame.is_first && station.misses == 1 && station.turn_at.is_some() {
             self.turns_heard.0 += 1.0;
         }
         (station.heard_at, station.misses, station.initial) = (now, 0, frame.initial);
         if station.turn_at.is_some_and(|at| at <= now) {
-            station.owes = None;
+            (station.owes, station.is_new) = (None, false);
             station.served_at = if station.size >= station.wish.min(Size::FRAME) { now } else { station.served_at };
         }
         (station.wish, station.need, station.is_lost) = (frame.wish, frame.need, frame.is_lost);
@@ -191,6 +227,17 @@ impl Roll {
 
     pub fn expect(&mut self, id: NodeId, reply: Reply) {
         self.stations.entry(id).and_modify(|station| station.owes = station.owes.max(Some(reply)));
+    }
+
+    pub fn note_strangers(&mut self, is_stranger: impl Fn(NodeId) -> bool) {
+        for (&id, station) in &mut self.stations {
+            station.is_stranger = is_stranger(id);
+            station.opening_turns *= u8::from(station.is_new || station.is_stranger);
+        }
+    }
+
+    pub fn openings(&self) -> impl Iterator<Item = NodeId> {
+        self.stations.iter().filter(|(_, station)| station.is_opening()).map(|(&id, _)| id)
     }
 
     pub fn watch(&mut self, now: Time, id: NodeId, until: Time) {
@@ -273,15 +320,26 @@ impl Roll {
         all.into_iter().take(2).map(|(_, id)| (id, self.timing.size_for(RECEIPT_BYTES, true))).collect()
     }
 
-    /// The turns of the next round. Those who have waited longest go first, and a roll call puts the routine off. The channel
-    /// is shared by so many `callers`, and the stations are `owed` so much of it.
-    pub fn plan(&mut self, now: Time, callers: Time, has_air_to_spare: bool, owed: Time) -> Vec<(NodeId, Size)> {
-        self.stations.retain(|_, station| station.misses < FORGOTTEN_AFTER_MISSES);
+    /// The turns of the next round. Those who have waited longest go first. A roll call puts the routine off, and a newcomer's
+    /// first turns put off all that can wait. The channel is shared by so many `callers`, and the stations are `owed` so much of it.
+    pub fn plan(
+        &mut self,
+        now: Time,
+        callers: Time,
+        has_air_to_spare: bool,
+        is_crowded: bool,
+        owed: Time,
+    ) -> Vec<(NodeId, Size)> {
+        self.stations.retain(|_, it| {
+            it.misses < if it.heard_at == LONG_AGO { UNHEARD_MISSES_MAX } else { FORGOTTEN_AFTER_MISSES }
+        });
         let (timing, gap) = (self.timing, self.gap());
         let all_routine = self.present() as Time * (timing.key_up + timing.air(ROUTINE_TURN_BYTES) + gap);
         let routine = self.routine.max((ROUTINE_SPACING * all_routine * callers).min(ROUTINE_MAX));
         let answering = self.stations.values().filter(|station| station.is_answering(now)).count();
         let routine = if answering > 0 || self.expects_newcomers() { routine + 2 * SECOND } else { routine };
+        // Telemetry gives way.
+        let routine = if is_crowded { routine.max(ROUTINE_MAX) } else { routine };
         // With so few, a turn that holds two copies costs less than another round.
         let for_receipts = timing.size_for(RECEIPT_BYTES, answering <= FEW_ANSWERS);
         let is_brevity_worth_it = timing.key_up < timing.air(ROUTINE_TURN_BYTES);
@@ -289,11 +347,16 @@ impl Roll {
         let shortest = timing.size_for(ACKNOWLEDGMENT_BYTES, false);
         // A call costs as much as a turn or two, so those who are nearly due share one.
         let is_due = |station: &Station| station.misses == 0 && now - station.served_at >= routine;
-        let early = if self.stations.values().any(is_due) { routine / 4 } else { 0 };
+        let early = if !is_crowded && self.stations.values().any(is_due) { routine / 4 } else { 0 };
+        let has_openings = self.openings().next().is_some();
         let turn = |(&id, station): (&NodeId, &Station)| {
             let (waited, modest) = (now - station.served_at, station.wish.min(modest_max));
             let (rank, size) = match () {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((1, shortest))?,
+                () if station.is_opening() => (0, Size(Size::FRAME.0 + 1)),
+                () if station.need == Need::Urgent && station.misses <= 3 && (answering > 0 || has_openings) => {
+                    (0, modest.max(for_receipts))
+                }
                 () if station.is_answering(now)
                     && !station.is_awaited()
                     && (waited < 2 * routine || station.heard_at == LONG_AGO)
@@ -326,10 +389,16 @@ impl Roll {
             };
             // One that has lost a turn keeps its place for a few more tries.
             let since = if (1..=3).contains(&station.misses) { station.heard_at } else { station.called_at };
-            Some((rank, since - if station.need == Need::Urgent { self.routine } else { 0 }, id, size))
+            let lead =
+                Time::from(station.need == Need::Urgent) + Time::from(station.is_awaited() && station.misses <= 3);
+            Some((rank, since - lead * self.routine, id, size))
         };
         let is_alone = answering > 0 && now - self.roll_call_at < timing.scaled(ROLL_CALL_ALONE_FOR);
-        let may_speak = |(_, it): &(&NodeId, &Station)| !is_alone || it.is_answering(now) || it.is_awaited();
+        let may_speak = |(_, it): &(&NodeId, &Station)| match () {
+            () if it.is_answering(now) || it.is_opening() => true,
+            () if has_openings => it.need >= Need::Urgent || now - it.served_at >= ROUTINE_MAX,
+            () => !is_alone || it.is_awaited(),
+        };
         let mut due: Vec<_> = self.stations.iter().filter(may_speak).filter_map(turn).collect();
         due.sort_unstable();
         let backlogs = due.iter().filter(|(.., size)| *size > Size::FRAME).count();
@@ -373,6 +442,7 @@ impl Roll {
                 if station.misses == 0 && is_fair {
                     self.turns_heard = (self.turns_heard.0 * LOSS_KEPT, self.turns_heard.1 * LOSS_KEPT + 1.0);
                 }
+                station.opening_turns += u8::from(is_fair && station.is_opening());
                 station.misses += u8::from(is_fair);
             }
             at += self.timing.turn(size) + gap;

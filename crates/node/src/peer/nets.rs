@@ -35,8 +35,9 @@ pub struct Net {
     pub burst_at: Time,
     pub is_lean: bool,
     pub haste: Time,
-    /// When a broadcast may next take summaries.
+    /// When a broadcast may next take summaries, and when one last did.
     pub news_at: Time,
+    pub news_sent_at: Time,
     pub stragglers_awaited_since: Option<Time>,
     /// Since when a caller has heard children that have no session with it.
     pub joining_since: Option<Time>,
@@ -62,6 +63,7 @@ impl Net {
             is_lean: false,
             haste: 0,
             news_at: LONG_AGO,
+            news_sent_at: LONG_AGO,
             stragglers_awaited_since: None,
             joining_since: None,
             seeks_at: LONG_AGO,

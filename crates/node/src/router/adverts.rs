@@ -60,6 +60,7 @@ impl Routing<'_> {
                     is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
                     period: match () {
                         () if peer.is_upstream => period_below,
+                        () if is_attached && tree.is_device(id) => period_above.roughly(exchange.ours.1.beyond.period),
                         () if is_attached => period_above,
                         () => Default::default(),
                     },

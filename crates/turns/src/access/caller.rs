@@ -115,7 +115,7 @@ impl Access {
         if grant.turns.is_none() && self.burst.ends_with(&self.timing, grant.load.air_bytes(), grant.is_order) {
             grant.turns = Some(match self.is_hushed() && !grant.is_order {
                 true => self.roll.sound(),
-                false => self.roll.plan(now, self.floor.callers(), self.need < Need::Soon, self.owed),
+                false => self.roll.plan(now, self.floor.callers(), self.need < Need::Soon, self.is_crowded, self.owed),
             });
         }
         Some(grant.turns.as_ref()?.iter().map(|&(station, _)| station).collect())
@@ -163,13 +163,13 @@ impl Access {
     fn count_doors(&mut self, now: Time) -> u8 {
         // The longer it is since the last doors, the more stations are waiting for these.
         let since = (now - std::mem::replace(&mut self.called_at, now)) / self.floor.callers();
-        let earned = (since / (DOOR_SPACING * self.timing.door())).clamp(1, FEW_DOORS.into()) as u8;
+        let earned = (since / (DOOR_SPACING * self.timing.door())).clamp(1, 7) as u8;
         let resting = (self.timing.scaled(REST) / (self.timing.door() + self.roll.gap())).clamp(1, DOORS_MAX) as u8;
         let doors = match () {
-            () if self.roll.is_answering(now) && now - self.doors_at < 2 * self.timing.scaled(DOORS_PERIOD) => 1,
             () if self.roll.expects_newcomers() && now - self.doors_at >= self.timing.scaled(SECOND) => {
                 DOORS_FOR_NEWCOMERS.min(2 * resting.max(FEW_DOORS))
             }
+            () if self.roll.is_answering(now) && now - self.doors_at < 2 * self.timing.scaled(DOORS_PERIOD) => 1,
             () if self.is_hushed() || !self.is_busy(now) => resting,
             () if now - self.doors_at >= self.timing.scaled(DOORS_PERIOD) * self.floor.callers() => FEW_DOORS,
             () => earned,

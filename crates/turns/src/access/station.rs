@@ -11,9 +11,11 @@ use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
 /// A lost child that hears no call knocks about this often even so, for the standby may hear it.
 pub(super) const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
-/// How many others a station takes to want the doors, by how often it has knocked in vain. The highest suits two whole crews that
-/// move at once. The last two alternate, as the last of a crowd has the doors to itself.
+/// How many others a station takes to want the doors, by how often it has knocked in vain. The last two alternate,
+/// as the last of a crowd has the doors to itself.
 const RIVALS: [u32; 8] = [1, 1, 2, 3, 6, 10, 4, 16];
+/// Newcomers often come as a crew, and one knock that is heard is all that the caller needs to open more doors.
+const RIVALS_OF_NEWCOMERS: [u32; 4] = [5, 8, 5, 14];
 /// What someone waits for goes twice if it is this short, as its loss would cost a whole turn.
 const DOUBLED_BYTES_MAX: usize = 70;
 /// With turns so far apart, a few losses in a row would make a station seem absent.
@@ -62,7 +64,7 @@ impl Access {
         let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + gap).sum();
         let is_eager = place.is_none()
             && (self.need >= Need::Urgent || (self.turn_had_at == LONG_AGO && call.doors > MANY_DOORS))
-            && self.knocks == 0
+            && (self.knocks == 0)
             && call.doors > 1;
         let doors = match self.need {
             _ if !call.is_crowded || self.doors < MANY_DOORS => 0..self.doors,
@@ -97,9 +99,9 @@ impl Access {
 
     /// Many may want one door, so knocks that bring no turn make the next less likely.
     pub(super) fn knocks_now(&mut self, at: Time) -> bool {
-        // Newcomers often come as a crew, and its first knock is all that the caller needs to open more doors.
-        let knocks = self.knocks as usize + if self.turn_had_at == LONG_AGO && self.knocks > 1 { 2 } else { 0 };
-        let rivals = RIVALS[knocks.min(RIVALS.len() - 2 + knocks % 2)];
+        let all: &[u32] = if self.turn_had_at == LONG_AGO { &RIVALS_OF_NEWCOMERS } else { &RIVALS };
+        let knocks = self.knocks as usize;
+        let rivals = all[knocks.min(all.len() - 2 + knocks % 2)];
         self.wants_door(at) && self.random.random_ratio(rivals.min(self.doors.into()), rivals)
     }
 
@@ -147,6 +149,8 @@ impl Access {
         }));
         // Others take a round's end for a sign that this net has a caller.
         let until = if is_blind { now } else { self.floor.taken_until };
-        self.stamp(now, if frames.is_empty() { vec![frame] } else { frames }, 0, until)
+        let has_room_for_two = length >= self.timing.door() + self.timing.air(Frame::BYTES_MIN);
+        let frames = if frames.is_empty() { vec![frame; 1 + usize::from(has_room_for_two)] } else { frames };
+        self.stamp(now, frames, 0, until)
     }
 }

@@ -40,6 +40,8 @@ const RECORD_FRAMES_MAX: usize = 4;
 /// News gathers for so many times as long as its last broadcast took, within these bounds.
 const NEWS_SPACING: Time = 8;
 const NEWS_GATHERS_MAX: Time = 10 * SECOND;
+/// It waits no longer than this while no one else is waiting for the air.
+const NEWS_GATHERS_IN_LULL: Time = 5 * SECOND;
 
 /// What a broadcast takes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -136,7 +138,11 @@ impl Framing<'_> {
         let waits = |id: &NodeId| is_shareable(key) && self.outbox(*id).is_some_and(|it| it.is_waiting(class, key));
         let all = Vec::from_iter(listeners.iter().copied().filter(waits));
         let fits = || is_news(key) || self.item_bytes(all[0], key) <= RECORD_FRAMES_MAX * sending.net.item_bytes();
-        if all.len() > 1 && fits() { all } else { Vec::new() }
+        // By letters, a roster needs a turn for every few frames, and more for those that are lost.
+        let is_roster = |&id: &NodeId| {
+            is_card(&key) && sending.net.access.is_crowded() && self.outbox(id).is_some_and(owes_many_cards)
+        };
+        if (all.len() > 1 || all.iter().any(is_roster)) && fits() { all } else { Vec::new() }
     }
 
     /// Each outbox makes keys of its maydays one at a time, and in an order of its own. This gives each at least so many.
@@ -198,7 +204,11 @@ impl Framing<'_> {
         let listeners = self.listeners(sending);
         self.align_maydays(&listeners, MAYDAYS_MAX);
         self.align_summaries(sending);
-        sending.has_news = self.now >= sending.net.news_at;
+        let is_behind = |id: &NodeId| self.peers[id].exchange.as_ref().is_some_and(|with| with.resync.is_answering());
+        let has_lull = self.now - sending.net.news_sent_at >= NEWS_GATHERS_IN_LULL
+            && sending.net.joining_since.is_none()
+            && !(sending.net.access.has_waiting() || listeners.iter().any(is_behind));
+        sending.has_news = self.now >= sending.net.news_at || has_lull;
         let scope = if sending.has_news { Scope::News } else { Scope::Records };
         self.add_broadcast(sending, scope);
     }
@@ -234,6 +244,7 @@ impl Framing<'_> {
         grant.load.add_surely(letter, net.access.loss(), if scope == Scope::FreshOrder { RISK_OF_ORDER } else { risk });
         let took = net.access.air_time(grant.load.air_bytes() - before);
         if scope == Scope::News {
+            net.news_sent_at = self.now;
             net.news_at = self.now + (NEWS_SPACING * took).max(2 * net.access.period()).min(NEWS_GATHERS_MAX);
         }
     }

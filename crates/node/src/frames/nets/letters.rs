@@ -17,6 +17,8 @@ use crate::wire::{Message, Verdict};
 pub(super) const AWAITED_MAX: usize = 7;
 /// A caller sends a letter this short twice, as its loss would cost a whole turn.
 const DOUBLED_BYTES_MAX: usize = 128;
+/// A lost welcome costs a hello, which is over three times as long.
+const WELCOME_COPIES: usize = 3;
 /// The net key with its age.
 const KEY_BYTES: usize = 20;
 /// More than any letter takes.
@@ -38,6 +40,7 @@ pub(super) enum Takes {
     Presence,
     /// The net key, and our advert.
     Key,
+    Orders,
     Urgent,
     /// The roster class, with its cards first.
     Roster,
@@ -89,7 +92,7 @@ impl Framing<'_> {
 
     pub(super) fn add_handshakes(&mut self, sending: &mut Sending) {
         let Sending { net, grant, .. } = sending;
-        let copies = if grant.slot == Slot::Burst { 2 } else { 1 };
+        let copies = if grant.slot == Slot::Burst { WELCOME_COPIES } else { 1 };
         while let Some(answer) = net.answers.pop_front_if(|it| it.bytes.len() <= grant.load.room_in_parts(it.to)) {
             answer.to.into_iter().for_each(|to| net.access.expect(to, Reply::Full));
             grant.load.add(answer, copies);
@@ -239,6 +242,9 @@ impl Framing<'_> {
                     Carries::Keys(vec![(Class::Roster, Key::Advert)])
                 }
                 Takes::Nothing | Takes::Presence | Takes::Key => Carries::Nothing,
+                Takes::Orders => Carries::Keys(
+                    exchange.outbox.waiting(Class::Orders).take(KEYS_MAX).map(|key| (Class::Orders, key)).collect(),
+                ),
                 Takes::Urgent => Carries::Urgent,
                 Takes::Roster => {
                     let mut keys = Vec::from_iter(exchange.outbox.waiting(Class::Roster).take(KEYS_MAX));

@@ -7,6 +7,7 @@ use echelon_incident::NodeId;
 
 use super::Sending;
 use crate::frames::Framing;
+use crate::peer::{Exchange, Net, Peer};
 
 /// A station that never catches up can thus halve the others' pace, and no more.
 const AWAITED_FOR: Time = 5 * SECOND;
@@ -15,8 +16,37 @@ const GROUP_AWAITED_FOR: Time = 9 * SECOND;
 const GROUP_AWAITED_PERIODS: Time = 6;
 const GROUP_AWAITED_MAX: Time = 15 * SECOND;
 const MISSES_MAX: u8 = 1;
+/// For a station whose card has come from another crew.
+const LEFT_AFTER_MISSES: u8 = 3;
 
 impl Framing<'_> {
+    /// Tells the scheduler who has yet to say where it belongs, and who has gone to another crew.
+    pub(super) fn review_stations(&self, Sending { net, peers, .. }: &mut Sending) {
+        let tree = &self.incident.tree;
+        let advert = |id| self.peers.get(&id).and_then(Peer::advert);
+        let is_misplaced = |id| advert(id).and_then(|it| it.crew).is_some_and(|crew| crew != self.replica.crew_of(id));
+        let has_left = |id: &mut NodeId| is_misplaced(*id) && net.access.misses(*id) >= Some(LEFT_AFTER_MISSES);
+        Vec::from_iter(peers.extract_if(.., has_left)).into_iter().for_each(|id| net.access.dismiss(id));
+        net.access.note_strangers(|id| {
+            let is_open = self.endpoint.session(id).is_some_and(|it| !it.is_in_doubt()) && advert(id).is_some();
+            let has_asked = |with: &Exchange| with.resync.has_been_asked_for_roster();
+            let is_about_to_ask = |peer: &Peer| peer.is_attached() && !peer.exchange.as_deref().is_some_and(has_asked);
+            tree.tier(id) > tree.tier(self.me)
+                && (!is_open || is_misplaced(id) || (tree.is_device(id) && is_about_to_ask(&self.peers[&id])))
+        });
+    }
+
+    /// Two strangers of one crew are likely to be the first of it, and turns let the rest in far sooner than doors do.
+    pub(super) fn try_mates_of_newcomers(&self, net: &mut Net) {
+        let (tree, head) = (&self.incident.tree, net.access.net());
+        let devices = net.access.openings().filter(|&id| tree.is_device(id));
+        let mut crews = Vec::from_iter(devices.map(|id| self.replica.crew_of(id)));
+        crews.sort_unstable();
+        for together in crews.chunk_by(NodeId::eq).filter(|all| all.len() > 1 && all[0] != head) {
+            self.replica.members(together[0]).iter().for_each(|mate| net.access.try_briefly(NodeId(mate)));
+        }
+    }
+
     /// Takes out of a burst those who have just opened their sessions, while others are about to. One backlog then serves them all.
     pub(super) fn take_early_arrivals(&self, Sending { net, peers, .. }: &mut Sending) -> Vec<NodeId> {
         let tree = &self.incident.tree;
@@ -25,9 +55,14 @@ impl Framing<'_> {
         };
         net.joining_since = net.access.stations().any(is_joining).then(|| net.joining_since.unwrap_or(self.now));
         let wait = (GROUP_AWAITED_PERIODS * net.access.period()).clamp(GROUP_AWAITED_FOR, GROUP_AWAITED_MAX);
-        let Some(since) = net.joining_since.filter(|since| self.now - since < wait) else { return Vec::new() };
+        let since = net.joining_since.filter(|since| self.now - since < wait);
+        // Its first probes may show that it has most of what is queued for it.
+        let has_yet_to_ask = |id: &NodeId| {
+            let with = self.peers[id].exchange.as_ref();
+            net.access.openings().any(|it| it == *id) && with.is_some_and(|it| it.resync.is_peer_filled().is_none())
+        };
         let opened_at = |id: &NodeId| self.peers[id].exchange.as_ref()?.on_net.as_ref()?.opened_at;
-        peers.extract_if(.., |id| opened_at(id) > Some(since)).collect()
+        peers.extract_if(.., |id| (since.is_some() && opened_at(id) > since) || has_yet_to_ask(id)).collect()
     }
 
     /// Whether a broadcast of many cards to these listeners is to wait.
@@ -39,7 +74,8 @@ impl Framing<'_> {
                 .is_some_and(|misses| misses > MISSES_MAX || !(listeners.contains(&id) && has_asked(id)))
         };
         let since = net.stragglers_awaited_since.unwrap_or(self.now);
-        let waits = self.now - since < AWAITED_FOR && net.children(self.replica).any(straggles);
+        let waits = self.now - since < AWAITED_FOR
+            && (net.joining_since.is_some() || net.children(self.replica).any(straggles));
         net.stragglers_awaited_since = waits.then_some(since);
         waits
     }

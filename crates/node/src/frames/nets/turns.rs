@@ -47,9 +47,11 @@ impl Framing<'_> {
         }
         self.add_handshakes(sending);
         // Until a move is known above, orders and roll calls have the device in its old crew. So no flood may hold it up.
-        // A probe that overtook this node's card would only find that the card is lacking.
-        let owes_card =
-            self.peers.exchange_mut(caller).is_some_and(|it| it.outbox.is_waiting(Class::Roster, Key::Card(self.me)));
+        // A probe that overtook a card would only find that the card is lacking.
+        let owes_card = self
+            .peers
+            .exchange_mut(caller)
+            .is_some_and(|it| it.outbox.waiting(Class::Roster).any(|key| matches!(key, Key::Card(_))));
         if is_to_caller && (is_urgent || owes_card) && is_whole {
             self.add_letter(sending, caller, Takes::Roster, false);
         }

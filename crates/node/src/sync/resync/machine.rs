@@ -134,6 +134,7 @@ pub struct Resync {
     /// The probes that have overtaken the advert by which they are to be answered, each with its serial.
     unanswered: Vec<(u32, Asker, Probe)>,
     is_peer_filled: Option<bool>,
+    has_been_asked_for_roster: bool,
     pub marks: OwedMarks,
     /// How many units were at the top of the peer's side when we last looked.
     tops: usize,
@@ -375,7 +376,12 @@ impl Resync {
 impl Resync {
     pub fn take_probe(&mut self, serial: u32, asker: Asker, probe: Probe) {
         self.is_peer_filled = self.is_peer_filled.max(Some(asker.is_filled));
+        self.has_been_asked_for_roster |= probe.section == Section::Roster;
         self.unanswered.push((serial, asker, probe));
+    }
+
+    pub fn has_been_asked_for_roster(&self) -> bool {
+        self.has_been_asked_for_roster
     }
 
     /// Whether the peer's disk has ever caught up. `None` until its first probe.
