@@ -169,3 +169,24 @@ fn an_overloaded_net_carries_evacuations_their_receipts_and_single_maydays_first
         is_overloaded && first.iter().all(|&(wait, n)| (wait.n, wait.never) == (n, 0) && wait.max < Some(60_000.0))
     });
 }
+
+#[test]
+fn an_evacuation_does_not_wait_for_notices_to_lists_of_another_division() {
+    let text = r#"
+        shape = "2x1x2x5"
+        duration_s = 60
+        quiet_s = 120
+        net = { tiers = ["crew", "strike"] }
+        load = { moves_per_h = 0 }
+        step = [
+            { at_s = 2, do = "command", nodes = "ic" },
+            { at_s = 10, every_s = 0.01, times = 45, do = "command", kind = "notice", together = true, text_bytes = 1000, nodes = { tier = "device", count = 5, under = "d2" } },
+            { at_s = 11, every_s = 15, times = 3, do = "command", nodes = "d1-s1-c1", label = "crew" },
+        ]
+    "#;
+    under_four_seeds(text, |report| {
+        let applied = &report.orders["crew"].applied_ms;
+        let is_right = report.promises.values().all(|promise| promise.violations == promise.late);
+        is_right && (applied.n, applied.never) == (15, 0) && applied.max < Some(15_000.0)
+    });
+}

@@ -1,12 +1,14 @@
 //! A command goes only to those that it may bind. All others under its issuer get a gap in its place, and the gaps that
 //! wait on a link join into one. So no count of commands for others delays an order there.
 //!
+//! An order to a list goes to all under its issuer. But a side that it does not name gets a gap first, and so never waits for it.
+//!
 //! No link carries a gap whose targets concern the other side, as that would spoil those joined to it. A side that asks
 //! a third time for numbers that a gap has covered is sent the commands themselves.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{CommandId, Gap, IdSet, Join, SECOND, StreamId, Time};
+use echelon_crdt::{CommandId, Entry, Gap, IdSet, Join, SECOND, StreamId, Time};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -31,6 +33,12 @@ pub struct GapsOwed {
     told: BTreeMap<StreamId, ([IdSet; 2], Time)>,
 }
 
+/// All need a stream's first header.
+fn gap_of_list(id: CommandId, entry: &Entry) -> Option<Gap> {
+    let list = entry.list().filter(|_| id.number > 1 && !entry.is_dead())?;
+    Some(Gap { numbers: IdSet::of(id.number), targets: list.clone() })
+}
+
 impl Exchange {
     /// A gap whose targets concern the peer's side is of no use there, and would spoil all that it was joined with. So it
     /// is not sent. Returns whether this one is.
@@ -51,6 +59,18 @@ impl Exchange {
             self.outbox.mark(class, Key::Gap(stream));
         }
         true
+    }
+
+    /// For a command on its way down.
+    pub(super) fn queue_order(&mut self, replica: &Replica, id: CommandId, part: Part) {
+        let entry = &replica.commands()[&id];
+        // Crew-mates get it at one time, so that a net says it once.
+        let of_team = || Interest::of_units(replica, self.interest.tops().to_vec()).concerns(replica);
+        let gap = gap_of_list(id, entry).filter(|gap| part == Part::Body && gap.is_apart_from(&of_team()));
+        // Someone who must leave may be about to come to that side.
+        let can_wait =
+            gap.is_some_and(|gap| self.owe_gap(replica, Class::Roster, id.stream, &gap)) && !entry.is_evacuation();
+        self.queue_command_in(if can_wait { Class::Roster } else { Class::Orders }, id, part);
     }
 
     /// For numbers that the peer asks for, and that a gap covers. Returns those for which it has had two gaps already, and
@@ -81,6 +101,8 @@ impl Interest {
         for (&id, entry) in replica.commands().range(stream.commands()) {
             if !self.wants_header(replica, id, entry) && !concerns.contains(entry.header.target.0) {
                 gap.join(&Gap::of(id.number, entry.header.target));
+            } else if let Some(list) = gap_of_list(id, entry).filter(|list| list.is_apart_from(&concerns)) {
+                gap.join(&list);
             }
         }
         gap

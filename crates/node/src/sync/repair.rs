@@ -112,7 +112,8 @@ impl Replicating<'_> {
                 exchange.queue_command_in(class, id, Part::Body);
             }
             Key::Command(..) if !peer.is_upstream && exchange.was_just_given(self.now, key) => {}
-            Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
+            Key::Command(id, part) if peer.is_upstream => exchange.queue_command(true, id, part),
+            Key::Command(id, part) => exchange.queue_order(self.replica, id, part),
             Key::Receipts(id, rung) => {
                 let (class, interest) = if peer.is_upstream {
                     (class_up, &self.route.interest)

@@ -144,8 +144,10 @@ impl Replicating<'_> {
             if way == Way::Down && !wanted() {
                 exchange.standby_copies.push_back((now + FRESH_FOR.at(exchange.period), id, part));
             }
-            let class = if way == Way::Up { class_up } else { Class::Orders };
-            exchange.queue_command_in(class, id, part);
+            match way {
+                Way::Up => exchange.queue_command_in(class_up, id, part),
+                Way::Down | Way::Spare => exchange.queue_order(replica, id, part),
+            }
             true
         });
     }
