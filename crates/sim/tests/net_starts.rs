@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader};
 use echelon_incident::Tier;
 use echelon_scenario::{Promise, Report, Scenario};
 use echelon_sim::{Options, run};
+use rayon::prelude::*;
 
 fn play(shape: &str, seed: u64, steps: &str) -> Report {
     let text = format!("shape = '{shape}'\nduration_s = 90\nnet = {{ tiers = ['crew', 'strike'] }}\nstep = [{steps}]");
@@ -93,10 +94,10 @@ fn a_crew_that_joins_one_in_another_division_is_current_in_a_minute() {
 
 #[track_caller]
 fn assert_caught_up(bug: &str, text: &str) {
-    for seed in 1..=8 {
+    (1..=8).into_par_iter().for_each(|seed| {
         let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
         assert_eq!(report.promises[&Promise::CaughtUp].examples.first(), None, "bug {bug}, seed {seed}");
-    }
+    });
 }
 
 #[test]

@@ -15,7 +15,7 @@ const STATIONS_MAX: usize = 512;
 const ABSENT_AFTER_MISSES: u8 = 9;
 /// An absent station is tried this often. One that hears calls again knocks sooner.
 pub(crate) const ABSENT_PERIOD: Time = 8 * SECOND;
-/// One that is there is heard in so many short turns 19 times in 20.
+/// One that is there is heard in so many short turns over 99 times in 100.
 const BRIEF_TRIES: u8 = 3;
 const FORGOTTEN_AFTER_MISSES: u8 = 14;
 const UNHEARD_MISSES_MAX: u8 = 11;
@@ -26,7 +26,7 @@ const TURNS_FOR: Time = 750 * MILLISECOND;
 const ROUTINE_TURN_BYTES: usize = 90;
 const ROUTINE_SPACING: Time = 4;
 /// With fewer turns, a run of losses would make a station seem absent.
-const ROUTINE_MAX: Time = 7 * SECOND;
+pub(crate) const ROUTINE_MAX: Time = 7 * SECOND;
 /// A frame with an acknowledgment, and one with receipts too.
 pub(crate) const ACKNOWLEDGMENT_BYTES: usize = 29;
 pub(crate) const RECEIPT_BYTES: usize = 40;
@@ -77,7 +77,7 @@ struct Station {
     watched_until: Time,
     /// When its turn in this round should be heard to begin.
     turn_at: Option<Time>,
-    /// Whether it has come by a door, and has yet to be heard in a turn.
+    /// Whether it has come by a door or is being tried, and has yet to be heard in a turn.
     is_new: bool,
     /// Whether the owner says that it has yet to introduce itself, and the turns that it has had for either reason.
     is_stranger: bool,
@@ -180,7 +180,7 @@ impl Roll {
     pub fn try_briefly(&mut self, id: NodeId) {
         if !self.stations.contains_key(&id) {
             self.add(id);
-            self.stations.entry(id).and_modify(|station| station.misses = ABSENT_AFTER_MISSES - BRIEF_TRIES);
+            self.stations.entry(id).and_modify(|it| (it.misses, it.is_new) = (ABSENT_AFTER_MISSES - BRIEF_TRIES, true));
         }
     }
 
@@ -353,6 +353,7 @@ impl Roll {
             let (waited, modest) = (now - station.served_at, station.wish.min(modest_max));
             let (rank, size) = match () {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((1, shortest))?,
+                () if station.is_new && station.heard_at == LONG_AGO => (0, timing.size_for(Frame::BYTES_MIN, true)),
                 () if station.is_opening() => (0, Size(Size::FRAME.0 + 1)),
                 () if station.need == Need::Urgent && station.misses <= 3 && (answering > 0 || has_openings) => {
                     (0, modest.max(for_receipts))

@@ -14,11 +14,11 @@ mod turns;
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_link::{Address, Transmit};
-use echelon_turns::{Grant, Slot};
+use echelon_turns::{Grant, Need, Slot};
 
 use super::Framing;
 use crate::Output;
-use crate::peer::{Class, Key, Net, Part, Peer, share_net};
+use crate::peer::{Class, DEAD_AFTER, Key, Net, Part, Peer, share_net};
 use crate::sync::FRESH_FOR;
 use crate::wire::Message;
 
@@ -217,6 +217,13 @@ impl Framing<'_> {
         }
     }
 
+    /// Whether a station would take its link for dead if it waited for a routine turn, and that went wrong too.
+    fn lacks_acknowledgment(&self, net: &Net, caller: NodeId) -> bool {
+        let link = self.peers.get(&caller).filter(|peer| peer.is_upstream).zip(self.endpoint.session(caller));
+        link.is_some_and(|(peer, session)| self.now - session.confirmed_at() > DEAD_AFTER.at(peer.period()) * 3 / 5)
+            && !net.access.is_crowded()
+    }
+
     fn fill_grant(&mut self, mut sending: Sending) {
         // While the head is silent, what was offered to the standby is the only copy.
         if !sending.net.stands_in
@@ -238,7 +245,8 @@ impl Framing<'_> {
             sending.net.access.set_backlog(bytes);
         }
         let Sending { net, grant, peers, .. } = sending;
-        let need = self.need_of_net(net, false);
+        let lacks_acknowledgment = slot == Slot::Turn && self.lacks_acknowledgment(net, grant.caller);
+        let need = self.need_of_net(net, false).max(if lacks_acknowledgment { Need::Soon } else { Need::None });
         net.access.set_need(need);
         let frames = net.access.send(self.now, grant, has_rest);
         self.counters.frames_sent += frames.len() as u64;

@@ -4,6 +4,7 @@
 use echelon_incident::{NodeId, Role};
 
 use super::Routing;
+use crate::peer::share_net;
 
 impl Routing<'_> {
     pub(super) fn is_child_on_net(&self) -> bool {
@@ -17,10 +18,18 @@ impl Routing<'_> {
         head.into_iter().chain(standby.filter(|_| self.incident.settings.neighbours))
     }
 
-    /// Whether it is the head of this child's net, and only its standby calls there now.
+    /// Whether it is the head of this child's net, and only its standby calls there now, or it is on a net that the radio has left.
     pub(super) fn has_gone_from_net(&self, id: NodeId) -> bool {
         let net = self.peers.nets.as_ref().and_then(|nets| nets.get(Role::Child));
-        net.is_some_and(|net| net.access.net() == id && net.access.is_head_gone())
+        let tree = &self.incident.tree;
+        let is_left = || {
+            tree.tier(id) < tree.tier(self.me)
+                && share_net(self.incident, self.me, id)
+                && self.units_on_net().all(|it| it != id)
+        };
+        net.is_some_and(|net| {
+            if net.access.net() == id { net.access.is_head_gone() } else { id != net.access.caller() && is_left() }
+        })
     }
 
     pub(super) fn is_head_returning(&self) -> bool {

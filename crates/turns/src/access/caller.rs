@@ -7,6 +7,7 @@ use super::station::LONG_PERIOD;
 use super::{Access, Grant, Need, PERIOD_STEP, Slot};
 use crate::frame::{Call, Frame};
 use crate::load::{Load, Packed};
+use crate::roll::ROUTINE_MAX;
 use crate::timing::Size;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
@@ -25,6 +26,8 @@ const HUSHED_REST_MAX: Time = SECOND;
 /// No one talks for longer. Until then, no station is taken for absent.
 pub(super) const HUSHED_FOR: Time = 20 * SECOND;
 const CROWDED_AFTER: Time = 8 * SECOND;
+/// Timers allow for routine turns that are so many periods apart.
+const ROUTINE_PERIODS: Time = 3;
 /// A longer debt would keep a caller's orders waiting for many rounds.
 const OWED_MAX: Time = 2 * SECOND;
 /// A burst has so many frames of letters, unless its owner makes room for more.
@@ -182,7 +185,8 @@ impl Access {
     fn call(&mut self, now: Time, packed: Vec<Packed>, turns: Vec<(NodeId, Size)>, hole: Time) -> Vec<Vec<u8>> {
         let (timing, gap, is_hushed) = (self.timing, self.roll.gap(), self.is_hushed());
         let next = self.floor.hand_on(now, self.name(), self.random.random());
-        self.period = (self.roll.rotation() * self.floor.callers()).max(self.roll.wait);
+        let least = if self.is_crowded { ROUTINE_MAX / ROUTINE_PERIODS } else { 0 };
+        self.period = (self.roll.rotation() * self.floor.callers()).max(self.roll.wait).max(least);
         let period = u8::try_from(self.period / PERIOD_STEP + 1).unwrap_or(u8::MAX);
         let doors = self.count_doors(now);
         // A third copy saves one turn in 16.

@@ -40,12 +40,6 @@ impl Framing<'_> {
             self.try_mates_of_newcomers(sending.net);
             self.add_net_keys(sending);
             let waiting = if is_fresh { Vec::new() } else { self.take_early_arrivals(sending) };
-            for &id in &waiting {
-                let has_few = self.peers[&id].exchange.as_ref().is_some_and(|with| !with.has_many_orders());
-                if has_few && self.owes_evacuation(&[id]) && self.has_fresh(id, Class::Orders) {
-                    self.add_letter(sending, id, Takes::Orders, false);
-                }
-            }
             // They will want the news too.
             if !waiting.is_empty() {
                 sending.net.news_at = sending.net.news_at.max(self.now + 1);

@@ -40,7 +40,6 @@ pub(super) enum Takes {
     Presence,
     /// The net key, and our advert.
     Key,
-    Orders,
     Urgent,
     /// The roster class, with its cards first.
     Roster,
@@ -242,9 +241,6 @@ impl Framing<'_> {
                     Carries::Keys(vec![(Class::Roster, Key::Advert)])
                 }
                 Takes::Nothing | Takes::Presence | Takes::Key => Carries::Nothing,
-                Takes::Orders => Carries::Keys(
-                    exchange.outbox.waiting(Class::Orders).take(KEYS_MAX).map(|key| (Class::Orders, key)).collect(),
-                ),
                 Takes::Urgent => Carries::Urgent,
                 Takes::Roster => {
                     let mut keys = Vec::from_iter(exchange.outbox.waiting(Class::Roster).take(KEYS_MAX));

@@ -3,7 +3,7 @@
 //! between broadcasts. So each waits a little for such *stragglers*, and rounds are short meanwhile.
 
 use echelon_crdt::{SECOND, Time};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Role};
 
 use super::Sending;
 use crate::frames::Framing;
@@ -27,10 +27,12 @@ impl Framing<'_> {
         let is_misplaced = |id| advert(id).and_then(|it| it.crew).is_some_and(|crew| crew != self.replica.crew_of(id));
         let has_left = |id: &mut NodeId| is_misplaced(*id) && net.access.misses(*id) >= Some(LEFT_AFTER_MISSES);
         Vec::from_iter(peers.extract_if(.., has_left)).into_iter().for_each(|id| net.access.dismiss(id));
+        let is_head = net.role == Role::Head;
         net.access.note_strangers(|id| {
             let is_open = self.endpoint.session(id).is_some_and(|it| !it.is_in_doubt()) && advert(id).is_some();
             let has_asked = |with: &Exchange| with.resync.has_been_asked_for_roster();
-            let is_about_to_ask = |peer: &Peer| peer.is_attached() && !peer.exchange.as_deref().is_some_and(has_asked);
+            let is_about_to_ask =
+                |peer: &Peer| (is_head || peer.is_attached()) && !peer.exchange.as_deref().is_some_and(has_asked);
             tree.tier(id) > tree.tier(self.me)
                 && (!is_open || is_misplaced(id) || (tree.is_device(id) && is_about_to_ask(&self.peers[&id])))
         });
@@ -53,7 +55,8 @@ impl Framing<'_> {
         let is_joining = |id| {
             tree.tier(id) > tree.tier(self.me) && self.endpoint.session(id).is_none_or(|session| session.is_in_doubt())
         };
-        net.joining_since = net.access.stations().any(is_joining).then(|| net.joining_since.unwrap_or(self.now));
+        let has_joiners = net.access.stations().any(is_joining) || net.access.openings().next().is_some();
+        net.joining_since = has_joiners.then(|| net.joining_since.unwrap_or(self.now));
         let wait = (GROUP_AWAITED_PERIODS * net.access.period()).clamp(GROUP_AWAITED_FOR, GROUP_AWAITED_MAX);
         let since = net.joining_since.filter(|since| self.now - since < wait);
         // Its first probes may show that it has most of what is queued for it.
