@@ -46,15 +46,7 @@ Seven of the mends were each switched off in turn, on eight seeds of two scenari
 - A head that offered recent evacuations in each new session mostly sent what the standby had delivered. Only the standby does so now.
 - Putting off *every* hello to the standby left a device with no session there when its head died.
 
-## A patch that is not in
-
-`net-joins.patch`, beside this file, keeps the newcomers' doors open during a roll call, and offers turns to the crew-mates of two strangers. It also lets an evacuation past the wait for a group,
-sends a straggler the roster as a coded broadcast, tells devices the period in powers of two, and sends news sooner in a lull.
-Without the last of those, a shortened `net-crews-merge` kept every promise on seven seeds of eight, and had an old summary on the other.
-
-With the whole patch, one device of 2,000 in `a_whole_division_that_starts_at_once_is_ready_in_two_minutes` was `partial` for want of `ic` at the check. So the patch stayed out.
-I suspected an advert that waited to ride on an acknowledgment. The log shows something else: the device had long been level, but its head sent it no record from 140.5 s until it knocked at 153.2 s, and the check came 6 s later.
-That looks like a run of missed turns, after which a station counts as absent. If so it can happen without the patch too, and an absent station should knock sooner.
+[A second round](net-openings.md) shortened the handshake, and took in a patch that had waited here.
 
 ## What to try next
 

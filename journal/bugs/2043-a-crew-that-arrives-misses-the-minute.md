@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2043: Adding or reassigning one crew misses the 60 s on nets
 
@@ -14,12 +14,12 @@ The newcomers came in one by one, and each was sent the same backlog. [The journ
 ## Fix
 Those who are in wait for the others, and one broadcast serves them all. The standby is dialled afterwards, and three round trips are gone. `net-crew-added` now keeps every promise on four seeds of four.
 
-**`net-crews-merge` still fails all four.** An evacuation's roll call leaves one door in each round just as the crew arrives, and its last radios need over 40 s to be heard.
-[A patch](../net-joins.md#a-patch-that-is-not-in) mends most of that, and broke another test.
+`net-crews-merge` still failed all four, as its last radios needed over 40 s to be heard. Newcomers now knock less eagerly, their crew-mates are offered turns,
+and their first turns have [short rounds of their own](../net-openings.md).
 
 ## Cost
 The first of a group can wait up to 15 s for all but a fresh order. A head that dies in a newcomer's first minute costs it a handshake with the standby.
 
 ## Test
 `net_starts::an_added_crew_is_current_in_a_minute` and `a_crew_that_joins_one_in_another_division_is_current_in_a_minute`. The old code failed one and three of their four seeds.
-`open_a_crew_that_joins_one_in_a_larger_division_during_a_roll_call_is_current_in_a_minute` shows the rest.
+`a_crew_that_joins_one_in_a_larger_division_during_a_roll_call_is_current_in_a_minute` plays `net-crews-merge` on eight seeds, and was expected to fail until the second mend.

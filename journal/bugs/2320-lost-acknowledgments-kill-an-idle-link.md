@@ -1,0 +1,22 @@
+Status: fixed
+
+# 2320: On an idle net, two lost acknowledgments make a radio's replies partial
+
+## Found by
+The test `nets::hidden_stations_that_all_knock_at_once_are_reported_to_collide`, when other changes redrew its losses.
+
+## How it showed
+After 60 quiet seconds, one device's list of orders was `partial` for want of `ic`. The same symptom had once kept [a patch](../net-openings.md) out.
+
+## Cause
+Routine turns are 3 s apart, and a link is dead after 10 s with no acknowledgment. The device heard the calls for two turns in a row, but not the acknowledgments that went with them.
+Its head had heard both turns, so it gave no other.
+
+## Fix
+A station whose link has gone unconfirmed for three fifths of that time asks for another turn at once. A crowded net has a longer limit already, and is left alone.
+
+## Cost
+One short turn after some lost acknowledgments.
+
+## Test
+That test failed before this fix and passes with it. It rests on one draw of losses, so it is no certain test of this bug.
