@@ -46,6 +46,3 @@ A large store runs for a while before its check has ended. Rows that are read me
 `hostile_disk::open_a_start_reads_no_more_rows_after_many_units_have_come_and_gone`. That one counts rows and not seconds: a start still reads all that was ever added and retired.
 `season::attic::open_an_emptied_radio_fetches_no_more_after_many_have_gone_home` counts 2,528 bytes after 10 radios have gone, and 31,605 after 200.
 `open_crews_that_have_gone_home_cost_no_node_more_memory`, in `crates/sim/tests/memory.rs`, counts each node's heap after 20 radios have gone, and after 300.
-
-## A lead
-The first form of the test in `season::attic` required that no comparison repairs anything once old records have been put away. It saw three repairs, which were not traced, and no test requires that now.

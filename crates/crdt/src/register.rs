@@ -1,9 +1,9 @@
 //! Records with one writer, where the higher version wins.
 
-use echelon_incident::{NodeId, Topology};
+use echelon_incident::{Incident, NodeId, RadioSignature, Topology};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Duty, Incarnation, Join, Lineage, Mark, OWN_MOVE, Values, Visits, raise};
+use crate::{Duty, Incarnation, Join, Lineage, Mark, OWN_MOVE, Values, Visits, fingerprint, raise};
 
 /// A writer on an old disk may use a version twice. The value breaks the tie, and a writer that sees its own record
 /// beaten writes it again above the winner.
@@ -59,6 +59,9 @@ pub struct Provenance {
     pub later_tries: u32,
     #[serde(skip)]
     pub duty: Duty,
+    /// The radio's signature, if its crew [needs one](Card::to_prove).
+    #[serde(skip)]
+    pub proof: Option<Box<RadioSignature>>,
 }
 
 impl Provenance {
@@ -76,12 +79,16 @@ enum Past<P, Raises> {
     Retried(P, Raises, Option<Values>, u32),
     DutyAlone(Duty),
     Whole(P, Raises, Option<Values>, u32, Duty),
+    Proved(P, Raises, Option<Values>, u32, Duty, Box<RadioSignature>),
 }
 
 fn unless_blank<S: Serializer>(past: &Provenance, serializer: S) -> Result<S::Ok, S::Error> {
     let form = match (&past.raised_from[..], &past.maybe_set) {
         _ if *past == Provenance::default() => Past::Blank,
         _ if *past == (Provenance { duty: past.duty, ..Provenance::default() }) => Past::DutyAlone(past.duty),
+        (raises, other) if let Some(proof) = &past.proof => {
+            Past::Proved(past, raises, other.clone(), past.later_tries, past.duty, proof.clone())
+        }
         (raises, other) if past.duty.was_ever_set() => {
             Past::Whole(past, raises, other.clone(), past.later_tries, past.duty)
         }
@@ -100,6 +107,9 @@ fn or_blank<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Provenance, D:
         Past::Whole(past, raised_from, maybe_set, later_tries, duty) => {
             Provenance { raised_from, maybe_set, later_tries, duty, ..past }
         }
+        Past::Proved(past, raised_from, maybe_set, later_tries, duty, proof) => {
+            Provenance { raised_from, maybe_set, later_tries, duty, proof: Some(proof), ..past }
+        }
         Past::Plain(past) => past,
         Past::Raised(past, raised_from) => Provenance { raised_from, ..past },
         Past::Asking(past, raised_from, other) => Provenance { raised_from, maybe_set: Some(other), ..past },
@@ -109,9 +119,12 @@ fn or_blank<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Provenance, D:
     })
 }
 
-type CrewRank<'a> = (&'a Register<NodeId>, Option<[u8; 4]>, &'a Lineage, Option<Mark>, &'a Visits, &'a [u64]);
+type CrewRank<'a> =
+    (&'a Register<NodeId>, Option<[u8; 4]>, &'a Lineage, Option<Mark>, &'a Visits, &'a [u64], Option<u64>);
 
 impl Card {
+    pub const PROVED_FROM: u64 = 1 << 60;
+
     /// The card of a device that has never written one. It is never stored or sent.
     pub fn at_home(crew: NodeId, listed: Values) -> Self {
         Self {
@@ -131,9 +144,32 @@ impl Card {
             && visits.iter().all(|visit| tree.is_crew(visit.crew))
     }
 
+    /// What the radio must sign, if the version of its crew is one that only a lie leads to. A relay can forge any lower one, and the
+    /// radio can then always outbid it.
+    pub fn to_prove(&self) -> Option<Vec<u8>> {
+        let Register { version, value: NodeId(crew) } = self.crew;
+        (version >= Self::PROVED_FROM)
+            .then(|| [&b"echelon 8 move"[..], &version.to_be_bytes(), &crew.to_be_bytes()].concat())
+    }
+
+    pub fn is_proved_as_needed(&self, incident: &Incident, device: NodeId) -> bool {
+        match (self.to_prove(), &self.past.proof) {
+            (Some(statement), Some(proof)) => proof.radio == device && proof.holds(incident, &statement),
+            (statement, proof) => statement.is_none() && proof.is_none(),
+        }
+    }
+
     /// The higher wins a join.
     pub fn crew_rank(&self) -> CrewRank<'_> {
-        (&self.crew, self.tag, &self.past.moved_by, self.past.order, &self.past.visits, &self.past.raised_from)
+        (
+            &self.crew,
+            self.tag,
+            &self.past.moved_by,
+            self.past.order,
+            &self.past.visits,
+            &self.past.raised_from,
+            self.past.proof.as_ref().map(fingerprint),
+        )
     }
 
     pub fn capabilities_rank(&self) -> (&Register<Values>, &Lineage, &Option<Values>) {

@@ -156,7 +156,7 @@ fn card() -> impl Strategy<Value = Card> {
             (0..6u32).prop_map(echelon_crdt::Duty),
         )
             .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty)| {
-                Provenance { moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty }
+                Provenance { moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty, proof: None }
             });
     (register_of(crew()), register_of(values()), option::of(name()), past)
         .prop_map(|(crew, capabilities, tag, past)| Card { crew, capabilities, tag, past })

@@ -187,13 +187,11 @@ pub struct RadioSignature {
 
 impl RadioSignature {
     pub fn new(credentials: &Credentials, message: &[u8]) -> Self {
-        let (secret, Credentials { node, certificate, .. }) = (credentials.signing_key(), credentials);
-        Self {
-            radio: *node,
-            key: secret.verifying_key().to_bytes(),
-            certificate: *certificate,
-            signature: secret.sign(message),
-        }
+        Self::by(credentials.node, &credentials.signing_key(), credentials.certificate, message)
+    }
+
+    pub fn by(radio: NodeId, secret: &SigningKey, certificate: Signature, message: &[u8]) -> Self {
+        Self { radio, key: secret.verifying_key().to_bytes(), certificate, signature: secret.sign(message) }
     }
 
     pub fn holds(&self, incident: &Incident, message: &[u8]) -> bool {

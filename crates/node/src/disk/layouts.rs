@@ -247,8 +247,9 @@ impl Decode<Stored> for Receipts {
 impl Encode<Stored> for Provenance {
     fn encode(&self, out: &mut Vec<u8>) {
         Encode::<Stored>::encode(&(&self.moved_by, self.order, &self.visits, &self.set_by), out);
-        if self.duty.was_ever_set() {
+        if self.duty.was_ever_set() || self.proof.is_some() {
             Encode::<Stored>::encode(&(&self.raised_from, &self.maybe_set, self.later_tries, self.duty.0), out);
+            Encode::<Stored>::encode(&Tail(self.proof.clone()), out);
         } else if self.later_tries > 0 {
             Encode::<Stored>::encode(&(&self.raised_from, &self.maybe_set, self.later_tries), out);
         } else if !self.raised_from.is_empty() || self.maybe_set.is_some() {
@@ -261,6 +262,7 @@ impl Decode<Stored> for Provenance {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let (moved_by, order, visits, set_by) = Decode::<Stored>::decode(bytes)?;
         let (Tail(raised_from), Tail(maybe_set), Tail(later_tries), Tail(duty)) = Decode::<Stored>::decode(bytes)?;
+        let Tail(proof) = Decode::<Stored>::decode(bytes)?;
         Ok(Self {
             moved_by,
             order,
@@ -270,6 +272,7 @@ impl Decode<Stored> for Provenance {
             maybe_set,
             later_tries,
             duty: echelon_crdt::Duty(duty),
+            proof,
         })
     }
 }

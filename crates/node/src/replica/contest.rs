@@ -19,6 +19,10 @@ impl Replica {
     pub fn move_for(&self, id: CommandId, entry: &Entry, device: NodeId) -> Option<Register<NodeId>> {
         let value = entry.body.as_ref()?.action.destination()?;
         let (radio, version) = self.listing_in(id, entry, device)?;
+        // A captured issuer must not make a radio sign a version that it can't outbid.
+        if version >= Card::PROVED_FROM && version / OWN_MOVE > self.card(radio).crew.version / OWN_MOVE + 1 {
+            return None;
+        }
         let version = self.cards().get(&radio).map_or(version, |card| card.carry_over_raises(version));
         if radio == device {
             return Some(Register { version, value });

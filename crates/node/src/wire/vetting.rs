@@ -96,7 +96,10 @@ impl Item {
             Self::Sweep { stream, .. } | Self::Dates { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
             Self::Card { device, card, .. } => {
-                tree.is_device(*device) && card.fits(tree) && card.has_capabilities_within(catalogue.capabilities.len())
+                tree.is_device(*device)
+                    && card.fits(tree)
+                    && card.has_capabilities_within(catalogue.capabilities.len())
+                    && card.is_proved_as_needed(incident, *device)
             }
             Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack | Self::Verdict(_) => true,
             // It could not be expanded.

@@ -145,7 +145,7 @@ impl Drafting<'_> {
     pub(super) fn finish_card(&self, draft: &mut Draft) {
         let Some(mut card) = draft.card.take() else { return };
         self.note_departure(draft, &mut card);
-        retag(&mut card, &self.replica.card(self.me), self.signing_key);
+        retag(&mut card, &self.replica.card(self.me), self.signing_key, self.me, self.credentials.certificate);
         draft.own.writes.push(put(Row::Card(self.me).key(), &(self.me, &card)));
         draft.own.effects.push(Effect::Card(card, draft.own.card_written));
     }

@@ -6,8 +6,8 @@ use echelon_crdt::{
     Card, CommandId, Duty, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Shift, Span, Time, Values,
     fingerprint, store_version,
 };
-use echelon_incident::NodeId;
-use ed25519_dalek::SigningKey;
+use echelon_incident::{NodeId, RadioSignature};
+use ed25519_dalek::{Signature, SigningKey};
 
 use super::Writing;
 use super::duty::DutySource;
@@ -129,7 +129,8 @@ pub(super) fn tag_of(crew: &Register<NodeId>, key: &SigningKey) -> Option<[u8; 4
 
 /// For a card that the device writes in place of `held`. Only a move gives it a tag, so a card with none has not moved since
 /// release 0.2.
-pub(super) fn retag(card: &mut Card, held: &Card, key: &SigningKey) {
+pub(super) fn retag(card: &mut Card, held: &Card, key: &SigningKey, me: NodeId, certificate: Signature) {
+    card.past.proof = card.to_prove().map(|statement| RadioSignature::by(me, key, certificate, &statement).into());
     if card.crew != held.crew || held.tag.is_some() {
         card.tag = tag_of(&card.crew, key);
     }
@@ -168,7 +169,13 @@ impl Writing<'_> {
     }
 
     fn rewrite_own_card(&mut self, mut card: Card, moved: LastMove) {
-        retag(&mut card, &self.sync.replica.card(self.sync.me), self.sync.signing_key);
+        retag(
+            &mut card,
+            &self.sync.replica.card(self.sync.me),
+            self.sync.signing_key,
+            self.sync.me,
+            self.sync.saver.meta.certificate,
+        );
         self.sync.merge_card(self.sync.me, &card, moved, None);
         self.sync.saver.save_soon(self.sync.now);
         // A question is saved with the version that it is about.
@@ -186,7 +193,7 @@ impl Writing<'_> {
 
     /// Before a neighbour's card is merged. If it is this device's, it replaces only what it is known to have followed.
     pub fn weigh_own_card(&mut self, device: NodeId, theirs: &Card) {
-        if device != self.sync.me || theirs.crew.version == u64::MAX {
+        if device != self.sync.me {
             return;
         }
         self.refute_false_move(theirs);

@@ -24,27 +24,32 @@ fn a_relay_cannot_move_a_device_of_another_division_out_of_its_reach() {
     cluster.expect_service(victim);
 }
 
+/// Bug 2369.
 #[test]
-fn a_false_move_that_cannot_be_outbid_keeps_no_evacuation_from_the_device_and_a_new_radio_mends_it() {
-    let liar = "d2-s1-c1";
-    let mut cluster = Cluster::ready("2x1x1x1", 1);
-    let mut relay = Captured::take(&mut cluster, liar);
-    relay.link(&mut cluster, "d2-s1");
-    let attachment = Some(Attachment { below: IdSet::of(relay.id().0), ..Attachment::default() });
-    let advert = Item::Advert { version: 1, advert: Advert { attachment, ..Advert::default() } };
-    let card = Card {
-        crew: Register { version: u64::MAX, value: relay.id() },
-        ..Card::at_home(relay.id(), Default::default())
-    };
-    let lie = Item::Card { device: cluster.id(DEVICE), card, stay: None };
-    relay.say(&mut cluster, "d2-s1", &[advert, lie]);
-    for _ in ["as it runs", "after a restart"] {
+fn no_version_makes_a_false_move_stick() {
+    for version in [u64::MAX, Card::PROVED_FROM, Card::PROVED_FROM - 1] {
+        let mut cluster = Cluster::ready("2x1x1x1", 1);
+        let mut relay = Captured::take(&mut cluster, "d2-s1-c1");
+        relay.link(&mut cluster, "d2-s1");
+        let attachment = Some(Attachment { below: IdSet::of(relay.id().0), ..Attachment::default() });
+        let advert = Item::Advert { version: 1, advert: Advert { attachment, ..Advert::default() } };
+        let card =
+            Card { crew: Register { version, value: relay.id() }, ..Card::at_home(relay.id(), Default::default()) };
+        let lie = Item::Card { device: cluster.id(DEVICE), card, stay: None };
+        relay.say(&mut cluster, "d2-s1", &[advert, lie]);
+        for (node, disk) in
+            [(DEVICE, StartDisk::Kept), ("ic", StartDisk::Empty), (DEVICE, StartDisk::Empty), (CREW, StartDisk::Kept)]
+        {
+            cluster.run_for(MINUTE);
+            assert_eq!(["d1", "d2"].map(|unit| cluster.at("ic").summary(unit).devices), [1, 1], "{version}");
+            let order = cluster.at("ic").evacuate("d1");
+            cluster.expect_delivery(DEVICE, &order);
+            cluster.restart(node, disk);
+        }
         cluster.run_for(MINUTE);
-        let order = cluster.at("ic").evacuate("d1");
-        cluster.expect_delivery(DEVICE, &order);
-        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.at("ic").issue(reassignment(DEVICE, "d2-s1-c1"));
+        cluster.expect("it can still be moved", |cluster| cluster.at("ic").summary("d1").devices == 0);
+        enrol(&mut cluster, NewDevice { replace: true, ..newcomer(DEVICE, CREW) });
+        assert_eq!(["d1", "d2"].map(|unit| cluster.at("ic").summary(unit).devices), [1, 1]);
     }
-    assert_eq!(cluster.at("ic").summary("d1").devices, 0);
-    enrol(&mut cluster, NewDevice { replace: true, ..newcomer(DEVICE, CREW) });
-    assert_eq!(["d1", "d2"].map(|unit| cluster.at("ic").summary(unit).devices), [1, 1]);
 }

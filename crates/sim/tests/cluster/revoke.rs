@@ -437,3 +437,17 @@ fn a_revocation_that_is_lost_with_a_cut_off_disk_had_warned_of_that_and_can_be_m
     assert_eq!(cluster.call("ic", revocation(DEVICE)), reply(false));
     cluster.expect("the radio is shut out", |cluster| cluster.at(DEVICE).status().revoked);
 }
+
+#[test]
+#[should_panic(expected = "bug 2370")]
+fn open_no_order_that_follows_a_revocation_overtakes_it() {
+    let outruns = |&seed: &u64| {
+        let mut cluster = Cluster::ready("2x2x2x2", seed);
+        cluster.run_for(20 * SECOND);
+        revoke(&mut cluster, DEVICE);
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.run_for(20 * SECOND);
+        !cluster.at(DEVICE).entries_for(&order).is_empty()
+    };
+    assert_eq!((1..=20).filter(outruns).count(), 0, "bug 2370");
+}

@@ -75,6 +75,10 @@ fn a_radio_that_has_gone_home_leaves_memory_and_keeps_its_name_and_events_throug
     cluster.run_for(MINUTE);
     assert!(!cluster.at("ic").roster("ic").stale);
     assert_eq!(["ic", "d1"].map(|node| cluster.at(node).counter("held_tracks")), [1, 1]);
+    let repairs = |cluster: &mut Cluster| ["ic", "d1", STRIKE].map(|node| cluster.at(node).counter("resync_records"));
+    let after_the_start = repairs(&mut cluster);
+    cluster.run_for(60 * MINUTE);
+    assert_eq!(repairs(&mut cluster), after_the_start);
 }
 
 #[test]

@@ -206,13 +206,13 @@ fn the_orders_to_a_radio_that_works_for_ic_have_a_second_disk() {
     let mut cluster = with_a_dozer("2x1x1x2", "ic");
     let north = cluster.at("ic").evacuate(DEVICE);
     cluster.expect_delivery(DEVICE, &north);
-    let ridge = cluster.cut(DEVICE);
+    cluster.kill(DEVICE);
     cluster.call("ic", cancel(&north)).unwrap();
     let south = cluster.at("ic").evacuate(DEVICE);
     cluster.run_for(25 * MINUTE);
     assert!(!cluster.at("d2").standing().contains(&south));
     cluster.restart("ic", StartDisk::Empty);
-    cluster.mend(ridge);
+    cluster.start(DEVICE, StartDisk::Kept);
     cluster.run_for(2 * MINUTE);
     for node in ["ic", DEVICE] {
         let standing = cluster.at(node).standing();
