@@ -165,6 +165,13 @@ impl Switch {
             return Ok(());
         }
         // An answer to a stranger names this node as its peer.
+        if let To::Answer(address) = to
+            && peer != self.me
+            && tree.is_unit(peer)
+        {
+            let host = tree.host_of(peer);
+            self.names.note_heard(now(), host, address, || tree.address(host)?.parse().ok());
+        }
         self.put_out(to, if peer != self.me && tree.is_hosted(peer) { Envelope::around(peer, &bytes) } else { bytes })
     }
 
@@ -174,6 +181,7 @@ impl Switch {
             (Some(radio), To::Dial(Sought { host, listed, last_heard_at })) => {
                 let leads = self.leads.spend(host, bytes.len());
                 let mut outcomes = Vec::from_iter(leads.iter().map(|&address| radio.answer(address, &bytes)));
+                let last_heard_at = last_heard_at.or(self.names.last_heard_at(host, listed.as_ref()));
                 let mut dialled = Vec::new();
                 for name in listed.iter().flat_map(Addresses::each).cloned() {
                     match self.names.resolve(now(), name) {

@@ -2,7 +2,8 @@
 //!
 //! A unit that answers is sent to where it was last heard. So a name is asked for only while its unit is silent, and is then looked
 //! up again and again. A lookup that fails leaves the last answer in place, as the name server may be what is out of reach.
-//! That answer is also kept on the disk, for the next start.
+//! That answer is also kept on the disk, for the next start. It may be old by then, or never have been asked for, so the disk also has
+//! the address at which each unit with a name was last heard.
 
 use std::collections::HashMap;
 use std::fs;
@@ -11,7 +12,8 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
-use echelon_incident::address::{self, Dialled};
+use echelon_incident::NodeId;
+use echelon_incident::address::{self, Addresses, Dialled};
 use echelon_node::Micros;
 use tempfile::NamedTempFile;
 use tracing::debug;
@@ -37,33 +39,43 @@ fn usable(all: Vec<SocketAddr>) -> Found {
     Some(addresses).filter(|it| !it.is_empty()).ok_or_else(|| io::Error::other("it has no address that can be dialled"))
 }
 
-/// A folder with a file for each name, which has an address on each line.
+/// A folder with a file for each name and each such unit, which has an address on each line.
 #[derive(Clone)]
 struct Kept(PathBuf);
 
 impl Kept {
-    fn path(&self, (name, port): &(String, u16)) -> PathBuf {
-        self.0.join(format!("{port}@{name}"))
+    fn file_of((name, port): &(String, u16)) -> String {
+        format!("{port}@{name}")
     }
 
     /// A file that is missing or damaged only leaves the name to be looked up.
-    fn read(&self, name: &(String, u16)) -> Vec<SocketAddr> {
-        fs::read_to_string(self.path(name)).unwrap_or_default().lines().flat_map(str::parse).collect()
+    fn read(&self, name: &str) -> Vec<SocketAddr> {
+        fs::read_to_string(self.0.join(name)).unwrap_or_default().lines().flat_map(str::parse).collect()
     }
 
-    fn write(&self, name: &(String, u16), addresses: &[SocketAddr]) -> io::Result<()> {
+    fn write(&self, name: &str, addresses: &[SocketAddr]) -> io::Result<()> {
         if self.read(name) != addresses {
             fs::create_dir_all(&self.0)?;
             let mut draft = NamedTempFile::new_in(&self.0)?;
             addresses.iter().try_for_each(|address| writeln!(draft, "{address}"))?;
             draft.as_file().sync_all()?;
-            draft.persist(self.path(name))?;
+            draft.persist(self.0.join(name))?;
         }
         Ok(())
     }
 }
 
+#[derive(Default)]
+struct Unit {
+    has_name: bool,
+    heard_at: Option<SocketAddr>,
+    /// When its address is next looked at.
+    due: Micros,
+    saving: Option<JoinHandle<io::Result<()>>>,
+}
+
 pub struct Names {
+    units: HashMap<NodeId, Unit>,
     entries: HashMap<(String, u16), Entry>,
     look_up: fn((String, u16)) -> Found,
     kept: Option<Kept>,
@@ -71,13 +83,46 @@ pub struct Names {
 
 impl Default for Names {
     fn default() -> Self {
-        Self { entries: HashMap::new(), look_up: |name| name.to_socket_addrs().map(Vec::from_iter), kept: None }
+        Self {
+            units: HashMap::new(),
+            entries: HashMap::new(),
+            look_up: |name| name.to_socket_addrs().map(Vec::from_iter),
+            kept: None,
+        }
     }
 }
 
 impl Names {
     pub fn kept_in(data: &Path) -> Self {
         Self { kept: Some(Kept(data.join("names"))), ..Self::default() }
+    }
+
+    /// For a unit that has a name among these addresses, or has had: where this start or an earlier one last heard it.
+    pub fn last_heard_at(&mut self, unit: NodeId, listed: Option<&Addresses>) -> Option<SocketAddr> {
+        if listed.into_iter().flat_map(Addresses::each).any(|it| matches!(it, Dialled::Name(..))) {
+            let known = self.units.entry(unit).or_default();
+            if !std::mem::replace(&mut known.has_name, true) {
+                known.heard_at = self.kept.as_ref().and_then(|kept| kept.read(&unit.0.to_string()).pop());
+            }
+        }
+        self.units.get(&unit)?.heard_at
+    }
+
+    /// For each datagram that goes to where a unit was heard. `given` is the address that a post has given it.
+    pub fn note_heard(&mut self, now: Micros, unit: NodeId, at: SocketAddr, given: impl FnOnce() -> Option<Addresses>) {
+        let known = self.units.entry(unit).or_default();
+        if now < known.due || known.saving.as_ref().is_some_and(|saving| !saving.is_finished()) {
+            return;
+        }
+        known.due = now + LOOK_UP_EVERY;
+        let has_failed = known.saving.take().is_some_and(|saving| !matches!(saving.join(), Ok(Ok(()))));
+        let is_new = self.last_heard_at(unit, given().as_ref()) != Some(at);
+        let known = self.units.entry(unit).or_default();
+        if let Some(kept) = self.kept.clone().filter(|_| known.has_name && (is_new || has_failed)) {
+            let save = move || kept.write(&unit.0.to_string(), &[at]);
+            known.saving = thread::Builder::new().name("address".to_owned()).spawn(save).ok();
+            known.heard_at = Some(at);
+        }
     }
 
     /// `None` until a name's first lookup has ended. One with several addresses gives any, so that each is soon tried.
@@ -87,7 +132,7 @@ impl Names {
             Dialled::Name(name, port) => (name, port),
         };
         let entry = self.entries.entry(name.clone()).or_insert_with(|| Entry {
-            addresses: self.kept.iter().flat_map(|kept| kept.read(&name)).collect(),
+            addresses: self.kept.iter().flat_map(|kept| kept.read(&Kept::file_of(&name))).collect(),
             ..Entry::default()
         });
         if let Some(Ok(found)) = entry.lookup.take_if(|lookup| lookup.is_finished()).map(JoinHandle::join) {
@@ -114,7 +159,7 @@ impl Names {
             let kept = self.kept.clone();
             let work = move || {
                 let addresses = look_up(name.clone()).and_then(usable)?;
-                if let Some(Err(error)) = kept.map(|kept| kept.write(&name, &addresses)) {
+                if let Some(Err(error)) = kept.map(|kept| kept.write(&Kept::file_of(&name), &addresses)) {
                     debug!(%error, name = name.0, "this name's addresses could not be saved");
                 }
                 Ok(addresses)
@@ -162,5 +207,18 @@ mod tests {
         }
         let mut second = Names { look_up: |_| Err(io::Error::other("no server")), ..Names::kept_in(data.path()) };
         assert_eq!(second.resolve(0, name).unwrap(), Some(([192, 0, 2, 1], 1).into()), "bug 2028");
+    }
+
+    #[test]
+    fn a_start_knows_where_the_last_heard_a_unit_whose_name_it_never_looked_up() {
+        let (data, listed) = (tempfile::tempdir().unwrap(), || "ash.example:1".parse().ok());
+        let (mut first, unit) = (Names::kept_in(data.path()), NodeId(3));
+        for (now, at) in [(0, ([192, 0, 2, 1], 1).into()), (LOOK_UP_EVERY, ([192, 0, 2, 2], 1).into())] {
+            first.note_heard(now, unit, at, listed);
+            while first.units[&unit].saving.as_ref().is_some_and(|saving| !saving.is_finished()) {
+                thread::yield_now();
+            }
+            assert_eq!(Names::kept_in(data.path()).last_heard_at(unit, listed().as_ref()), Some(at), "bug 2346");
+        }
     }
 }
