@@ -55,8 +55,7 @@ impl Node {
             Incoming::Opened(peer) => self.open_exchange(peer),
             Incoming::Answer(welcome) if self.framer().dismisses(welcome.peer) => self.counters.handshakes_refused += 1,
             Incoming::Answer(welcome) if self.asks_for_berth(welcome.peer) => {
-                self.counters.handshakes_refused += 1;
-                self.endpoint.forget(welcome.peer);
+                self.framer().transmit(welcome);
                 self.replicator().add_berth();
             }
             Incoming::Answer(welcome) => self.framer().transmit(welcome),
