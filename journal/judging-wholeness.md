@@ -36,6 +36,8 @@ Each was switched on in a scenario that passes without it. Three of those were w
 | `whole-as-of-now` | a crew is cut off, and then two pending radios of another return one by one | was whole as of a moment with no word since |
 | `crew-never-answers-an-order-to-itself` | an evacuation of one crew | was still partial |
 | `message-awaits-no-one` | a warning to a crew with a dead radio | said that everyone had it |
+| `maydays-never-whole` | seed 1 | was still partial |
+| `only-the-issuer-shows-a-doubt` | seeds 35, 39 and 56 | `ic` and the issuer differ on who is in doubt |
 
 The second got past 13 seeds and our first written scenarios. The bench reads roll calls by long-polls, which may show any moment since they were sent, and stops once no one is pending.
 So a false age is seen only in a poll that begins after the crew has fallen silent. Plain reads of whole roll calls every few seconds would make that rule much sharper.
@@ -48,7 +50,6 @@ The checker's own ideal history gave a roll call as whole past a ridge, and had 
 - A list of maydays that is falsely whole, and its `absent`.
 - Single resources. The checker's tree gives each unit a process and links of its own, and a hosted unit has neither.
 - New addresses, a replaced post and a later deputy.
-- Two radios with one name ([1583](bugs/1583-six-more-wrong-seeds.md)).
 - A link that neither end has an address for, which is the limit in bug 1003. The checker counts it as a path, and so blames seed 91002762.
 
 ## Three more rules
@@ -72,5 +73,6 @@ The three options had hardly been run together, and most of the wrong seeds need
 | build | first seed | seeds | wrong | late with no bad link |
 | --- | ---: | ---: | ---: | ---: |
 | `10142a9f` | 2380001 | about 700, as we stopped it | 31 | 4 |
+| a draft of `c0e90f04` | 2381001 | 600 | 5 | 6 |
 
 We shrank a wrong seed by leaving out steps and load while its message stayed. That gave bugs [2381](bugs/2381-checker-blames-four-true-waits.md) in the checker, and [2383](bugs/2383-retirement-never-returns-to-its-post.md), [2385](bugs/2385-old-division-never-hears-of-a-caller.md) and [2386](bugs/2386-revoked-radio-passes-for-outside.md) in the node.

@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # 1583: Seeds that the checker calls wrong
 
@@ -41,18 +41,22 @@ The bench now does what a person would: if the post still lists the unit 55 s af
 
 | seeds | what happened | cause |
 | --- | --- | --- |
-| [1582256](1583-1582256.toml), 1742394, 94001878 | Rosters and roll calls had one name twice, after `ic` lost its disk between two replacements of that radio | The checker, which has one radio for each name. The manual says that both enrolments stand, with the doubt `one_name_two_radios` |
 | 1744184, 1747035, 1748538 | A radio gave the doubt `maybe_unseen` with no restart | Not traced. The first two are on links of 9.6 kbps, where a closer date may take over the 5 s that a radio waits. In the last two, its crew had started under 2 s before the order |
 | 1744184 | A roll call named a radio that was no target, on an overloaded link | Not traced. It looks like [1580](1580-roll-call-names-an-unheard-leaver.md) |
 | 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
 | 1750347 | At the check, a division had a radio in doubt for its notice, and `ic` did not name it | Not traced |
 
-For two radios with one name, we weighed three ways, and built none.
+## Two radios with one name
+
+In [1582256](1583-1582256.toml), 1742394 and 94001878, `ic` lost its disk between two replacements of one radio. Both enrolments then stand, as the manual says, but the checker had one radio for each name. We weighed three ways.
 
 - The scenario could skip the second replacement. That only hides the case.
 - The checker could model the second radio throughout. That touches rosters, roll calls, totals, digests and delivery.
-- The scenario could replace the name again once `ic` shows the doubt, as the manual tells a person to. The checks at the end then stay as they are, and the checker need only allow a second row in a reply that has the doubt. This seems the best.
+- The scenario could replace the name again once `ic` shows the doubt, as the manual tells a person to. We chose this, as the checks at the end stay as they are.
+
+We had guessed that only rosters would then need a second row. Summaries and roll calls count the second radio too. Each may do so from that enrolment until the check, and only if the post can have lost the one before. All three seeds pass.
 
 ## Test
-`open_the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name` and `the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone`, in `units::open`.
+`the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name` and `the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone`, in `units::open`.
+The checker's `a_name_may_be_listed_twice_only_after_a_post_has_lost_an_enrolment_and_not_at_the_check` has the cases that are still wrong.
 The others have none, as each rests on one draw. `echelon sim --swarm-scenario SEED` prints them.

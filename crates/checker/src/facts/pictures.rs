@@ -11,6 +11,7 @@ use super::events::{Spot, quantise};
 use super::{Read, Setup};
 use crate::HistoryError;
 use crate::findings::Findings;
+use crate::history::Micros;
 use crate::report::Promise;
 
 /// A set of capabilities, as its place in a list of all that occur. The default is the empty one.
@@ -87,11 +88,23 @@ pub struct Pictures {
     pub rosters: Vec<Roster>,
     pub positions: Vec<Positions>,
     pub summaries: Vec<Summary>,
+    pub twins: Twins,
     /// The rows of each unit's last roster. At the check, hundreds of nodes show the same.
     last_rows: HashMap<NodeId, Arc<[Row]>>,
     set_ids: HashMap<Capabilities, CapabilitySet>,
     /// All but the empty one.
     sets: Vec<Capabilities>,
+}
+
+/// Each enrolment by a post that may have lost the one before, so that both may stand.
+#[derive(Default)]
+pub struct Twins(pub Vec<(NodeId, Micros)>);
+
+impl Twins {
+    /// How many more radios than names a read may have for these devices. By the check, a person has left each name one.
+    pub fn among(&self, devices: &[NodeId], read: Read) -> u64 {
+        self.0.iter().filter(|(device, at)| !read.is_final && *at <= read.at && devices.contains(device)).count() as u64
+    }
 }
 
 pub fn hash_of<T: Hash>(items: impl IntoIterator<Item = T>) -> u64 {
@@ -101,11 +114,19 @@ pub fn hash_of<T: Hash>(items: impl IntoIterator<Item = T>) -> u64 {
 }
 
 /// Sorts by device, and takes out and reports repeats.
-fn each_once<T>(setup: &Setup, read: Read, rows: &mut Vec<T>, device: impl Fn(&T) -> NodeId, findings: &mut Findings) {
+fn each_once<T>(
+    setup: &Setup,
+    read: Read,
+    twins: &Twins,
+    rows: &mut Vec<T>,
+    device: impl Fn(&T) -> NodeId,
+    findings: &mut Findings,
+) {
     rows.sort_by_key(&device);
-    let twice = rows.windows(2).find(|pair| device(&pair[0]) == device(&pair[1]));
+    let spare = |row: &T| twins.among(&[device(row)], read) as usize;
+    let twice = rows.chunk_by(|one, next| device(one) == device(next)).find(|same| same.len() > 1 + spare(&same[0]));
     findings.check(Promise::CountedOnce, twice.is_none(), || {
-        let name = twice.map(|pair| setup.tree.name(device(&pair[0]))).unwrap_or_default();
+        let name = twice.map(|same| setup.tree.name(device(&same[0]))).unwrap_or_default();
         format!("{} listed {name} twice in one reply", setup.shown(read))
     });
     rows.dedup_by_key(|row| device(row));
@@ -163,7 +184,7 @@ impl Pictures {
                     .fail(Promise::CountedOnce, || format!("{} listed a stranger: {member:?}", setup.shown(read))),
             }
         }
-        each_once(setup, read, &mut rows, |row| row.device, findings);
+        each_once(setup, read, &self.twins, &mut rows, |row| row.device, findings);
         let unit = setup.scope(&roster.unit)?;
         let last = self.last_rows.entry(unit).or_default();
         if **last != rows {
@@ -200,7 +221,7 @@ impl Pictures {
                 kept.readings.insert(device, readings.into_vec());
             }
         }
-        each_once(setup, read, &mut kept.sightings, |sighting| sighting.device, findings);
+        each_once(setup, read, &self.twins, &mut kept.sightings, |sighting| sighting.device, findings);
         self.positions.push(kept);
     }
 

@@ -130,6 +130,10 @@ impl Facts {
                     crew,
                     names_crew: crew.is_some(),
                 };
+                let last =
+                    self.changes.iter().rfind(|it| it.value.device == change.device && it.call.fate != Fate::Refused);
+                let may_be_lost = last.is_some_and(|last| !self.faults.of(call.node).keeps(last.call.sent));
+                self.pictures.twins.0.extend(may_be_lost.then_some((change.device, call.sent)));
                 Some((Kind::Change, append(&mut self.changes, call, change)))
             }
             Request::Revoke { revocation, .. } => {

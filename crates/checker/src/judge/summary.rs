@@ -100,7 +100,8 @@ pub fn heading(truth: &Truth, summary: &Summary) -> String {
 
 fn judge_counts(truth: &Truth, summary: &Summary, bounds: &Bounds, findings: &mut Findings) {
     let (body, at) = (&summary.body, summary.read.at);
-    let most = bounds.joins.partition_point(|&joined| joined <= at) as u64;
+    let twins = truth.twins_in(summary.unit, summary.read);
+    let most = bounds.joins.partition_point(|&joined| joined <= at) as u64 + twins;
     let least =
         if body.stale { 0 } else { (bounds.leaves.len() - bounds.leaves.partition_point(|&left| left <= at)) as u64 };
     let may_seem_gone = |&&device: &&NodeId| {
@@ -117,7 +118,9 @@ fn judge_counts(truth: &Truth, summary: &Summary, bounds: &Bounds, findings: &mu
         )
     });
     let counts_fit = body.present <= body.devices && body.readings.values().all(|reading| reading.count <= most);
-    let totals_fit = body.capabilities.iter().all(|(name, total)| total <= bounds.capabilities.get(name).unwrap_or(&0));
+    let totals_fit = body.capabilities.iter().all(|(name, total)| {
+        *total <= bounds.capabilities.get(name).map_or(0, |most| most.saturating_mul(1 + twins as i64))
+    });
     findings.check(Promise::CountedOnce, counts_fit && totals_fit, || {
         format!("{} had more than its devices could add up to: {body:?}", heading(truth, summary))
     });
@@ -177,7 +180,7 @@ fn survey(truth: &Truth, summary: &Summary, findings: &mut Findings) {
         let presence = Presence::new(truth, read);
         let required: Vec<_> = devices.iter().map(|&device| presence.required(device)).collect();
         let count = |present| required.iter().filter(|&&required| required == Some(present)).count() as u64;
-        let (least, most) = (count(true), devices.len() as u64 - count(false));
+        let (least, most) = (count(true), devices.len() as u64 - count(false) + truth.twins_in(unit, read));
         findings.check_as(
             Breach::wrong_if(body.present > most),
             Promise::CountedOnce,

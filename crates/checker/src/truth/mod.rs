@@ -94,6 +94,11 @@ impl<'a> Truth<'a> {
         self.facts.setup.header.clocks.dated(read.sent, age_ms)
     }
 
+    /// How many second radios of one name a read may count in a unit, or for a device.
+    pub fn twins_in(&self, node: NodeId, read: Read) -> u64 {
+        self.facts.pictures.twins.among(self.placements.visitors(&node), read)
+    }
+
     /// Those that never came, and those that have gone, too.
     pub fn devices(&self) -> impl Iterator<Item = NodeId> + use<> {
         self.tree.devices()

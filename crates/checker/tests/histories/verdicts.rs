@@ -65,3 +65,21 @@ fn a_mover_is_owed_an_order_through_the_crew_that_it_still_hears() {
     }
     assert!(is_late(&history));
 }
+
+/// Bug 1583.
+#[test]
+fn a_name_may_be_listed_twice_only_after_a_post_has_lost_an_enrolment_and_not_at_the_check() {
+    let is_wrong = |disk, at| {
+        let mut history = History::new();
+        replace(&mut history, 212);
+        history.restart("ic", s(215), s(216), disk);
+        replace(&mut history, 222);
+        history.read_again("ic", at, |reply| matches!(reply, Reply::Roster(_)));
+        alter!(history, "ic", at..at + s(1), Roster(roster) => {
+            roster.members.extend(roster.members.iter().find(|member| member.device == WITNESS).cloned())
+        });
+        history.report().to_string().contains("twice in one reply")
+    };
+    let cases = [(Disk::Empty, s(230)), (Disk::Kept, s(230)), (Disk::Empty, s(220)), (Disk::Empty, CHECK + s(1))];
+    assert_eq!(cases.map(|(disk, at)| is_wrong(disk, at)), [false, true, true, true]);
+}

@@ -76,6 +76,7 @@ enum Task {
     Cancel { by: Desk, issuer: NodeId, id: String },
     EndFault(FaultId),
     EnrolAgain(Replacement),
+    CheckNames,
     Chore(Chore),
     Poll(Box<Poll>),
     Sample(Sample),
@@ -103,6 +104,7 @@ enum Purpose {
     Receipt(Awaited),
     Farewell(Farewell),
     Departure(NodeId),
+    Names,
     Clear { desk: Desk, count: usize },
     Final,
 }
@@ -125,6 +127,8 @@ struct Contact {
     equipped: bool,
     /// Whether a retirement has listed it.
     is_retired: bool,
+    /// How many disks `ic` had lost at each replacement of its radio.
+    replaced_after: Vec<u32>,
     /// Polls that wait for it to start again.
     parked: Vec<Poll>,
 }
@@ -285,6 +289,7 @@ impl Conductor {
                     Purpose::Transit => self.follow_transit(at, node, &outcome),
                     Purpose::Straggler => self.follow_straggler(at, node, &outcome),
                     Purpose::Farewell(farewell) => self.follow_farewell(at, farewell, &outcome),
+                    Purpose::Names => self.follow_names(at, &outcome),
                     Purpose::Departure(unit) => self.follow_departure(at, node, unit, &outcome),
                     Purpose::Clear { desk, count } => self.clear_listed(at, desk, count, &outcome),
                     Purpose::Receipt(awaited) => self.follow_receipt(at, awaited, &outcome),
@@ -336,6 +341,7 @@ impl Conductor {
             Task::Burst(burst) => self.burst(due, burst),
             Task::Cancel { by, issuer, id } => self.cancel(due, by, issuer, id),
             Task::EndFault(id) => self.end_faults(vec![id]),
+            Task::CheckNames => self.check_names(),
             Task::EnrolAgain(replacement) => self.enrol(due, replacement),
             Task::Chore(chore) => self.do_chore(due, chore),
             Task::Poll(_)

@@ -4,8 +4,9 @@ use echelon_api::{NewDevice, Reply, Request, Revocation};
 use echelon_checker::chart::TOP;
 use echelon_incident::NodeId;
 
+use super::reshaping::LOSSES_CHECKED_AFTER;
 use super::writes::Write;
-use super::{Conductor, Task};
+use super::{Conductor, Purpose, Task};
 use crate::{Action, DiskFate, Fault, FaultId, Micros, Outcome, SECOND, Stage};
 
 pub(super) const SWITCH_OFF: Fault = Fault::Kill { disk: DiskFate::Kept, old_by_s: 0.0 };
@@ -51,6 +52,33 @@ impl Conductor {
         }
     }
 
+    /// Whether `ic` has lost a disk between two replacements of a radio, so that both may stand.
+    fn may_have_two_radios(&self, device: NodeId) -> bool {
+        let losses = &self.contacts[device.0 as usize].replaced_after;
+        losses.first() != losses.last()
+    }
+
+    pub(super) fn plan_check_of_names(&mut self) {
+        if self.tree().devices().any(|device| self.may_have_two_radios(device)) {
+            self.schedule(self.now + LOSSES_CHECKED_AFTER, Task::CheckNames);
+        }
+    }
+
+    pub(super) fn check_names(&mut self) {
+        self.read(TOP, Request::Status, Purpose::Names);
+    }
+
+    /// Does what the doubt tells a person to do.
+    pub(super) fn follow_names(&mut self, at: Micros, outcome: &Outcome) -> bool {
+        let Outcome::Reply(Reply::Status(status)) = outcome else { return false };
+        for name in status.doubts.iter().filter(|it| it.code == "one_name_two_radios").flat_map(|it| &it.names) {
+            if let Some(device) = self.tree().find(name).filter(|&device| self.may_have_two_radios(device)) {
+                self.replace(at, device, None);
+            }
+        }
+        false
+    }
+
     /// Takes the key out of the reply, so that the history holds no secret.
     pub(super) fn follow_enrolment(&mut self, at: Micros, replacement: Replacement, outcome: &mut Outcome) {
         let Replacement { device, switched_off, is_in_doubt } = replacement;
@@ -59,6 +87,8 @@ impl Conductor {
             self.begin_fault(SWITCH_OFF, &[(device, None)], Some(at + SWAP_TAKES));
             self.actions.push_back(Action::NewKey { node: device, key: std::mem::take(&mut enrolled.key) });
             self.contact(device).disks.replace_radio();
+            let losses = self.contact(TOP).disks.losses;
+            self.contact(device).replaced_after.push(losses);
             self.relocate(at, device, self.crew(Some(&enrolled.crew)).unwrap_or(self.whereabouts().unit(device)));
         } else if is_in_doubt || *outcome == Outcome::Unknown {
             let replacement = Replacement { is_in_doubt: true, ..replacement };

@@ -15,8 +15,8 @@ const WATCH_EVERY: Micros = 250 * MILLISECOND;
 /// How long a moved unit keeps its old uplink, once it has a path by the new.
 const OLD_WAY_KEPT_FOR: Micros = 60 * SECOND;
 const RESCUE_TAKES: Micros = 30 * SECOND;
-/// From the heal until a post is asked whether it has got its retirements back.
-const DEPARTURES_CHECKED_AFTER: Micros = 55 * SECOND;
+/// From the heal until a post is asked what its lost disks have left undone.
+pub(super) const LOSSES_CHECKED_AFTER: Micros = 55 * SECOND;
 const REHOUSE_EVERY: Micros = 5 * SECOND;
 
 /// A unit that a post has been asked to move. It is watched from then on, as a move by the other post may yet win.
@@ -246,7 +246,7 @@ impl Conductor {
     pub(super) fn check_departures(&mut self) {
         for Farewell { post, losses, unit, .. } in std::mem::take(&mut self.departures) {
             if self.contact(post).disks.losses != losses {
-                self.plan_chore(self.now + DEPARTURES_CHECKED_AFTER, Chore::CheckDeparture { post, unit });
+                self.plan_chore(self.now + LOSSES_CHECKED_AFTER, Chore::CheckDeparture { post, unit });
             }
         }
     }

@@ -115,6 +115,7 @@ impl Conductor {
             recorder.record_lost_links_whole(self.now, &self.graph);
         }
         self.check_departures();
+        self.plan_check_of_names();
         let fixed_end = self.script().fixed_quiet.map(|quiet| due + quiet);
         let soonest_end = self.now + self.script().quiet_min;
         self.enter(Stage::Quiet, Phase::Heal, fixed_end.or(Some(soonest_end)));

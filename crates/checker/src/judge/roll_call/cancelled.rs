@@ -20,7 +20,8 @@ impl Replay<'_> {
             || format!("{} had {} {pending} times as pending its cancellation", self.what(roll), truth.name(device));
         let is_target = (truth.tree.is_unit(order.target) || device == order.target)
             && truth.seemed_bound(order, device).touches(0, at);
-        findings.check(Promise::TrueAcknowledgments, applied.max(pending).max(left) <= i64::from(is_target), what);
+        let radios = if is_target { 1 + truth.twins_in(device, roll.read) as i64 } else { 0 };
+        findings.check(Promise::TrueAcknowledgments, applied.max(pending).max(left) <= radios, what);
         if roll.read.node != order.issuer || at + GRACE >= order.expiry.0 {
             return;
         }

@@ -282,7 +282,8 @@ impl<'a> Replay<'a> {
         // One that has applied a cancelled command may be pending too, and one that has not may be in no list.
         let adds_up = if roll.state == CommandState::Cancelled {
             let named = self.names.keys().filter(|&&device| self.places(device) != [0; 3]).count() as u64;
-            (named.max(roll.applied)..=self.truth.placements.visitors(&self.order.target).len() as u64)
+            let names = self.truth.placements.visitors(&self.order.target).len() as u64;
+            (named.max(roll.applied)..=names + self.truth.twins_in(self.order.target, roll.read))
                 .contains(&roll.targets)
         } else {
             roll.targets == sum

@@ -27,10 +27,10 @@ impl Replay<'_> {
         let [applied, pending, left] = self.places(device);
         let places = [applied, pending + i64::from(self.is_in(RollList::Outside, device)), left];
         let has_left = left > 0 && !self.may_be_overruled(device);
-        let is_right = match places.iter().sum() {
+        let is_right = match places.iter().sum::<i64>() {
             0 => !(self.is_complete && is_target && stayed),
             1 => is_target && truth.seemed_bound(order, device).touches(0, at) && !(stayed && has_left),
-            _ => false,
+            radios => is_target && radios as u64 <= 1 + truth.twins_in(device, roll.read),
         };
         let what = || {
             format!(

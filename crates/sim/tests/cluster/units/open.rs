@@ -20,14 +20,10 @@ fn open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1583")]
-fn open_the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name() {
-    assert_kept(
-        "1583",
-        Promise::CountedOnce,
-        "twice in one reply",
-        include_str!("../../../../../journal/bugs/1583-1582256.toml"),
-    );
+fn the_checker_accepts_two_radios_that_a_lost_disk_has_given_one_name() {
+    let scenario = include_str!("../../../../../journal/bugs/1583-1582256.toml").parse().unwrap();
+    let report = run(&scenario, &Options::default()).unwrap();
+    assert!(!report.has_wrong(), "bug 1583: {report}");
 }
 
 #[test]
