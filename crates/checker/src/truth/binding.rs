@@ -192,7 +192,8 @@ impl Truth<'_> {
     }
 
     pub(super) fn date_retirements(&self) -> FxHashMap<NodeId, Micros> {
-        let date = |device| Some((device, self.first_word(self.chains().retirement(device)?, device)));
+        let date =
+            |device| Some((device, self.chains().retirements(device).map(|call| self.first_word(call, device)).min()?));
         self.tree.nodes().filter_map(date).collect()
     }
 

@@ -35,7 +35,7 @@ pub struct Chains<'a> {
     /// By the highest unit of each addition.
     additions: FxHashMap<NodeId, Call>,
     /// By each node that was listed.
-    retirements: FxHashMap<NodeId, Call>,
+    retirements: FxHashMap<NodeId, Vec<Call>>,
     write_offs: FxHashMap<NodeId, Call>,
 }
 
@@ -60,7 +60,7 @@ impl<'a> Chains<'a> {
                 }
                 TreeChange::Retire { .. } => {
                     for &node in &value.listed {
-                        chains.retirements.entry(node).or_insert(call);
+                        chains.retirements.entry(node).or_default().push(call);
                     }
                 }
                 TreeChange::WriteOff { unit } => {
@@ -74,12 +74,24 @@ impl<'a> Chains<'a> {
             }
         }
         for (&unit, transfers) in &chains.transfers {
-            let version = |&Transfer { call, to, saved, .. }: &Transfer| {
-                let lost = facts.faults.of(unit).lost_at(saved);
-                Version { sent: call.sent, done: saved, certain: saved != NEVER, lost, value: to }
+            let version = |sent, done, value| Version {
+                sent,
+                done,
+                certain: done != NEVER,
+                lost: facts.faults.of(unit).lost_at(done),
+                value,
             };
+            let mut versions = Vec::from_iter(transfers.iter().map(|it| version(it.call.sent, it.saved, it.to)));
+            // Two calls with one parent seem saved together. If a rival's move comes between them, the unit goes there twice.
+            for &(at, _, to) in facts.tree.saved_moves.iter().filter(|seen| seen.1 == unit) {
+                if let Some(last) =
+                    transfers.iter().rfind(|it| it.to == to && it.call.sent <= at).filter(|it| it.saved < at)
+                {
+                    versions.extend([version(last.saved, at, to), version(at, at, to)]);
+                }
+            }
             let home = tree.home(unit).expect("a post does not move");
-            chains.timelines.insert(unit, Register::new(home, transfers.iter().map(version)).timeline());
+            chains.timelines.insert(unit, Register::new(home, versions.into_iter()).timeline());
         }
         chains
     }
@@ -89,7 +101,12 @@ impl<'a> Chains<'a> {
     }
 
     pub fn retirement(&self, node: NodeId) -> Option<Call> {
-        self.retirements.get(&node).copied()
+        self.retirements(node).next()
+    }
+
+    /// Each post may retire it, unaware of the other.
+    pub fn retirements(&self, node: NodeId) -> impl Iterator<Item = Call> {
+        self.retirements.get(&node).into_iter().flatten().copied()
     }
 
     /// The first call that may have said that a retired node has gone.

@@ -45,14 +45,15 @@ impl Replay<'_> {
     /// A retired radio is awaited until word can have come that it has the evacuation, or has saved its retirement.
     pub(super) fn may_be_released(&self, roll: &Roll, device: NodeId) -> bool {
         let (truth, read) = (self.truth, roll.read);
-        let Some(retirement) = truth.chains().retirement(device).filter(|call| call.sent <= read.at) else {
+        let retirements = || truth.chains().retirements(device).filter(|call| call.sent <= read.at);
+        if retirements().next().is_none() {
             return false;
-        };
+        }
         self.order.issue.command.kind != CommandKind::Evacuate
             || !roll.named
             || truth.chains().write_off(device).is_some_and(|call| call.sent <= read.at)
             || self.is_in(RollList::Applied, device)
-            || truth.may_have_word(retirement, device, truth.news(device, read.node, read.at))
+            || retirements().any(|call| truth.may_have_word(call, device, truth.news(device, read.node, read.at)))
     }
 
     /// A radio that is switched off for good may have applied a command just before, which no client saw. It can't have
