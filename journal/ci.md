@@ -50,3 +50,12 @@ inside a function whose status is being tested.
 ## The result
 
 The first whole run, from a fresh checkout on 32 cores that had other work too, took 12 minutes and 47 seconds. It has not been run whole on 2 cores.
+
+## A short field check
+
+The `field` stage plays one storm of `links-tree` with seed 1. It starts after the release build, so it is not on the longest chain. Three runs on `10142a9f` passed with no failure of any kind, beside a load average of up to 60.
+
+We first meant it to fail on whatever the whole check fails on. Then one whole run failed because a crew was `behind` for 3 s just as it was read ([1835](bugs/1835-crew-briefly-out-of-reach.md)). A busy machine can spoil one read in the same way.
+So the short form fails on any rule of safety, and on a deadline only if the same node is wrong after both quiet minutes. Only the whole check judges lateness.
+
+To make room, the six targets of `simulations` now run at once. We tried the stage with a stand-in for Cargo, and it failed when one target did. Its gain was not measured.

@@ -76,3 +76,4 @@ The three options had hardly been run together, and most of the wrong seeds need
 | a draft of `c0e90f04` | 2381001 | 600 | 5 | 6 |
 
 We shrank a wrong seed by leaving out steps and load while its message stayed. That gave bugs [2381](bugs/2381-checker-blames-four-true-waits.md) in the checker, and [2383](bugs/2383-retirement-never-returns-to-its-post.md), [2385](bugs/2385-old-division-never-hears-of-a-caller.md) and [2386](bugs/2386-revoked-radio-passes-for-outside.md) in the node.
+The second run gave [2388](bugs/2388-checker-and-two-posts-changes.md) in the checker, a list of maydays that stays stale after a caller's crew has gone home (2381099), and two rows of [1583](bugs/1583-six-more-wrong-seeds.md). Its late seeds were not traced.

@@ -19,7 +19,7 @@ RUN_S = 900
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
 
 
-def check(path: Path, examples: int) -> tuple[bool, list[str]]:
+def check(path: Path, short: bool, examples: int) -> tuple[bool, list[str]]:
     with path.open() as file:
         record = Record.parse(file)
     if "air" not in record.notes:
@@ -28,13 +28,13 @@ def check(path: Path, examples: int) -> tuple[bool, list[str]]:
     changes = sum(call.method == "CLI" and call.ok for call in record.calls)
     late = air["ticks over 10 ms late"] / air["ticks"]
     head = f"{len(record.calls):,} calls, {len(record.faults)} faults and {changes} changes"
-    return not verdict.failures, [
+    return not (verdict.has_lasting_failure() if short else verdict.failures), [
         f"{head}; the air was over 10 ms late {late:.1%} of the time",
         *verdict.lines(examples),
     ]
 
 
-def run(binary: Path, out: Path, seed: int, storms: int, examples: int, plan: str) -> tuple[bool, list[str]]:
+def run(binary: Path, out: Path, seed: int, short: bool, examples: int, plan: str) -> tuple[bool, list[str]]:
     root = out / plan
     root.mkdir()
     command = [
@@ -47,7 +47,7 @@ def run(binary: Path, out: Path, seed: int, storms: int, examples: int, plan: st
         str(root),
         plan,
         str(seed),
-        str(storms),
+        str(1 if short else STORMS),
     ]
     try:
         subprocess.run(command, check=True, timeout=RUN_S, stderr=subprocess.PIPE, text=True)
@@ -55,7 +55,7 @@ def run(binary: Path, out: Path, seed: int, storms: int, examples: int, plan: st
         return False, [f"the run did not end in {RUN_S} s"]
     except subprocess.CalledProcessError as error:
         return False, ["the run broke off", error.stderr]
-    return check(root / "record.jsonl", examples)
+    return check(root / "record.jsonl", short, examples)
 
 
 def main() -> int:
@@ -65,21 +65,19 @@ def main() -> int:
     source.add_argument("--check", type=Path, metavar="RECORD", help="judge a saved record again")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--plans", nargs="+", choices=PLANS, default=PLANS)
-    parser.add_argument("--short", action="store_true", help="stop after the first storm")
+    parser.add_argument("--short", action="store_true", help="one storm, and what is only late passes")
     parser.add_argument("--examples", type=int, default=3, help="how many failures of each rule to print")
     parser.add_argument("--keep", action="store_true", help="keep the records and logs even if all passes")
     args = parser.parse_args()
     if not (given := args.binary or args.check).is_file():
         parser.error(f"{given} is not a file")
     if args.check:
-        results = {str(args.check): check(args.check, args.examples)}
+        results = {str(args.check): check(args.check, args.short, args.examples)}
     else:
         out, plans = Path(tempfile.mkdtemp(prefix="echelon-field-")), sorted(set(args.plans))
         print(f"Seed {args.seed}. The records and logs are in {out}.", flush=True)
         with ProcessPoolExecutor(len(plans)) as pool:
-            play = partial(
-                run, args.binary.resolve(), out, args.seed, 1 if args.short else STORMS, args.examples
-            )
+            play = partial(run, args.binary.resolve(), out, args.seed, args.short, args.examples)
             results = dict(zip(plans, pool.map(play, plans), strict=True))
         if all(passed for passed, _ in results.values()) and not args.keep:
             shutil.rmtree(out)

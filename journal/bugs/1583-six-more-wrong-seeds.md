@@ -44,6 +44,7 @@ The bench now does what a person would: if the post still lists the unit 55 s af
 | 1744184, 1747035, 1748538 | A radio gave the doubt `maybe_unseen` with no restart | Not traced. The first two are on links of 9.6 kbps, where a closer date may take over the 5 s that a radio waits. In the last two, its crew had started under 2 s before the order |
 | 1744184 | A roll call named a radio that was no target, on an overloaded link | Not traced. It looks like [1580](1580-roll-call-names-an-unheard-leaver.md) |
 | 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
+| [2381455](1583-2381455.toml), [2381548](1583-2381548.toml) | Long after a unit's move, the old chain's evacuation of an area was still listed there, or was taken by a radio | Not traced. The order may have followed a radio that had not confirmed it, which the checker allows only in part |
 | 1750347 | At the check, a division had a radio in doubt for its notice, and `ic` did not name it | Not traced |
 
 ## Two radios with one name

@@ -10,7 +10,10 @@ After two quiet minutes, a division and both posts gave `out_of_reach` with one 
 and silent for 2.3 s at most. The run ended then, so how long it would have lasted is not known. The error is on the safe side.
 
 ## Cause
-Not traced. The checker now requires whole roll calls at the check, and swarm seeds 1 to 100 did not show it. The field check was not run again.
+Probably `renew_worn_sessions`, which dials a new session at a compaction to shed the cursors of devices that have left. That is not proved.
+
+Seed 2382 of the same plan, on `10142a9f`, showed the like three times in its last 80 quiet seconds. Each time, a crew's sound uplink got a new session, as the counts of bytes at both ends began afresh.
+Lists above that crew then had it as `behind` for about 3 s. No key had worn out on the one link whose counters we read. Compactions are ten minutes apart, and the swarm's scenarios are shorter.
 
 ## Fix
 None yet.
