@@ -16,11 +16,12 @@ It named only the last of them, so the order of two standing commands ran throug
 It goes once its own stream and all later ones have nothing left. A new stream also names each that still has a standing command, if there are up to eight besides the last. A stream that has nothing left then goes whole,
 once every later one that is kept names all the kept ones before it.
 
-Three things are left:
+Two things are left:
 
 - An ended first command stays while its own stream has another and an earlier stream does too. That is at most one for each command that is kept anyway.
 - The chain stays behind a stream that was opened by an earlier release, or while more than nine streams had standing commands, until that stream has ended.
-- K19 is untouched: a header whose body no unit holds is never swept. An issuer also counts a cancellation's hour from its own start, so one that restarts every hour sweeps none.
+
+The other rests are [2307](2307-header-with-no-body.md) and [2374](2374-restarts-put-off-sweeps.md).
 
 ## What failed
 Not built: a sweep that keeps the header alone. Every place that refuses a swept command would need the exception, and the header would still stay.

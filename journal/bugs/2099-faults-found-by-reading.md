@@ -13,12 +13,9 @@ Each is to be reproduced and fixed, or refuted, and then gets a file of its own.
 | 1745 | A newcomer to a moved crew takes an order of its old chain. | Let notices wait for the new crew's word. |
 | 402 | A replacement obeys a reassignment that had been overruled. | |
 | 720 | After two lost disks, an older undated position can beat a later one. | Extend `maybe_elsewhere`. |
-| 216 | A large store serves before its check ends. | Be `stale` until checked. |
 | 1061 | The day's roster can order one move twice. | Go by the receipt. |
 | presence | A radio showed a cut-off crew-mate as present after 63 to 68 s. | Age presence on the way down. |
-| sweeps | A command whose body no unit holds is never swept once its issuer has lost its disk. | Sweep by header. |
 | cues | `in_reach` and a message's receipt may change with no new revision. A tester saw the second. | |
-| retries | After a lost disk, a retried enrolment or telemetry event counts twice. | A token. |
 
 ## Test
 None.

@@ -3,11 +3,11 @@ Status: partly fixed
 # 2360: `post revoke --after` trusted a thief's ages, and an allowance of 30 s
 
 ## Found by
-Reading, as the rest of [1263](1263-deeds-in-a-false-order.md). Both halves were then shown in the simulator.
+Reading, as the rest of [1263](1263-deeds-in-a-false-order.md). The first half was then shown in the simulator.
 
 ## How it showed
 A thief's order that claimed an age of eight minutes was listed as surely before the last honest one, so `--after` would have kept it.
-Of 1,200 honest enrolments that crossed a link of 20 kbps between the posts, many were listed as younger than they were, so `--after` could have voided them.
+By reading, honest enrolments that take over 30 s to cross between the posts would be listed as younger than they are, so `--after` could void them. At the default rate of that link, 1,200 at once did not show it.
 
 ## Cause
 The least age of an order or a change to the tree came from its sender. The greatest age of an amendment assumed that it crosses within 30 s.
@@ -27,5 +27,5 @@ so an honest one could then look too young. Neither was built.
 Each of two posts keeps about 60 B for each deed of the last day, by count. Behind a long run of enrolments, the other post's `targets_age_ms` grows until they have crossed.
 
 ## Test
-`a_thiefs_order_that_is_said_to_be_old_does_not_pass_for_earlier_than_the_last_honest_one` and `enrolments_that_are_slow_to_cross_do_not_seem_younger_than_they_are`, in `new_relays::posts`, failed without the fix.
+`a_thiefs_order_that_is_said_to_be_old_does_not_pass_for_earlier_than_the_last_honest_one`, in `new_relays::posts`, failed without the fix. `enrolments_that_are_slow_to_cross_do_not_seem_younger_than_they_are` has a link of 20 kbps, and was not run without it.
 `open_a_post_that_was_off_does_not_trust_the_age_of_a_thiefs_order` shows what is left.

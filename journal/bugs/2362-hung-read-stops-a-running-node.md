@@ -18,7 +18,8 @@ A thread of its own now does each scan, and hands the rows over in chunks (`daem
 Two cheaper ways were ruled out on paper. A watchdog can't end a process whose thread waits in the kernel, so its ports would stay taken. To hand over only the reads that miss the kernel's cache needs `RWF_NOWAIT`, which not every file system has.
 
 ## Cost
-One more thread on each node, and two switches of thread for each read of the disk. The node stands still for 10 s when a hang begins.
+One more thread on each node, and two switches of thread for each read of the disk. A page of 200 critical events took 3.2, 3.8 and 14.8 ms, against 0.7, 1.1 and 1.5 ms before. Those are medians at a load average of 127 on 32 cores, and the new one was a development build.
+The node stands still for 10 s when a hang begins.
 
 ## Test
 `a_read_that_never_returns_does_not_stop_a_running_node` in `failing_disks`, and the test in `reader.rs`.

@@ -2,12 +2,13 @@
 //
 // While the file $FAULT exists, it has two numbers: how many reads pass first, and how many then fail. With two more, an
 // inode and an offset, only reads of that place count. The file is removed when they have all failed.
-// While the file $HANG exists, no read of the store returns.
+// While the file $HANG exists, no read of the store returns. With $HANGS_IN, that is so only on threads of that name.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -49,8 +50,13 @@ static int fails(int fd, off64_t offset, size_t length) {
     return count > passing;
 }
 
+static int may_hang(void) {
+    char thread[16] = "";
+    return getenv("HANG") && (!getenv("HANGS_IN") || (prctl(PR_GET_NAME, thread), !strcmp(thread, getenv("HANGS_IN"))));
+}
+
 ssize_t pread64(int fd, void *into, size_t length, off64_t offset) {
-    while (getenv("HANG") && strstr(path_of(fd), "/store/") && access(getenv("HANG"), F_OK) == 0) usleep(100000);
+    while (may_hang() && strstr(path_of(fd), "/store/") && access(getenv("HANG"), F_OK) == 0) usleep(100000);
     if (!fails(fd, offset, length)) return syscall(SYS_pread64, fd, into, length, offset);
     errno = EIO;
     return -1;

@@ -229,6 +229,7 @@ impl Driver {
                                 .map(|(name, count)| (name.to_owned(), count)),
                         );
                     }
+                    reply.iter_mut().for_each(|reply| storage.doubt_if_unchecked(reply));
                     reply.iter().for_each(monitor::log_reply);
                     if let Some(responder) = self.waiting.remove(&id) {
                         // The client may have gone.

@@ -1,9 +1,12 @@
 //! Commits batches on a thread of their own, or refuses them while there is no store to write.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 use std::{io, thread};
 
+use echelon_api::{Doubt, Reply};
 use echelon_node::{DiskError, Write};
 use echelon_store::{Store, StoreError};
 use tokio::sync::mpsc;
@@ -45,6 +48,21 @@ impl Storage {
         }
     }
 
+    /// Comparisons make up for a row of the picture that is missing, but nothing does for one of a log.
+    pub fn doubt_if_unchecked(&self, reply: &mut Reply) {
+        let doubts = match reply {
+            Reply::Status(status) => &mut status.doubts,
+            Reply::Events(page) => &mut page.doubts,
+            Reply::Inbox(page) => &mut page.doubts,
+            Reply::Messages(page) => &mut page.doubts,
+            _ => return,
+        };
+        let text = "This node is still checking its store. If that is damaged, its events, inbox, messages and record may lack \
+                    an entry, or have one twice. Readers are then sent back to the oldest.";
+        let is_unchecked = matches!(self, Self::Open(writer) if !writer.has_passed.load(Ordering::Relaxed));
+        doubts.extend(is_unchecked.then(|| Doubt::new("store_unchecked", text)));
+    }
+
     pub async fn news(&mut self) -> News {
         match self {
             Self::Open(writer) => News::Committed(writer.committed().await),
@@ -60,6 +78,7 @@ pub struct Writer {
     results: mpsc::UnboundedReceiver<Result<(), StoreError>>,
     _thread: JoinOnDrop,
     pub losses: Losses,
+    has_passed: Arc<AtomicBool>,
 }
 
 impl Writer {
@@ -67,6 +86,7 @@ impl Writer {
     pub fn start(mut store: Store, losses: Losses) -> io::Result<Self> {
         let (batches, incoming) = std::sync::mpsc::channel::<Vec<Write>>();
         let (outgoing, results) = mpsc::unbounded_channel();
+        let has_passed = store.has_passed();
         let thread = thread::Builder::new().name("store".into()).spawn(move || {
             loop {
                 // No one listens once the node is stopping.
@@ -84,7 +104,7 @@ impl Writer {
                 }
             }
         })?;
-        Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)), losses })
+        Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)), losses, has_passed })
     }
 
     /// Damage may also be reported while no batch is out.

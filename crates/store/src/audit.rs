@@ -19,6 +19,7 @@ pub const AWAITED_BYTES_MAX: u64 = 32 << 20;
 pub struct Audit {
     interrupt: InterruptHandle,
     thread: JoinHandle<()>,
+    pub has_passed: Arc<AtomicBool>,
 }
 
 impl Audit {
@@ -32,14 +33,17 @@ impl Audit {
         let tables = LONG_READS_AT_START.into_iter().filter(|_| patience.is_zero());
         let scouts = Result::<Vec<_>, StoreError>::from_iter(tables.map(|table| Ok((table, connect()?))))?;
         let (interrupt, (sender, verdict)) = (db.get_interrupt_handle(), mpsc::channel());
+        let has_passed = Arc::<AtomicBool>::default();
+        let passes = has_passed.clone();
         let thread = thread::Builder::new().name("audit".into()).spawn(move || {
             read_ahead(scouts);
             let result = rows::verify(&db);
             is_suspect.fetch_or(matches!(result, Err(StoreError::Damaged(_))), Ordering::Relaxed);
+            passes.fetch_or(result.is_ok(), Ordering::Relaxed);
             // No one may be waiting any more.
             let _ = sender.send(result);
         })?;
-        let audit = Self { interrupt, thread };
+        let audit = Self { interrupt, thread, has_passed };
         if !patience.is_zero() {
             verdict.recv_timeout(patience).unwrap_or(Ok(()))?;
         }

@@ -155,6 +155,11 @@ impl Store {
         Contents(self.seal.total)
     }
 
+    /// It is set once a check of every row has passed. Until then a row may be missing unnoticed.
+    pub fn has_passed(&self) -> Arc<AtomicBool> {
+        self.audit.as_ref().map_or_else(|| Arc::new(true.into()), |audit| audit.has_passed.clone())
+    }
+
     /// Another reading half.
     pub fn reader(&self, load: Load) -> Result<Reader, StoreError> {
         Ok(Reader { db: format::connect(&self.path, load)?, opened_at: self.seal, is_suspect: self.is_suspect.clone() })
@@ -260,6 +265,7 @@ impl Store {
         let is_suspect = self.is_suspect.swap(false, Ordering::Relaxed);
         if is_suspect {
             self.check().inspect_err(|_| self.is_suspect.store(true, Ordering::Relaxed))?;
+            self.has_passed().store(true, Ordering::Relaxed);
         }
         Ok(is_suspect)
     }

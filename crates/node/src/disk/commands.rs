@@ -1,6 +1,7 @@
-//! A command's row: its id, all that is known of it, and a last byte if a unit has it only by hearsay.
+//! A command's row: its id, all that is known of it, a byte if a unit has it only by hearsay, and on its issuer when its
+//! cancellation was settled.
 
-use echelon_crdt::{CommandId, Entry};
+use echelon_crdt::{CommandId, Entry, Time};
 use echelon_incident::layout::{Decode, Encode, Result, Tail};
 
 use super::layouts::Stored;
@@ -12,22 +13,30 @@ pub struct CommandRow {
     pub id: CommandId,
     pub entry: Entry,
     pub is_secondhand: bool,
+    pub settled_at: Option<Time>,
 }
 
 impl Encode<Stored> for CommandRow {
     fn encode(&self, out: &mut Vec<u8>) {
-        Encode::<Stored>::encode(&(self.id, &self.entry, Tail(self.is_secondhand)), out);
+        match self.settled_at {
+            Some(_) => Encode::<Stored>::encode(&(self.id, &self.entry, self.is_secondhand, self.settled_at), out),
+            None => Encode::<Stored>::encode(&(self.id, &self.entry, Tail(self.is_secondhand)), out),
+        }
     }
 }
 
 impl Decode<Stored> for CommandRow {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        let (id, entry, Tail(is_secondhand)) = Decode::<Stored>::decode(bytes)?;
-        Ok(Self { id, entry, is_secondhand })
+        let (id, entry, Tail(is_secondhand), Tail(settled_at)) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { id, entry, is_secondhand, settled_at })
     }
 }
 
 pub(super) fn write_command(replica: &Replica, id: CommandId) -> Option<Write> {
     let entry = replica.commands().get(&id)?.clone();
-    Some(put(Row::Command(id).key(), &CommandRow { id, entry, is_secondhand: replica.secondhand.contains(&id) }))
+    let settled_at = replica.notes.settled_at.get(&id).copied();
+    Some(put(
+        Row::Command(id).key(),
+        &CommandRow { id, entry, is_secondhand: replica.secondhand.contains(&id), settled_at },
+    ))
 }

@@ -206,7 +206,7 @@ impl Dump {
         let header = Header { target: NodeId(6), expires_s: None, after: [].into() };
         let body = Body { action: Action::LiteralNotice, text: "Go".into(), token: None, signature: signature() };
         let entry = Entry { body: Some(body.into()), ..Entry::new(header, IssuedAt::Known(1)) };
-        let secondhand = CommandRow { id: COMMAND, entry, is_secondhand: true };
+        let secondhand = CommandRow { id: COMMAND, entry, is_secondhand: true, settled_at: None };
         self.add_with_tail::<CommandRow>(put(Row::Command(COMMAND).key(), &secondhand));
         let void = InboxLine { kind: LineKind::Void, id: COMMAND, at: 8, action: Action::Notice, text: "Go".into() };
         self.put(Table::Inbox.nth(1), void);

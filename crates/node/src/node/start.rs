@@ -186,7 +186,8 @@ fn read_replica(
     Table::Commands.each(
         disk,
         |row: &CommandRow| sound::command(tree, row.id, &row.entry),
-        |CommandRow { id, entry, is_secondhand }| {
+        |CommandRow { id, entry, is_secondhand, settled_at }| {
+            replica.notes.settled_at.extend(settled_at.filter(|&at| sound::time(at)).map(|at| (id, at)));
             replica.secondhand.extend(is_secondhand.then_some(id));
             // No command stands behind a released number, so none waits for it.
             let is_released = entry.release.is_some() && entry.body.is_none();

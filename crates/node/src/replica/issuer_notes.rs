@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, IdSet, Receipts};
+use echelon_crdt::{CommandId, IdSet, Receipts, Time};
 use echelon_incident::NodeId;
 
 use super::{HiddenSpan, Replica};
@@ -15,6 +15,8 @@ pub struct IssuerNotes {
     pub unconfirmed: BTreeMap<NodeId, u32>,
     /// Where this start has heard the radios that the next may have to summon.
     pub heard_at: BTreeMap<NodeId, String>,
+    /// When each of this unit's cancellations was made, or last found to be outstanding. The hour until its sweep counts from then.
+    pub settled_at: BTreeMap<CommandId, Time>,
     pub hidden_places: Vec<HiddenSpan>,
 }
 

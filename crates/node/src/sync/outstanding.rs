@@ -66,6 +66,19 @@ impl Replicating<'_> {
         let kept = shown.into_iter().chain(guessed.into_iter().take(GUESSED_MAX.max(marked)));
         all.extend(kept.map(|Reverse((.., id))| (id, self.now)));
         all.retain(|id, _| self.replica.commands().contains_key(id));
+        self.save_when_settled();
+    }
+
+    fn save_when_settled(&mut self) {
+        let saved = std::mem::take(&mut self.replica.notes.settled_at);
+        for id in Vec::from_iter(self.replica.cancelled().filter(|id| id.issuer() == self.me)) {
+            let before = saved.get(&id).copied();
+            let at = before.or(self.replica.cancelled_at(id)).max(self.state.outstanding.last_at(id));
+            self.replica.notes.settled_at.extend(at.map(|at| (id, at)));
+            if at != before {
+                self.saver.mark(self.now, Row::Command(id));
+            }
+        }
     }
 
     /// For a command that is about to be swept. One that has an expiry has ended by then, wherever it is.

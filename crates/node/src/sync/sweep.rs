@@ -40,7 +40,10 @@ impl Replicating<'_> {
         // A command with an expiry stays until then, even if cancelled. So a device that finds one swept without
         // having seen it end knows what to show: if it had no expiry, it was cancelled.
         let ended_at = |id, entry: &Entry| {
-            entry.expires_at().or(self.replica.cancelled_at(id)).max(self.state.outstanding.last_at(id))
+            entry
+                .expires_at()
+                .or(self.replica.notes.settled_at.get(&id).copied())
+                .max(self.state.outstanding.last_at(id))
         };
         let is_long_over = |id, entry: &Entry| ended_at(id, entry).is_some_and(|at| self.now - at > KEPT_FOR);
         self.state.issuing(self.replica, self.me, self.incarnation).sweepable(is_long_over)

@@ -270,3 +270,16 @@ fn a_team_mate_that_comes_and_goes_keeps_few_orders_for_a_radio_that_was_lost_wi
     }
     assert_eq!(cluster.at("ic").counter("held_commands"), 64);
 }
+
+/// Bug 2374.
+#[test]
+fn an_issuer_that_restarts_more_than_once_an_hour_still_sweeps_its_cancelled_orders() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.call("ic", cancel(&id)).unwrap();
+    for held in [1, 0] {
+        cluster.restart("ic", StartDisk::Kept);
+        cluster.run_for(50 * MINUTE);
+        assert_eq!(["ic", DEVICE].map(|node| cluster.at(node).counter("held_commands")), [held; 2]);
+    }
+}
