@@ -12,7 +12,10 @@ gpsd had a moving fix, and the radio saved none.
 A fix was new only if its time was, and gpsd gives none without a date.
 
 ## Fix
-Such a fix is new if its point is. It is saved with no age.
+Such a fix is new if its point is, or if it is the receiver's first. It is saved with no age.
+
+## What failed
+The first fix waited for the point to change, so a second tester's receiver that stood still gave no position.
 
 ## Cost
 None.

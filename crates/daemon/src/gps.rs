@@ -92,11 +92,11 @@ impl Follower {
         let mut stream = BufReader::new(timeout(PATIENCE, TcpStream::connect(place)).await??);
         // This wakes the receivers, and asks for no stream.
         stream.write_all(b"?WATCH={\"enable\":true};\n").await?;
-        let (mut reports, mut asked_at, mut fixed_at) = (GpsReports::default(), 0, 0);
+        let (mut reports, mut asked_at, mut fixed_at) = (None, 0, 0);
         loop {
             let now = self.node.call(Request::Status).await.map(body_of!(Status))?.uptime_ms;
-            let Polled { has_receiver, fix, error_m } =
-                timeout(PATIENCE, poll(&mut stream, &mut reports, now)).await??;
+            let reports = reports.get_or_insert_with(|| GpsReports::new(jiff::Timestamp::now(), now));
+            let Polled { has_receiver, fix, error_m } = timeout(PATIENCE, poll(&mut stream, reports, now)).await??;
             let is_recent = |at: u64| Duration::from_millis(now.abs_diff(at)) < PATIENCE;
             if let Some((point, made_by)) = fix.filter(|_| is_recent(asked_at)) {
                 let (class, position, uptime_ms) = (EventClass::Telemetry, Some(point), Some(asked_at.min(made_by)));

@@ -1,6 +1,6 @@
 //! Finds the new fixes in gpsd's lines, and dates them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use echelon_api::Position;
 use gpsd_proto::{Mode, Tpv};
@@ -22,6 +22,8 @@ enum Line {
 #[derive(Default)]
 pub struct GpsReports {
     before: Vec<Tpv>,
+    /// The receivers that have given a fix.
+    heard: HashSet<Option<String>>,
     lag: Lag,
 }
 
@@ -34,10 +36,22 @@ pub struct Polled {
 }
 
 impl GpsReports {
+    /// The machine's own clock said `time` at the uptime `now`.
+    pub fn new(time: jiff::Timestamp, now: u64) -> Self {
+        let lag = Lag { of_machine: Some(now.cast_signed() - time.as_millisecond()), ..Lag::default() };
+        Self { lag, ..Self::default() }
+    }
+
     /// `None` for a line that answers no poll. `now` is the node's uptime in milliseconds.
     pub fn read(&mut self, line: &str, now: u64) -> serde_json::Result<Option<Polled>> {
         let Line::Poll { tpv } = serde_json::from_str(line)? else { return Ok(None) };
-        let read = |report| Some(((new_fix(report, &self.before)?, self.lag.made_by(report, now)?), error_m(report)));
+        self.lag.lost.extend(tpv.iter().filter(|it| matches!(it.mode, Mode::NoFix)).map(|it| it.device.clone()));
+        let read = |report: &Tpv| {
+            let is_first = !self.heard.contains(&report.device);
+            let fix = (new_fix(report, &self.before, is_first)?, self.lag.made_by(report, now)?);
+            self.heard.insert(report.device.clone());
+            Some((fix, error_m(report)))
+        };
         let (fix, error_m) = tpv.iter().find_map(read).unzip();
         self.before = tpv;
         Ok(Some(Polled { has_receiver: !self.before.is_empty(), fix, error_m: error_m.flatten() }))
@@ -51,20 +65,33 @@ fn error_m(report: &Tpv) -> Option<f64> {
 }
 
 /// A receiver that the last poll lacked may be showing a fix of any age.
-fn new_fix(report: &Tpv, before: &[Tpv]) -> Option<Position> {
+fn new_fix(report: &Tpv, before: &[Tpv], is_first: bool) -> Option<Position> {
     let last = before.iter().find(|last| last.device == report.device)?;
     let is_measured =
         |it: &Tpv| !matches!(it.mode, Mode::NoFix) && !UNMEASURED.contains(&it.status.unwrap_or_default());
     let position = Position { lat: report.lat?, lon: report.lon? };
     // Between two sentences of a receiver that has no fix, gpsd can show one for a moment.
-    let is_new =
-        if report.time.is_some() { report.time != last.time } else { (report.lat, report.lon) != (last.lat, last.lon) };
+    let is_new = if report.time.is_some() {
+        report.time != last.time
+    } else {
+        is_first || (report.lat, report.lon) != (last.lat, last.lon)
+    };
     (is_measured(last) && is_measured(report) && is_new).then_some(position)
 }
 
 /// The least by which the node's uptime has been ahead of one receiver's clock. A fix that comes with more has waited in some buffer.
 #[derive(Default)]
-struct Lag(HashMap<Option<String>, (i64, i64)>);
+struct Lag {
+    /// Each one's last time, and that least.
+    of_receivers: HashMap<Option<String>, (i64, i64)>,
+    /// The same for the machine's clock as it was at first, since the receiver may set it.
+    of_machine: Option<i64>,
+    /// The receivers that have been without a fix since their last. gpsd does not show a clock that is set meanwhile.
+    lost: HashSet<Option<String>>,
+}
+
+/// A prompt fix is at most this old at the poll that first has it.
+const PROMPT_MS: i64 = 2_000;
 
 impl Lag {
     /// The uptime by which the report had been made.
@@ -73,9 +100,11 @@ impl Lag {
         let Some(time) = &report.time else { return Some(0) };
         let time = time.parse::<jiff::Timestamp>().ok()?.as_millisecond();
         let ahead = now.cast_signed() - time;
-        let (last, least) = self.0.entry(report.device.clone()).or_insert((time, ahead));
-        // Clocks drift, and one that goes back has been set.
-        (*last, *least) = (time, if time < *last { ahead } else { ahead.min(*least + 1) });
+        let is_back = self.lost.remove(&report.device);
+        let is_witnessed = is_back && self.of_machine.is_some_and(|machine| (ahead - machine).abs() < PROMPT_MS);
+        let (last, least) = self.of_receivers.entry(report.device.clone()).or_insert((time, ahead));
+        // Clocks drift. One has been set if it goes back, or returns in step with the machine's.
+        (*last, *least) = (time, if time < *last || is_witnessed { ahead } else { ahead.min(*least + 1) });
         Some((time + *least).try_into().unwrap_or(0))
     }
 }
@@ -108,14 +137,28 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "bug 2075")]
-    fn open_a_clock_that_is_corrected_while_the_fix_is_lost_leaves_fixes_fresh() {
+    fn a_receiver_with_no_date_that_stands_still_gives_its_point_once() {
         let mut reports = GpsReports::default();
-        let [.., last] = [(3, 18, 0), (3, 19, 1), (1, 20, 2), (3, 26, 26), (3, 27, 27)].map(|(mode, second, now)| {
-            let time = format!("2026-08-14T12:00:{second}Z");
-            poll(&mut reports, serde_json::json!({"mode": mode, "time": time, "lat": 39.7, "lon": -121.5}), now * 1_000)
-        });
-        assert!(last.unwrap().1 > 26_000, "bug 2075");
+        let fixes =
+            [(); 3].map(|()| poll(&mut reports, serde_json::json!({"mode": 3, "lat": 39.7, "lon": -121.5}), 50_000));
+        assert_eq!(fixes, [None, Some((Position { lat: 39.7, lon: -121.5 }, 0)), None]);
+    }
+
+    #[test]
+    fn the_machines_clock_tells_a_correction_during_a_lost_fix_from_a_backlog() {
+        for (machine, made_by) in [("2026-08-14T12:00:00Z", 27_000), ("2026-08-14T12:00:18Z", 9_001)] {
+            let mut reports = GpsReports::new(machine.parse().unwrap(), 0);
+            let [.., last] =
+                [(3, 18, 0), (3, 19, 1), (1, 20, 2), (3, 26, 26), (3, 27, 27)].map(|(mode, second, now)| {
+                    let time = format!("2026-08-14T12:00:{second}Z");
+                    poll(
+                        &mut reports,
+                        serde_json::json!({"mode": mode, "time": time, "lat": 39.7, "lon": -121.5}),
+                        now * 1_000,
+                    )
+                });
+            assert_eq!(last.unwrap().1, made_by);
+        }
     }
 
     #[test]
