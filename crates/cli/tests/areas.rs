@@ -68,14 +68,22 @@ fn the_nearest_medics_are_listed_from_where_a_caller_was() {
 fn a_name_that_may_be_one_more_target_is_not_taken_for_an_orders_words() {
     let mut incident = Incident::new();
     incident.start("ic");
-    for rest in ["d1-s1-c2", "d1-s1-c2-u1, and D1-s1-c2-u2", "--and d1-s1-c2-u1 d1-s1-c2-u2 leave now"] {
+    for rest in [
+        "d1-s1-c2",
+        "d1-s1-c2-u1, and D1-s1-c2-u2",
+        "--and d1-s1-c2-u1 d1-s1-c2-u2 leave now",
+        "d1-s1-c2 leave now",
+        "and d1-s1-c2 Go!",
+    ] {
         incident.refused(&format!("order evacuate d1-s1-c1 {rest}"), "write --and");
     }
     for names in ["d1-s1-c2", "d1-s1-c2,d1-s1-c2-u1"] {
         let quoted = incident.command(&format!("order evacuate d1-s1-c1 {names}")).arg("Leave now").output().unwrap();
         assert_eq!(quoted.status.code(), Some(1));
     }
-    let texts = ["d1-s1-c2.", "follow d1-s1-c2", "d1-s1-c2 leads"];
+    let only_names = incident.command("order evacuate d1-s1-c1").arg("d1-s1-c2 d1-s1-c2-u1").output().unwrap();
+    assert_eq!(only_names.status.code(), Some(1));
+    let texts = ["d1-s1-c2.", "follow d1-s1-c2"];
     texts.iter().for_each(|text| _ = incident.ok(&format!("order evacuate d1-s1-c1 {text}")));
     let given = incident.json("orders --stale");
     assert_eq!(Vec::from_iter(given["commands"].as_array().unwrap().iter().map(|order| &order["text"])), texts);

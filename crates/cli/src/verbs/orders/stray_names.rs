@@ -3,6 +3,7 @@
 use anyhow::{Result, bail};
 use echelon_api::{CommandKind, ErrorCode, NewCommand, Request};
 use echelon_daemon::CallError;
+use echelon_incident::name;
 
 use crate::session::Session;
 
@@ -17,7 +18,11 @@ fn is_name(session: &Session, word: &str) -> bool {
 
 fn pieces_of(words: &[String]) -> Vec<&str> {
     let pieces = words.iter().flat_map(|word| word.split(',')).map(str::trim);
-    pieces.filter(|&piece| !piece.is_empty() && piece != "and").collect()
+    pieces.filter(|&piece| is_piece(piece)).collect()
+}
+
+fn is_piece(piece: &str) -> bool {
+    !piece.is_empty() && piece != "and"
 }
 
 /// `words` are the arguments of which the command's text was made.
@@ -26,10 +31,14 @@ pub fn refuse(session: &Session, command: &NewCommand, words: &[String]) -> Resu
     let pieces = pieces_of(words);
     let Some(&first) = pieces.first() else { return Ok(()) };
     let has_quotes = words.iter().any(|word| word.contains(' '));
+    // A name may have spaces.
+    let beginnings = (1..=pieces.len()).map(|count| pieces[..count].join(" "));
+    let beginnings = Vec::from_iter(beginnings.take_while(|words| words.len() <= name::BYTES_MAX));
     let stray = if pieces.iter().all(is_name) {
         Some(first)
-    } else if words.len() == 1 {
-        None
+    } else if let [quoted] = words {
+        let mut parts = quoted.split([' ', ',']).filter(|&part| is_piece(part));
+        parts.clone().next().filter(|_| parts.all(|part| is_name(&part)))
     } else if has_quotes {
         words
             .iter()
@@ -37,8 +46,7 @@ pub fn refuse(session: &Session, command: &NewCommand, words: &[String]) -> Resu
             .find(|pieces| !pieces.is_empty() && pieces.iter().all(is_name))
             .map(|pieces| pieces[0])
     } else {
-        let after_list = (!command.targets.is_empty()).then_some(first);
-        after_list.into_iter().chain([command.text.as_str()]).find(is_name)
+        beginnings.iter().map(String::as_str).chain([command.text.as_str()]).find(is_name)
     };
     let Some(name) = stray else { return Ok(()) };
     bail!(
