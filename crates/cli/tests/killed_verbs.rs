@@ -93,3 +93,13 @@ fn the_note_of_a_roster_that_was_killed_after_its_folder_was_made_blocks_no_late
     incident.ok(roster(&["Hand", "Other"]));
     assert!(incident.path("incident/nodes/Other/node.key").exists());
 }
+
+#[test]
+fn a_replacement_that_was_killed_with_the_old_folder_set_aside_keeps_its_settings() {
+    let incident = Incident::whole();
+    incident.ok("enrol Hand --crew d1-s1-c1 --listen 127.0.0.9:17999");
+    fs::create_dir_all(incident.path("incident/retired/1")).unwrap();
+    fs::rename(incident.path("incident/nodes/Hand"), incident.path("incident/retired/1/Hand")).unwrap();
+    incident.ok("enrol Hand --replace --crew d1-s1-c1");
+    assert!(fs::read_to_string(incident.path("incident/nodes/Hand/node.toml")).unwrap().contains("17999"));
+}

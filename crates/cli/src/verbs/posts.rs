@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use echelon_api::{Deed, Deeds, ErrorCode, Request, UnitAdded, UnitChange, Warrant};
+use echelon_api::{Deed, Deeds, DeedsQuery, ErrorCode, Request, UnitAdded, UnitChange, Warrant};
 use echelon_daemon::CallError;
 use echelon_daemon::folder::{DIR_DEFAULT, IncidentDir, NodeFolder, SpareFolder};
 use echelon_incident::{Credentials, DEPUTY_NAME, NodeId, Tier, TreeChange, address, name};
@@ -117,6 +117,7 @@ pub fn post(verb: PostVerb) -> Result<()> {
             let session = relay.session.open()?;
             session.show(&relay.deeds(&session)?, |list| {
                 show_deeds(&list.deeds)?;
+                relay.name_the_one_before(&session)?;
                 if list.stale { line(format_args!("STALE: {}.", lack_of(list))) } else { Ok(()) }
             })
         }
@@ -127,6 +128,18 @@ pub fn post(verb: PostVerb) -> Result<()> {
 impl RelayOfPost {
     fn deeds(&self, session: &Session) -> Result<Deeds> {
         Deeds::read_whole(self.back, |query| call!(session, Request::Deeds { name: self.name.clone(), query } => Deeds))
+    }
+
+    /// A relay that was replaced as burnt may turn out to have been stolen.
+    fn name_the_one_before(&self, session: &Session) -> Result<()> {
+        let back = self.back.saturating_add(1);
+        match session.try_call(Request::Deeds { name: self.name.clone(), query: DeedsQuery { back, after: None } }) {
+            Ok(_) => line(format_args!(
+                "{} had another relay before this one. If that is the one that was stolen, give --back {back}.",
+                self.name
+            )),
+            Err(_) => Ok(()),
+        }
     }
 }
 
@@ -299,6 +312,7 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
             valid.len(),
             void.deeds.len()
         ))?;
+        relay.name_the_one_before(&session)?;
         if void.deeds.is_empty() {
             return Ok(());
         }

@@ -226,3 +226,16 @@ fn namesakes_stay_where_they_are_when_only_their_people_change_places() {
     ground.write_roster(&format!("A,T1,Crew,,relay,{}:21224\nA,T1,Crew,b1,-,\nA,T2,-,-,,", host()));
     assert_eq!(changes(&ground, ""), "awaits_moves missing_device reassign");
 }
+
+/// Bug 2404.
+#[test]
+fn no_radio_is_sent_to_a_crew_that_only_has_a_radio_which_a_neighbour_serves() {
+    let mut ground = Ground::new(21_190);
+    ground.write_roster("Alpha,T1,Ash,a1,-,\nAlpha,T1,Oak,a2,-,\nAlpha,T1,Oak,o1,-,\nAlpha,T2,Birch,b1,-,");
+    assert_eq!(changes(&ground, "--apply"), "add_unit awaits_crew enrol");
+    ground.start("o1");
+    ground.until("summary Oak --stale", |summary| summary["present"] == 1);
+    assert_eq!(changes(&ground, ""), "awaits_crew");
+    ground.start("Oak");
+    eventually(|| (changes(&ground, "") == "reassign").then_some(()));
+}

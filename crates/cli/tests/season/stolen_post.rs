@@ -173,3 +173,20 @@ fn no_move_back_keeps_a_unit_that_the_thief_added_or_leads_to_one() {
     assert_eq!(names(units, "name"), "Alpha Ash Birch T1 T2 ic ic2");
     assert!(units.as_array().unwrap().iter().any(|unit| unit["name"] == "Ash" && unit["parent"] == "T1"), "{units}");
 }
+
+/// Bug 2405.
+#[test]
+fn the_deputy_names_a_relay_before_the_last_and_its_record_has_its_own_lines() {
+    let mut ground = Ground::made(21_170, &[",,", "-,-,Ash"], "-,-,Ash,a1,-,", &format!("--deputy={}:21179", host()));
+    ground.start("ic2 Ash");
+    for back in [1, 2] {
+        ground.ok("post replace ic");
+        ground.start("ic");
+        ground.until(&format!("post deeds ic --back {back} --node ic2"), |_| true);
+        assert_eq!(ground.ok("post deeds ic --node ic2").contains("--back 2"), back == 2);
+        ground.stop("ic", Signal::KILL);
+    }
+    ground.start("ic");
+    crate::common::eventually(|| ground.ok("record").contains(",contact,,,,ic2,").then_some(()));
+    assert!(ground.ok("record --unit ic2").contains(",contact,,,,ic2,"));
+}

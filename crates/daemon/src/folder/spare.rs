@@ -26,7 +26,16 @@ pub struct SpareFolder {
     folder: NodeFolder,
     /// The lock on the folder of the radio that had the name, if this one takes its place.
     predecessor: Option<File>,
+    /// That radio's folder, which a killed verb may have set aside already.
+    former: Option<NodeFolder>,
     request: Option<String>,
+}
+
+/// Where the folders that have had this place are kept, the oldest first.
+fn places_aside(dir: &Path, place: &Path) -> impl Iterator<Item = PathBuf> {
+    (1..).map(move |number| {
+        dir.join(files::RETIRED).join(number.to_string()).join(place.file_name().unwrap_or_default())
+    })
 }
 
 impl SpareFolder {
@@ -38,7 +47,9 @@ impl SpareFolder {
         let has_predecessor = old.is_some();
         let folder =
             old.or(out.map(|out| NodeFolder(out.to_owned()))).unwrap_or_else(|| NodeFolder::in_incident(dir, name));
-        let mut spare = Self { dir: dir.to_owned(), shared, folder, predecessor: None, request };
+        let last_aside = || places_aside(dir, folder.path()).take_while(|aside| out.is_none() && aside.exists()).last();
+        let former = has_predecessor.then(|| folder.path().to_owned()).or_else(last_aside).map(NodeFolder);
+        let mut spare = Self { dir: dir.to_owned(), shared, folder, predecessor: None, former, request };
         let path = spare.folder.path();
         if spare.first_reply::<IgnoredAny>().is_some() {
             return Ok(spare);
@@ -93,7 +104,7 @@ impl SpareFolder {
         let by_its_address = || {
             let credentials = Credentials::from_text(&added.key)?;
             let (incident, unit) = (self.shared.incident.as_known_to(&credentials)?, credentials.node);
-            if self.predecessor.is_some() && incident.tree.address(unit).is_none() {
+            if self.former.is_some() && incident.tree.address(unit).is_none() {
                 return None;
             }
             Some(self.shared.book.to_dial(&incident.tree, unit)?.listening())
@@ -119,8 +130,12 @@ impl SpareFolder {
         let mut endpoints =
             Config::from(Endpoints { listen: self.shared.book.roaming_address().unwrap_or(any), api: any });
         let is_device = |key: &Credentials| self.shared.incident.tree.is_device(key.node);
-        if self.predecessor.is_some() && held.is_none_or(|held| is_device(&held) == is_device(&credentials)) {
-            endpoints = self.folder.config().unwrap_or(endpoints);
+        if let Some(former) = &self.former
+            && files::read_key(&former.path().join(files::KEY))
+                .ok()
+                .is_none_or(|held| is_device(&held) == is_device(&credentials))
+        {
+            endpoints = former.config().unwrap_or(endpoints);
         }
         endpoints.listen = listen.unwrap_or(endpoints.listen);
 
@@ -143,10 +158,8 @@ impl SpareFolder {
     }
 
     fn set_predecessor_aside(&self) -> Result<(), FolderError> {
-        let (path, retired) = (self.folder.path(), self.dir.join(files::RETIRED));
-        let mut places =
-            (1..).map(|number| retired.join(number.to_string()).join(path.file_name().unwrap_or_default()));
-        let aside = places.find(|aside| !aside.exists()).expect("the numbers don't run out");
+        let path = self.folder.path();
+        let aside = places_aside(&self.dir, path).find(|aside| !aside.exists()).expect("the numbers don't run out");
         fs::create_dir_all(&aside).and_then(|()| fs::rename(path, &aside)).at(&aside)?;
         files::sync_folder(&aside)
     }

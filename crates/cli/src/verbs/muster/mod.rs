@@ -175,10 +175,13 @@ impl Muster<'_> {
     fn has_heard_relay_of(&self, name: &str, present: &Present) -> Result<bool> {
         let unit = Some(name.to_owned());
         if present.unit(name).is_none_or(|unit| unit.tier == Tier::Crew.name()) {
-            let summary = call!(self.session, Request::Summary(UnitQuery { unit, stale: Some(Stale::Ok) }) => Summary)?;
-            return Ok(summary.present > 0 || summary.age_ms.is_some());
+            let query = UnitQuery { unit: unit.clone(), stale: Some(Stale::Ok) };
+            let summary = call!(self.session, Request::Summary(query) => Summary)?;
+            if summary.present == 0 && summary.age_ms.is_none() {
+                return Ok(false);
+            }
         }
-        // A higher unit has a summary even if its children go round it.
+        // A unit has a summary even if its children go round it.
         let list = call!(self.session, Request::Maydays(MaydaysQuery { unit, ..MaydaysQuery::default() }) => Maydays)?;
         Ok(list.partial.is_none_or(|partial| partial.out_of_reach.iter().all(|lost| lost != name)))
     }

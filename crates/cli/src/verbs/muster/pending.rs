@@ -45,7 +45,7 @@ impl Pending {
         }
         File::open(dir)?.sync_all()?;
         let pending = Self { noted: read(&file, folder), file };
-        if pending.noted.is_none() {
+        if pending.noted.is_none() && pending.file.metadata()?.len() > 0 {
             pending.end()?;
         }
         Ok(pending)

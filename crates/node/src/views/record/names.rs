@@ -77,6 +77,8 @@ impl<'a> Names<'a> {
         let enrolled = IdSet::union([replica.amendments.enrolled(), &self.voided.iter().map(|it| it.node.0).collect()]);
         let devices =
             |&top: &NodeId| [tree.listed_in(top), tree.spares_in(top).intersection(&enrolled), replica.placed_in(top)];
-        Ok(IdSet::union(tops.iter().flat_map(devices).chain([self.record.visitors(&units)?, units])))
+        // The deputy has the top's place, and is in no unit.
+        let named = named.iter().map(|unit| unit.0).collect();
+        Ok(IdSet::union(tops.iter().flat_map(devices).chain([self.record.visitors(&units)?, units, named])))
     }
 }
