@@ -53,7 +53,7 @@ The first whole run, from a fresh checkout on 32 cores that had other work too, 
 
 ## A short field check
 
-The `field` stage plays one storm of `links-tree` with seed 1. It starts after the release build, so it is not on the longest chain. Three runs on `10142a9f` passed with no failure of any kind, beside a load average of up to 60.
+The `field` stage plays one storm of `links-tree` with seed 1. It starts after the release build, so it is not on the longest chain. Three runs on `10142a9f` passed with no failure of any kind, beside a load average of about 60. So did one on `7bae229f`, beside a load of over 200.
 
 We first meant it to fail on whatever the whole check fails on. Then one whole run failed because a crew was `behind` for 3 s just as it was read ([1835](bugs/1835-crew-briefly-out-of-reach.md)). A busy machine can spoil one read in the same way.
 So the short form fails on any rule of safety, and on a deadline only if the same node is wrong after both quiet minutes. Only the whole check judges lateness.

@@ -65,3 +65,8 @@ Seed 11 ran once, with about 375,000 calls and 219 faults in all. `links`, `nets
 
 `links-tree` failed "an area spares those well outside", in 1 of 57 checks. That radio's disk was unwritable from 275.7 to 276.7 s, it refused its fixes, and its inbox had the order at 276.9 s.
 That is what [2007](bugs/2007-full-disk-spares-a-radio.md)'s fix means it to do, so `_lacked_a_fix` was out of date ([2380](bugs/2380-field-check-and-a-refused-fix.md)).
+
+## Five fresh seeds on `10142a9f`
+
+Seeds 2381 to 2385 each ran once, on the two plans with links. `links` passed all five, and `links-tree` four.
+On seed 2382 it was late in 59 of 730 checks that a roll call becomes whole. The three that we read were of a crew that was `behind` for 3 s on a sound link ([1835](bugs/1835-crew-briefly-out-of-reach.md)). No rule of safety failed.
