@@ -20,7 +20,7 @@ A position names its start (`replica/maydays/locations.rs`). Within one start th
 and only by proof: the position was taken after the other had come. With no lost disk, and with the ranks known, the order is now exact.
 
 ## What is left
-After two lost disks in a row, a start whose rank was raised can tie with or beat a still later one, if that one's positions have no age. The next dated position ends that.
+After two lost disks in a row, a start whose rank was raised can tie with or beat a still later one, if that one's positions have no age. The next dated position ends that, and there is a doubt meanwhile ([2302](2302-undated-call-loses-with-no-doubt.md)).
 
 ## What failed
 Letting the tracks overrule the held position whenever they have caught up with it was ruled out on paper. A crew that the caller has left keeps old tracks, and would have pushed its wrong order up for ever.

@@ -47,7 +47,7 @@ pub fn read_maydays(disk: &dyn Disk, incident: &Incident, now: Time) -> Result<M
         |row| is_sound_mayday(incident, row),
         |(id, order, call, (location, Tail((start, rank, clearer)))): OpenRow| {
             maydays.load(id, order, call);
-            maydays.note_rank(id, rank);
+            maydays.note_rank(id, rank, None);
             clearer.into_iter().for_each(|unit| _ = maydays.note_old_notice(id, unit));
             if let Some(Location { version: (rank, events), fix }) = location {
                 maydays.locate(now, id.device(), Sighting { start, rank, events, fix: Fix { at: None, ..fix } });

@@ -1,5 +1,6 @@
 //! A start's rank comes from its disk, which may be old or empty. One start ends before the next begins, so a start that
-//! reports after another has been heard of is the later, whatever their ranks. Any ancestor can tell that without the device.
+//! runs after another has been heard of is the later, whatever their ranks. Any ancestor can tell that by the age of a report, and
+//! a crew by its session too.
 
 use std::collections::BTreeMap;
 
@@ -80,11 +81,14 @@ impl Replica {
             (heard.newest, heard.others_by, heard.newest_at) = (id.incarnation, Some(heard.newest_at), now);
         }
         heard.news_at = now;
-        let is_newest = heard.newest == id.incarnation;
-        match heard.others_by.take_if(|by| is_newest && is_after(track.snapshot.at, *by, now)) {
-            Some(_) => track.rank.max(self.rank_after_others(id)),
-            None => track.rank,
-        }
+        track.rank.max(self.rank_if_last(id, track.snapshot.at, now).unwrap_or(0))
+    }
+
+    /// A start was running at `ran_at` or later. The first time that this proves it to be the last, gives the rank that it needs.
+    pub fn rank_if_last(&mut self, id: TrackId, ran_at: Option<Time>, now: Time) -> Option<u32> {
+        let heard = self.starts_heard.devices.get_mut(&id.device).filter(|heard| heard.newest == id.incarnation)?;
+        heard.others_by.take_if(|by| is_after(ran_at, *by, now))?;
+        Some(self.rank_after_others(id))
     }
 
     /// The other starts of a device that are in memory, in order.
@@ -97,7 +101,10 @@ impl Replica {
     pub fn may_have_later_fix(&self, device: NodeId, fix: Fix, now: Time) -> bool {
         let StartsHeard { devices, rest_by, .. } = &self.starts_heard;
         let all_begun_by = devices.get(&device).map_or(*rest_by, |heard| heard.newest_at);
-        !is_after(fix.at, all_begun_by, now) && !self.ranks(device).shared.is_empty()
+        // Without the tracks, nothing shows whether two starts have had one rank.
+        let may_share = |rank| self.tracked_location(device).is_none() || self.ranks(device).taken.contains(rank);
+        (!is_after(fix.at, all_begun_by, now) && !self.ranks(device).shared.is_empty())
+            || self.untracked_callers(device).any(|(rank, came_at)| !is_after(fix.at, came_at, now) && may_share(rank))
     }
 
     /// A caller's position comes ahead of its track. If it was taken after all that the tracks have brought, it outranks them.

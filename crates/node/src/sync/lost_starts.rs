@@ -1,8 +1,9 @@
-//! What only a device itself may put right after a lost disk: the order of its starts, and their tallies.
+//! What a device and its crew put right after a lost disk: the order of its starts, and their tallies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{Track, TrackId};
+use echelon_incident::NodeId;
 
 use super::Replicating;
 
@@ -91,6 +92,24 @@ impl Replicating<'_> {
             floor = floor.max(rank);
         }
         Ok(raised)
+    }
+
+    /// On a crew, at every tick.
+    pub(super) fn rank_running_starts(&mut self) {
+        let radios = self.peers.iter().map(|(&id, _)| id).filter(|&id| self.incident.tree.is_device(id));
+        Vec::from_iter(radios).into_iter().for_each(|radio| self.rank_running_start(radio));
+    }
+
+    /// Ages are too loose to order two starts that are seconds apart, but the one that still answers is the later.
+    fn rank_running_start(&mut self, device: NodeId) {
+        let Some(advert) = self.peers.get(&device).and_then(|peer| peer.advert()) else { return };
+        let id = TrackId { device, incarnation: advert.incarnation };
+        let ran_at = self.endpoint.session(device).map(|session| session.confirmed_at());
+        if let Some(rank) = self.replica.rank_if_last(id, ran_at, self.now)
+            && self.replica.tracks().get(&id).is_some_and(|track| track.rank < rank)
+        {
+            self.raise_rank(id, rank);
+        }
     }
 
     fn raise_rank(&mut self, id: TrackId, rank: u32) {

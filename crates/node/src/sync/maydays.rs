@@ -130,7 +130,7 @@ impl Replicating<'_> {
         if has_spread && verdict.is_none() {
             self.replica.maydays.undecided.insert(id, None);
         }
-        if self.replica.maydays.note_rank(id, background.rank) && !has_spread {
+        if self.replica.maydays.note_rank(id, background.rank, Some(self.now)) && !has_spread {
             self.save_mayday_again(id);
         }
         let of_call = event.point.and_then(|point| self.replica.location_of_call(id, Fix { point, at: event.at }));

@@ -121,3 +121,30 @@ fn a_mayday_that_was_held_up_does_not_pin_its_caller_to_an_earlier_place() {
         assert_eq!(examples.iter().find(|example| example.contains("as last at")), None, "seed {seed}");
     }
 }
+
+/// Bug 2302. Only the call gets through, with no age and no track.
+#[test]
+fn a_caller_is_not_shown_at_another_disks_position_without_a_doubt() {
+    let mut cluster = after_starts(1);
+    cluster.heal();
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.run_for(10 * SECOND);
+    cluster.at(DEVICE).emit(fix(OLD));
+    cluster.run_for(MINUTE);
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    call_mayday(&mut cluster);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.heal();
+    while callers_latitude(&mut cluster, CREW).is_none() {
+        cluster.run_for(MILLISECOND);
+    }
+    cluster.cut(DEVICE);
+    cluster.kill(DEVICE);
+    cluster.run_for(MINUTE);
+    for node in [CREW, STRIKE, "ic"] {
+        let Ok(Reply::Maydays(list)) = cluster.call(node, Request::Maydays(Default::default())) else { panic!() };
+        let is_in_doubt = list.maydays[0].doubts.iter().any(|doubt| doubt.code == "maybe_elsewhere");
+        assert!(is_in_doubt || callers_latitude(&mut cluster, node) == Some(NEW), "{node}");
+    }
+}

@@ -19,12 +19,15 @@ pub(super) struct Locations {
     latest: BTreeMap<NodeId, (Sighting, Time)>,
     /// The ranks that have come with maydays, for the nodes that get no tracks.
     ranks: BTreeMap<TrackId, u32>,
+    /// When each came, unless that was before this start.
+    ranked_at: BTreeMap<TrackId, Time>,
 }
 
 impl Locations {
     pub(super) fn forget(&mut self, device: NodeId) {
         self.latest.remove(&device);
         self.ranks.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
+        self.ranked_at.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
     }
 
     /// The later of this and the one held. Where nothing tells them apart, it is this one.
@@ -58,9 +61,10 @@ impl Maydays {
     }
 
     /// For the start that raised an open mayday. Returns whether that is news.
-    pub fn note_rank(&mut self, id: EventId, rank: u32) -> bool {
+    pub fn note_rank(&mut self, id: EventId, rank: u32, came_at: Option<Time>) -> bool {
         let is_news = self.open.contains_key(&id) && rank > self.locations.ranks.get(&id.track).copied().unwrap_or(0);
         self.locations.ranks.extend(is_news.then_some((id.track, rank)));
+        came_at.filter(|_| is_news).inspect(|&at| _ = self.locations.ranked_at.entry(id.track).or_insert(at));
         is_news
     }
 }
@@ -78,9 +82,24 @@ impl Replica {
         self.tracked_location(device).zip(self.location(device)).is_some_and(|(tracked, best)| best.rank > tracked.rank)
     }
 
+    /// The starts that are known only by their calls, and whose positions have lost to another's. Each gives its rank, and when it
+    /// had begun by.
+    pub(in crate::replica) fn untracked_callers(&self, device: NodeId) -> impl Iterator<Item = (u32, Time)> {
+        let Locations { ranks, ranked_at, .. } = &self.maydays.locations;
+        let has_lost = move |start: &TrackId| {
+            self.tracks().get(start).map_or_else(|| self.tracked_location(device).is_none(), |track| track.rank == 0)
+                && self.location(device).is_some_and(|shown| shown.start != start.incarnation)
+        };
+        let begun_by = |start| ranked_at.get(start).copied().unwrap_or(self.started_at);
+        ranks
+            .range(TrackId::all_of(device))
+            .filter(move |(start, _)| has_lost(start))
+            .map(move |(start, &rank)| (rank, begun_by(start)))
+    }
+
     /// `None` if no neighbour has said.
     pub fn rank_of_start(&self, start: TrackId) -> Option<u32> {
-        let Locations { latest, ranks } = &self.maydays.locations;
+        let Locations { latest, ranks, .. } = &self.maydays.locations;
         let located = latest.get(&start.device).filter(|(held, _)| held.start == start.incarnation);
         let known =
             [self.tracks().get(&start).map(|it| it.rank), ranks.get(&start).copied(), located.map(|it| it.0.rank)];
