@@ -6,6 +6,7 @@ mod newcomers;
 mod on_the_ground;
 mod released;
 mod reshaped;
+mod retired_meanwhile;
 mod sight;
 mod unreadable;
 mod visitors;

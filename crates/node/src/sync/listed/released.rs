@@ -2,7 +2,7 @@
 //! so the issuer lists the radio as it leaves the roster, even for a command that otherwise needs no list. It also notes which of its
 //! commands came first, as word of a retired radio's last stay may come much later.
 
-use echelon_crdt::{CommandId, IdSet, Receipts};
+use echelon_crdt::{CommandId, IdSet, Receipts, Time};
 use echelon_incident::NodeId;
 
 use crate::disk::Row;
@@ -22,16 +22,19 @@ fn to_list_for(replica: &Replica, id: CommandId, radio: NodeId) -> Option<IdSet>
     is_new.then(|| IdSet::of(last.0))
 }
 
-/// The same for each of this node's own commands, while the radios are still on the roster. A post does it for the other's too, as that
+/// The same for each of this node's own commands, while the radios are still awaited. A post does it for the other's too, as that
 /// may lose its disk before it hears of the release.
 pub fn to_list_on_release(replica: &Replica, radios: &IdSet) -> Vec<(CommandId, IdSet)> {
-    let radios = replica.on_roster(radios);
-    let to_list = |id| IdSet::union(radios.iter().filter_map(|radio| to_list_for(replica, id, NodeId(radio))));
+    let serving = replica.on_roster(radios);
+    let to_list = |id, entry| {
+        let awaited = IdSet::union([&serving, &replica.leaving_under(id, entry).intersection(radios)]);
+        IdSet::union(awaited.iter().filter_map(|radio| to_list_for(replica, id, NodeId(radio))))
+    };
     let others = replica.other_post().into_iter().flat_map(|post| replica.commands().range(CommandId::all_of(post)));
     replica
         .own_commands()
         .chain(others)
-        .map(|(&id, _)| (id, to_list(id)))
+        .map(|(&id, entry)| (id, to_list(id, entry)))
         .filter(|(_, radios)| !radios.is_empty())
         .collect()
 }
@@ -74,6 +77,16 @@ impl Replicating<'_> {
         }
         for (id, radios) in to_list_on_release(self.replica, radios) {
             if (is_news && id.issuer() == self.me) || self.is_kept(id) {
+                self.merge_receipts(id, Receipts::LISTED, &radios, None);
+            }
+        }
+    }
+
+    /// For a retirement that was made no earlier than `made_since`. A disk that has never caught up gets old retirements and new ones
+    /// together, and only their ages tell them apart.
+    pub(in crate::sync) fn list_retired_since_issue(&mut self, radios: &IdSet, made_since: Option<Time>) {
+        for (id, radios) in to_list_on_release(self.replica, radios) {
+            if self.is_kept(id) && id.earliest(self.replica.commands(), self.now) < made_since {
                 self.merge_receipts(id, Receipts::LISTED, &radios, None);
             }
         }
