@@ -2,7 +2,7 @@
 
 mod ground;
 
-use echelon_crdt::{CommandId, Entry, IdSet};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts};
 use echelon_incident::NodeId;
 
 use super::Replica;
@@ -30,6 +30,14 @@ impl Replica {
             }
             None => self.members(entry.header.target),
         }
+    }
+
+    /// A radio that has saved its retirement takes only the orders that had been waiting for it, or that go by its word that it is
+    /// outside their areas.
+    pub fn still_takes(&self, id: CommandId) -> bool {
+        !self.tree().is_retired(self.me)
+            || [Receipts::LISTED, Receipts::OUTSIDE].iter().any(|&rung| self.has_receipt(id, rung, self.me))
+            || self.leaving().contains(self.me.0)
     }
 
     /// All that a new order is for, with its twins, if they are in any area that it has.

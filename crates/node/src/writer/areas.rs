@@ -19,6 +19,8 @@ const BASELINE_MIN: Time = SECOND / 2;
 const SPEED_MAX: f64 = 70.0;
 /// How long a start that had said that it is outside waits for its first fix. Otherwise every restart would evacuate its holder.
 const FIRST_FIX_WITHIN: Time = 10 * SECOND;
+/// A client may give no fix while its last waits for the disk. An engine that sets off then needs longer to cross the margin.
+const STALLED_FIX_LASTS: Time = 6 * SECOND;
 
 #[derive(Clone, Copy)]
 pub struct Place {
@@ -39,6 +41,8 @@ struct Course {
     doubtful: Option<Place>,
     /// Those that wait for the disk.
     unsaved: Vec<(RequestId, Place)>,
+    /// When the last of those came.
+    given_at: Time,
     /// Whether the disk has refused one since.
     is_lost: bool,
     /// The fix from which the next speed will be worked out.
@@ -70,7 +74,8 @@ impl Course {
     }
 
     fn recent(&self, now: Time) -> Option<(Place, Time)> {
-        self.last.filter(|&(_, at)| !self.is_lost && now - at <= Area::FIX_LASTS)
+        let is_stalled = !self.unsaved.is_empty() && now - self.given_at > STALLED_FIX_LASTS;
+        self.last.filter(|&(_, at)| !self.is_lost && !is_stalled && now - at <= Area::FIX_LASTS)
     }
 
     fn is_outside(&self, area: &Area, now: Time) -> bool {
@@ -110,6 +115,7 @@ impl Lookup<'_> {
 impl Writing<'_> {
     pub fn fix_was_given(&mut self, id: RequestId, place: Place) {
         self.own.areas.course.unsaved.push((id, place));
+        self.own.areas.course.given_at = self.sync.now;
         self.judge_areas();
     }
 
@@ -145,7 +151,7 @@ impl Writing<'_> {
             if entry.expired && before.get(&id) == Some(&false) && saw_the_end() && course.is_outside(area, now) {
                 outside.push((id, Receipts::STAYED_OUTSIDE));
             }
-            if !self.sync.is_device || entry.is_dead() || !replica.binds(id, entry, me) {
+            if !self.sync.is_device || entry.is_dead() || !replica.binds(id, entry, me) || !replica.still_takes(id) {
                 continue;
             }
             let receipts = replica.receipts_of(id);

@@ -106,9 +106,7 @@ impl Drafting<'_> {
         };
         // They get no receipt either, so no roll call says that anyone obeys them.
         let void = replica.twins_of_cancelled(issuer);
-        // A radio that has saved its retirement takes only the orders that had been waiting for it.
-        let has_gone = replica.tree().is_retired(self.me) && !replica.leaving().contains(self.me.0);
-        let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
+        let counts = |id| counts(id) && replica.still_takes(id);
         let binds = |id, entry: &Entry| {
             let has_outgrown =
                 || replica.has_outgrown(id, entry, self.me) && !replica.carried_off(id).contains(self.me.0);

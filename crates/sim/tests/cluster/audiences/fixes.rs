@@ -33,6 +33,26 @@ fn a_fix_that_waits_for_a_stalled_disk_binds_its_radio() {
 }
 
 #[test]
+fn a_radio_whose_client_waits_for_a_stalled_disk_is_bound() {
+    let (mut cluster, id) = spared(drainage("ic"));
+    cluster.set_disk_stalled(DEVICE, true);
+    cluster.begin_call(DEVICE, emit(north(FAR)));
+    cluster.run_for(8 * SECOND);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id).len(), 1);
+    cluster.expect("it is awaited", |cluster| cluster.at("ic").roll_call(&id).pending == [DEVICE]);
+}
+
+#[test]
+fn a_retired_outsider_that_goes_in_unheard_is_shown_the_order() {
+    let (mut cluster, id) = spared(drainage("ic"));
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    stay(&mut cluster, DEVICE, FAR, 20 * SECOND);
+    cluster.cut(DEVICE);
+    stay(&mut cluster, DEVICE, INSIDE, 5 * SECOND);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id).len(), 1);
+}
+
+#[test]
 fn a_late_fix_is_as_old_as_it_says() {
     let (mut cluster, id) = spared(drainage("ic"));
     cluster.run_for(10 * SECOND);
