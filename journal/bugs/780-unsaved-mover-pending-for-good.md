@@ -16,7 +16,8 @@ A roll call awaits a radio whose card says that it has obeyed the order. The ord
 ## Fix
 A radio that showed the order unsaved, and is outside the issuer's unit, has `left` and is under `shown_unsaved`. That rests on the receipts, which all nodes share. It is `applied` as soon as it confirms.
 
-If a restart loses the word that the order was shown, but not the card that went with it, the radio is still pending until it moves again.
+A restart may lose the word that the order was shown, but not the card that went with it. The card proves as much, so the issuer or a post records it once the radio has been in contact for 30 s with no receipt.
+To do that at once would show every mover whose card overtakes its receipt as `left` for a moment.
 
 ## What failed
 Letting the order follow the radio out of the issuer's unit was ruled out on paper. No node there holds that issuer's stream, so the order could not be put in its place.
@@ -26,3 +27,4 @@ None.
 
 ## Test
 `reassignments::unsaved::a_reassignment_out_of_its_issuer_s_unit_ends_alike_everywhere_if_a_restart_loses_its_entry` gave `pending` at the issuer and `left` at `ic` without the fix.
+`a_mover_whose_card_alone_has_survived_does_not_stay_pending` failed without the second part.

@@ -431,6 +431,9 @@ pub struct RollCall {
     /// Those of `pending` and `left` whose radios showed the order while their disks failed, and so have not confirmed it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shown_unsaved: Vec<String>,
+    /// On a post: those who have confirmed that a reassignment moved them, and whose moves have yet to reach its roster.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moving: Vec<String>,
     /// Devices that have left the target, and may not have been in it while the order stood. They are not in `targets`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub maybe_left: Vec<String>,

@@ -377,6 +377,7 @@ impl Model {
             targets_age_ms: None,
             released: released.collect(),
             shown_unsaved: Vec::new(),
+            moving: Vec::new(),
             maybe_left: Vec::new(),
             maybe_targets: Vec::new(),
             partial: is_unanswered.then(|| Partial { out_of_reach: vec!["d1-s1".into()], ..Partial::default() }),

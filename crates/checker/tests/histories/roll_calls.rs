@@ -19,6 +19,7 @@ pub fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, l
         targets_age_ms: None,
         released: Vec::new(),
         shown_unsaved: Vec::new(),
+        moving: Vec::new(),
         maybe_left: Vec::new(),
         maybe_targets: Vec::new(),
         partial: None,

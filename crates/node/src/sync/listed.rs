@@ -11,6 +11,7 @@ mod left_behind;
 mod lost_newcomers;
 mod possible;
 mod released;
+mod unconfirmed_movers;
 
 pub(super) use contacts::Contacts;
 use echelon_crdt::{CommandId, Entry, IdSet, IssuedAt, Receipts, Time, Visit};

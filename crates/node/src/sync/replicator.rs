@@ -50,6 +50,7 @@ pub struct Replicator {
     /// When each loosely dated command stops waiting for a closer date.
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
     pub(super) possible_contacts: Contacts,
+    pub(super) mover_contacts: Contacts,
     /// On a crew. Each is with when its link was found dead, and the version of the card that was held then.
     pub(super) lost_newcomers: BTreeMap<NodeId, (Time, u64)>,
     /// On a crew, its own receipts that wait for a newcomer's card, by command and rung. Each is with since when.
@@ -94,6 +95,7 @@ impl Replicator {
             outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
             possible_contacts: Contacts::default(),
+            mover_contacts: Contacts::default(),
             lost_newcomers: BTreeMap::new(),
             held_answers: BTreeMap::new(),
             last_issued: None,
@@ -182,12 +184,14 @@ impl Replicating<'_> {
         if self.progress.ready {
             self.mend_own_tracks();
         }
+        self.rank_running_starts();
         self.list_lost_newcomers();
         self.publish_summaries();
         self.review_names();
         self.review_early_cards();
         self.confirm_tree_changes();
         self.review_possible_targets();
+        self.list_unconfirmed_movers();
         self.release_held_answers();
         self.review_unconfirmed();
         self.review_criticals();

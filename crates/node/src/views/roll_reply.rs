@@ -137,6 +137,19 @@ impl View<'_> {
         roll.pending.intersection(&replica.absent_in(self.me)).minus(&replica.devices_named_by(entry))
     }
 
+    /// Only a post is sent every card.
+    fn ahead_of_their_cards(&self, id: CommandId, entry: &Entry, roll: &Roll) -> IdSet {
+        let replica = self.replica;
+        let is_ahead = |radio| {
+            let crew = replica.card(radio).crew;
+            replica
+                .move_for(id, entry, radio)
+                .is_some_and(|order| crew.version < order.version && crew.value != order.value)
+        };
+        let can_tell = entry.asks_outcome() && self.incident.tree.is_post(self.me);
+        roll.applied.iter().take_while(|_| can_tell).filter(|&radio| is_ahead(NodeId(radio))).collect()
+    }
+
     /// Changes whenever the roll call may have, and costs far less.
     pub(super) fn roll_call_trigger(&self, name: &str) -> u64 {
         let id = self.parse_command_id(name);
@@ -169,9 +182,9 @@ impl View<'_> {
         let (stale, unheard) = self.staleness_of_order(id, entry);
         let (released, reasons) = (self.show_released(id, &roll), self.reasons(id, &roll));
         let partial = self.sight_of_roll_call(id, entry);
-        let silent = self.may_have_moved(entry, &roll);
+        let (silent, moving) = (self.may_have_moved(entry, &roll), self.ahead_of_their_cards(id, entry, &roll));
         let state = fingerprint(&(
-            &silent,
+            (&silent, &moving),
             &roll,
             &released,
             &reasons,
@@ -209,6 +222,7 @@ impl View<'_> {
             outside: entry.area().map(|_| roll.outside.len()),
             released,
             shown_unsaved: self.sorted_names(&roll.shown_unsaved),
+            moving: self.sorted_names(&moving),
             maybe_left: self.sorted_names(&roll.maybe_left),
             maybe_targets: self.sorted_names(&roll.maybe_targets),
             applied_names: None,

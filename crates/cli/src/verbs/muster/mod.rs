@@ -107,15 +107,22 @@ impl Muster<'_> {
             "this node is catching up, and may not know the whole roster yet; nothing was changed. Try again shortly"
         );
         let units = call!(session, Request::Units => Units)?;
-        let mut roster = call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
         // Their crews' names may have been given again.
         let left_behind = units.doubts.iter().filter(|doubt| doubt.code == "needs_crew").flat_map(|doubt| &doubt.names);
         let left_behind = HashSet::<&String>::from_iter(left_behind);
-        for member in roster.members.iter_mut().filter(|member| left_behind.contains(&member.device)) {
-            member.crew += " (retired)";
-        }
+        let read_roster = || {
+            let mut roster =
+                call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
+            for member in roster.members.iter_mut().filter(|member| left_behind.contains(&member.device)) {
+                member.crew += " (retired)";
+            }
+            anyhow::Ok(roster)
+        };
+        let bound_for = moves_under_way(session, &Present::new(&units.units, &read_roster()?.members))?;
+        // A move may have ended meanwhile.
+        let roster = read_roster()?;
         let present = Present::new(&units.units, &roster.members);
-        let planner = Planner::run(&file, &present, &shared, &status.node, &moves_under_way(session, &present)?);
+        let planner = Planner::run(&file, &present, &shared, &status.node, &bound_for);
 
         let respelled = Vec::from_iter(planner.respelled().map(|(written, known)| format!("{written} is {known}")));
         let left_out = [&file.unused_columns, &file.catalogue.capabilities[catalogue.capabilities.len()..]].concat();

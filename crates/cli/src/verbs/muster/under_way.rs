@@ -9,8 +9,6 @@ use super::matching::Present;
 use crate::session::{Session, call};
 use crate::verbs::roll_call;
 
-/// How long a move may take to reach the roster, once there is a path.
-const NEWS_MS: u64 = 60_000;
 /// An age that has crossed links errs towards the old. This allows for the slowest of them.
 const AGE_SLACK_MS: u64 = 30_000;
 
@@ -32,11 +30,10 @@ pub fn moves_under_way(session: &Session, present: &Present) -> Result<BoundFor>
         let Some(to) = command.to else { continue };
         let age_ms = tallies.iter().find(|tally| tally.command.id == command.id).and_then(|tally| tally.age_ms);
         let devices = match present.device(&command.target) {
-            // Its receipt travels faster than its move, so the roll call may be ahead of the roster.
-            Some(member) if age_ms.is_some_and(|age| age < NEWS_MS) => vec![member.device.clone()],
             // Most of a season's have been obeyed, and need no roll call.
             Some(member) if member.crew == to && !by_issuer.contains_key(&member.device) => continue,
-            _ => roll_call::read(session, &command.id, Some(Stale::Ok))?.pending,
+            _ => roll_call::read(session, &command.id, Some(Stale::Ok))
+                .map(|roll| [roll.pending, roll.moving].concat())?,
         };
         let order = Order { to, age_ms };
         for device in devices {

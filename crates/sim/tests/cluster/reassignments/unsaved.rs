@@ -1,6 +1,8 @@
 //! Roll calls and questions after a radio has moved while its disk took no write.
 
 use echelon_api::{EntryType, NewCommand};
+use echelon_crdt::{Card, Register, StreamId};
+use echelon_node::wire::Item;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::support::*;
@@ -163,4 +165,46 @@ fn a_radio_that_has_moved_unsaved_gets_the_cancellation_of_that_order_after_a_re
             && cluster.at("ic").roll_call(&id).pending.is_empty()
     };
     assert_eq!((0..60).filter(|&seed| !is_told(seed)).collect::<Vec<_>>(), [0; 0]);
+}
+
+/// The rest of bug 780. Of all that the radio sent before it lost the order, only its card arrived.
+#[test]
+fn a_mover_whose_card_alone_has_survived_does_not_stay_pending() {
+    const HOST: &str = "d1-s2-c1";
+    let mut cluster = Cluster::ready("1x3x1x1", 1);
+    let ridge = cluster.cut(DEVICE);
+    let id = cluster.at(STRIKE).issue(reassignment(DEVICE, HOST));
+    cluster.mend(ridge);
+    let mut radio = Captured::take(&mut cluster, DEVICE);
+    let incarnation = u32::from_str_radix(id.split('.').nth(2).unwrap(), 16).unwrap().to_be_bytes();
+    let order = StreamId { issuer: cluster.id(STRIKE), epoch: 1, incarnation }.command(1);
+    let mut card = Card::at_home(cluster.id(CREW), Default::default());
+    card.obey(order, &Register { version: 1, value: cluster.id(HOST) });
+    radio.link(&mut cluster, HOST);
+    radio.say(&mut cluster, HOST, &[Item::Card { device: radio.id(), card, stay: None }]);
+    cluster.walk(DEVICE, HOST);
+    cluster.sever(|lower, upper| lower == DEVICE && upper != HOST);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.run_for(2 * MINUTE);
+    for roll in [STRIKE, "ic"].map(|node| cluster.at(node).roll_call(&id)) {
+        assert_eq!([roll.pending, roll.left, roll.shown_unsaved].map(|names| names.len()), [0, 1, 1]);
+    }
+}
+
+/// The rest of bug 1061. The day's roster orders a move unless one of these says that it is made or under way.
+#[test]
+fn a_mover_is_always_pending_or_moving_until_the_roster_has_its_new_crew() {
+    let mut overtaken = 0;
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("1x1x2x1", seed);
+        let id = cluster.at("ic").issue(reassignment(DEVICE, "d1-s1-c2"));
+        for _ in 0..500 {
+            cluster.run_for(SECOND / 50);
+            let roll = cluster.at("ic").roll_call(&id);
+            let has_moved = cluster.at("ic").member(DEVICE).crew != CREW;
+            assert_eq!(roll.pending.len() + roll.moving.len(), usize::from(!has_moved || roll.applied == 0), "{seed}");
+            overtaken += roll.moving.len();
+        }
+    }
+    assert!(overtaken > 0);
 }
