@@ -26,4 +26,8 @@ About 3 B for each cancelled order in the dates of a unit that has asked.
 
 ## Two seeds that looked like it
 Seeds 91004466 and 93000840 have the same needless doubt. A log of each hop's date showed another cause. A radio carried the cancelled order round a break, and no unit takes an age from a radio.
-The checker allows for that only if the carrier has shown the order, and in 91004466 the carrier's copy was already cancelled. In 93000840 the issuer was in reach again moments later, so a radio that asked might have been told. That was not tried.
+The checker allows for that only if the carrier has shown the order, and in 91004466 the carrier's copy was already cancelled. In 93000840 the issuer was in reach again moments later, so a radio that asked might have been told.
+
+We tried that: a radio and its units also asked for the age of a cancelled order that had none, and the radio waited 5 s. Both seeds then had the same doubt, 5.7 s later. The question goes up the crew's uplink, which was down in both.
+It only delayed a cancellation, so it was taken out. The doubt is right for that radio: an order that is older than its start would have come in the same packets, and a carrier that could make an order look younger could hide its cancellation.
+The checker still calls both seeds wrong.

@@ -22,4 +22,4 @@ We first suspected the retirement, as the seed was drawn for those. To hold the 
 A second copy in memory of the text of each order that the radio holds, and a third for one that is cancelled.
 
 ## Test
-Both tests in `roll_calls::unreadable` failed without the fix, and the seed is right with it.
+`roll_calls::unreadable` has two. The second failed with no entries in memory. The simulated disk gives some rows before a scan fails, so the first guards only that a read keeps those. The seed is right with the fix.

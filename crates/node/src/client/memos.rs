@@ -42,7 +42,7 @@ impl Lookup<'_> {
             to: self.name(memo.to),
             text: memo.text.clone(),
             age_ms: self.age_ms(memo.at),
-            received: has_receipts.then(|| memo.received.contains(memo.to.0)),
+            received: has_receipts.then(|| self.replica.is_received(memo)),
             stale: pending.is_some() && (!has_roster || partial.is_some() || self.staleness(memo.to).0),
             pending,
             partial,

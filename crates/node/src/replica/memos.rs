@@ -79,7 +79,7 @@ impl Interest {
         let is_near = |unit| self.touches(tree, if self.is_device() { unit } else { tree.team_of(unit) });
         self.holds_receipts_of(replica, memo)
             || self.is_witness_for(tree, replica.unit_of(memo.id.from))
-            || replica.ground_of_memo(memo).into_iter().any(is_near)
+            || replica.ground_of_memo(memo).into_iter().chain(replica.crews_gone_with(memo)).any(is_near)
     }
 
     /// Any other side keeps only its own devices' and crews' receipts.
@@ -93,10 +93,25 @@ impl Interest {
 }
 
 impl Replica {
+    /// The crews that have been moved out of a memo's unit since it was sent. It follows them, and awaits their radios.
+    fn crews_gone_with<'a>(&'a self, memo: &'a Memo) -> impl Iterator<Item = NodeId> + 'a {
+        let tree = self.tree();
+        let all = memo.received.iter().map(NodeId).take_while(|_| memo.is_for_devices(tree));
+        all.filter(|&node| tree.is_crew(node) && tree.has_moved(node) && !tree.may_contain(memo.to, node))
+    }
+
+    /// A hosted unit goes by the name of its host, for which either post may answer.
+    pub fn is_received(&self, memo: &Memo) -> bool {
+        [memo.to, self.tree().host_of(memo.to)].iter().any(|unit| memo.received.contains(unit.0))
+    }
+
     /// The devices that a memo is for, and that have no receipt.
     pub fn yet_to_receive(&self, memo: &Memo) -> Option<IdSet> {
         let sender = IdSet::of(self.amendments.current_radio(memo.id.from).0);
-        let all = || IdSet::union([self.on_the_ground_in(memo.to), self.leaving_in(memo.to)]);
+        let all = || {
+            let units = self.crews_gone_with(memo).chain([memo.to]);
+            IdSet::union(units.flat_map(|unit| [self.on_the_ground_in(unit), self.leaving_in(unit)]))
+        };
         memo.is_for_devices(self.tree()).then(|| all().minus(&memo.received).minus(&sender))
     }
 
@@ -104,6 +119,7 @@ impl Replica {
     pub fn receives_as(&self, memo: &Memo) -> Option<NodeId> {
         let (tree, me) = (self.tree(), self.tree().place(self.me));
         let is_mate = self.is_of_device() && me != memo.id.from && memo.is_for_devices(tree);
-        (me == memo.to || is_mate || self.is_crew_of(&self.ground_of_memo(memo))).then_some(me)
+        ([memo.to, tree.host_of(memo.to)].contains(&me) || is_mate || self.is_crew_of(&self.ground_of_memo(memo)))
+            .then_some(me)
     }
 }

@@ -5,6 +5,7 @@ mod borders;
 mod check;
 mod commands;
 mod contest;
+mod departures;
 mod interest;
 mod issuer_notes;
 pub mod limits;
@@ -32,6 +33,7 @@ use amendments::Amendments;
 pub use amendments::NAME_WAIT;
 use borders::Borders;
 pub use check::{Breach, Invariant};
+pub use departures::Departures;
 use echelon_crdt::{
     Card, CommandId, CommandLog, Gaps, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps,
     Time, Track, TrackId, Values,
@@ -84,6 +86,7 @@ pub struct Replica {
     me: NodeId,
     /// On a unit, the earliest that each change can have been made, where this start knows.
     pub tree_changed_at: BTreeMap<TreeChangeId, Time>,
+    pub departures: Departures,
     /// The units that this one had left, and is under again only as a post has moved it on without knowing that.
     outgrown: IdSet,
     pub amendments: Amendments,
@@ -152,6 +155,7 @@ impl Replica {
             incident,
             me,
             tree_changed_at: BTreeMap::new(),
+            departures: Departures::new(),
             outgrown: IdSet::default(),
             amendments: Amendments::default(),
             cards: PackedMap::default(),

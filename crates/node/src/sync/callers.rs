@@ -36,9 +36,13 @@ impl Replica {
             let (joined, moved_at) = (self.last_move(caller), self.tree_changed_at.get(&held.change.id()));
             !(held.saved_by.contains(caller.0) || (joined.is_exact && moved_at.is_some_and(|&at| joined.by > at)))
         };
-        self.moves_of_crew(self.crew_of(caller)).filter(is_unheard).flat_map(|held| match &held.change.act {
-            Act::Move { formers, bound, .. } => formers.iter().copied().take(bound.formers as usize),
-            _ => [].iter().copied().take(0),
+        // No word will come of one that has gone home.
+        let is_awaited = !self.tree().is_retired(caller) || self.leaving().contains(caller.0);
+        self.moves_of_crew(self.crew_of(caller)).take_while(move |_| is_awaited).filter(is_unheard).flat_map(|held| {
+            match &held.change.act {
+                Act::Move { formers, bound, .. } => formers.iter().copied().take(bound.formers as usize),
+                _ => [].iter().copied().take(0),
+            }
         })
     }
 }
@@ -55,7 +59,7 @@ impl Replicating<'_> {
         let saved = self.replica.moves_of_crew(me).filter(|held| held.saved_by.contains(me.0));
         for (id, named) in Vec::from_iter(saved.map(|held| (held.change.id(), held.saved_by.clone()))) {
             let callers = IdSet::from_iter(self.replica.maydays.callers().map(|caller| caller.0)).minus(&named);
-            self.merge_tree_saved(id, &callers.intersection(&self.radios_taken_along()), None);
+            self.merge_tree_saved(id, &callers.intersection(&self.radios_taken_along()), &Default::default(), None);
         }
     }
 

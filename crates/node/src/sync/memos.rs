@@ -9,8 +9,8 @@ use super::Replicating;
 use crate::change::Change;
 use crate::disk::record::Fact;
 use crate::disk::{MemoRow, Row};
-use crate::peer::{Class, Key, Source};
-use crate::replica::{Filed, Interest, LogPoint, OPEN_MEMOS_MAX, Replica};
+use crate::peer::{Class, Cue, Key, Source};
+use crate::replica::{Departures, Filed, Interest, LogPoint, OPEN_MEMOS_MAX, Replica};
 use crate::wire::{Age, Item};
 
 const HOUR: Time = 3_600 * SECOND;
@@ -127,7 +127,10 @@ impl Replicating<'_> {
     }
 
     pub(super) fn merge_memo_receipts(&mut self, id: MemoId, nodes: &IdSet, source: Source) {
-        let Some(Filed { memo, .. }) = self.replica.memos.open.get_mut(&id) else { return };
+        let Some(Filed { memo, .. }) = self.replica.memos.open.get_mut(&id) else {
+            let exchange = source.and_then(|id| self.peers.exchange_mut(id));
+            return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
+        };
         let new = nodes.minus(&memo.received);
         if !memo.received.insert_all(&new) {
             return;
@@ -140,6 +143,19 @@ impl Replicating<'_> {
             |replica, side| side.wants_memo(replica, &memo) && !side.share_of_memo(replica, &memo, &new).is_empty(),
             |outbox| outbox.mark(Class::Roster, Key::MemoReceipts(id)),
         );
+    }
+
+    /// These crews have left those units, perhaps without a memo that was for them. Their word is awaited no more, so their ids among
+    /// its receipts now only make it follow them.
+    pub(super) fn send_memos_after(&mut self, left: &Departures) {
+        for (&(crew, unit), &left_by) in left.iter().filter(|&(&(_, unit), _)| unit == self.me).collect::<Vec<_>>() {
+            let is_owed =
+                |memo: &&Memo| memo.to == unit && memo.is_for_devices(self.replica.tree()) && memo.at <= Some(left_by);
+            let owed = self.replica.memos.open.values().map(|filed| &filed.memo).filter(is_owed);
+            for id in Vec::from_iter(owed.map(|memo| memo.id)) {
+                self.merge_memo_receipts(id, &IdSet::of(crew.0), None);
+            }
+        }
     }
 
     /// After every batch.
@@ -194,9 +210,8 @@ impl Replicating<'_> {
         for id in Vec::from_iter(self.replica.memos.open.keys().copied()) {
             let Filed { memo, since, point, is_shown, .. } = &self.replica.memos.open[&id];
             let [is_old, is_overdue] = OPEN_FOR.map(|span| self.now - since >= span);
-            let has_reached_all = || {
-                memo.received.contains(memo.to.0) && self.replica.yet_to_receive(memo).is_none_or(|it| it.is_empty())
-            };
+            let has_reached_all =
+                || self.replica.is_received(memo) && self.replica.yet_to_receive(memo).is_none_or(|it| it.is_empty());
             // The last start may have stopped between any two of its fsyncs.
             if *is_shown && point.count == 0 {
                 self.log_memo(id);

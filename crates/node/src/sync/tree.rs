@@ -10,7 +10,7 @@ use super::spread::Way;
 use crate::change::{Change, Reshaping};
 use crate::disk::Row;
 use crate::peer::{Class, Cue, Key, Source};
-use crate::replica::{Interest, Nearness};
+use crate::replica::{Departures, Interest, Nearness};
 use crate::signing::is_genuine;
 
 /// Few nodes that have run for longer have yet to hear of a change.
@@ -31,7 +31,13 @@ fn units_behind(tree: &Topology, change: &TreeChange) -> IdSet {
 }
 
 impl Replicating<'_> {
-    pub(super) fn receive_tree_change(&mut self, change: &Arc<TreeChange>, made_since: Option<Time>, from: NodeId) {
+    pub(super) fn receive_tree_change(
+        &mut self,
+        change: &Arc<TreeChange>,
+        made_since: Option<Time>,
+        left: &Departures,
+        from: NodeId,
+    ) {
         let tree = &self.incident.tree;
         if tree.change(change.id()).is_none() && !change.is_genuine(self.incident) {
             self.counters.signatures_refused += 1;
@@ -66,7 +72,7 @@ impl Replicating<'_> {
                 is_fresh,
             })));
         }
-        self.merge_tree_change(change, made_since, Some(from));
+        self.join_tree_change(change, made_since, left, Some(from));
     }
 
     /// Anyone can send one, so only a post's signature counts.
@@ -81,6 +87,16 @@ impl Replicating<'_> {
 
     /// Its signature has been checked.
     pub(crate) fn merge_tree_change(&mut self, change: &Arc<TreeChange>, made_since: Option<Time>, source: Source) {
+        self.join_tree_change(change, made_since, &Departures::new(), source);
+    }
+
+    fn join_tree_change(
+        &mut self,
+        change: &Arc<TreeChange>,
+        made_since: Option<Time>,
+        left: &Departures,
+        source: Source,
+    ) {
         let (id, before) = (change.id(), self.replica.tree().clone());
         if before.changes_of(id.unit).any(|held| held.id() == id || held.supersedes(change)) {
             return;
@@ -92,6 +108,8 @@ impl Replicating<'_> {
             }
             if source.is_some() && made_since >= Some(self.started_at) {
                 self.list_as_targets(&retirees.devices, true);
+            } else if !self.saver.meta.filled {
+                self.list_retired_since_issue(&retirees.devices, made_since);
             }
             self.note_retirements(&Vec::from_iter(retirees.devices.iter().map(NodeId)));
         }
@@ -106,7 +124,7 @@ impl Replicating<'_> {
         let is_new = change.name().is_some()
             && self.progress.ready
             && self.progress.heard.lacking(self.replica).minus(&before.posts()).is_empty();
-        self.reshape(change.clone().into(), made_since.or(is_new.then_some(self.started_at)));
+        self.reshape(change.clone().into(), made_since.or(is_new.then_some(self.started_at)), left);
         if change.is_move() && !self.is_device {
             let movers = self.replica.members(change.unit);
             movers.iter().for_each(|device| self.list_if_brought_in_unknown(NodeId(device), Some(&before), source));
@@ -129,7 +147,7 @@ impl Replicating<'_> {
         }
     }
 
-    pub(super) fn merge_tree_saved(&mut self, id: TreeChangeId, nodes: &IdSet, source: Source) {
+    pub(super) fn merge_tree_saved(&mut self, id: TreeChangeId, nodes: &IdSet, left: &Departures, source: Source) {
         let Some(Held { change, saved_by }) = self.replica.tree().change(id).cloned() else {
             let exchange = source.and_then(|id| self.peers.exchange_mut(id));
             return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
@@ -140,7 +158,7 @@ impl Replicating<'_> {
         if new.saved_by.is_empty() {
             return;
         }
-        self.reshape(new.clone(), None);
+        self.reshape(new.clone(), None, left);
         self.each_onward(source, |replica, _, way, exchange| {
             let is_needed = || !exchange.interest.surroundings(replica.tree()).share_of(&new).is_empty();
             let goes = way == Way::Up || (way == Way::Down && is_needed());
@@ -155,7 +173,7 @@ impl Replicating<'_> {
     }
 
     /// To all else, the devices of a unit that has moved are devices that have moved.
-    fn reshape(&mut self, news: Held, made_since: Option<Time>) {
+    fn reshape(&mut self, news: Held, made_since: Option<Time>, told: &Departures) {
         let (before, change) = (self.replica.tree().clone(), news.change.clone());
         let (is_new, after) = (before.change(change.id()).is_none(), before.with_changes([news]));
         self.saver.mark(self.now, Row::TreeChange(change.id()));
@@ -173,14 +191,18 @@ impl Replicating<'_> {
         let movers = IdSet::union(moved.iter().map(|&unit| self.replica.placed_in(unit)));
         self.list_unit_leavers(&movers);
         let outside = self.outside_expired_commands(&movers);
-        let evacuees = self.evacuees_among(&movers, self.replica.tree_changed_at.get(&change.id()).copied());
+        let evacuees = self.evacuees_among(&movers);
         if is_new {
             self.replica.retree(after)
         } else {
             self.replica.set_tree(after)
         }
         self.replica.note_outgrown(&before);
-        self.list_carried_off(evacuees);
+        if !self.is_device {
+            let left = self.replica.note_departures(&before, told, self.now);
+            self.list_carried_off(evacuees, &left);
+            self.send_memos_after(&left);
+        }
         self.note_late_units(outside, made_since);
         if self.is_device && movers.contains(self.me.0) {
             self.doubt_after_move(&bound_before);
@@ -201,6 +223,7 @@ impl Replicating<'_> {
             self.changes.push_back(Change::TreeForgotten);
         }
         self.replica.tree_changed_at.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
+        self.replica.departures.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
     }
 
     /// After a batch, and at every tick. Says that this node has saved its retirement, or a move of its own, its team's or a new child's.
@@ -228,7 +251,7 @@ impl Replicating<'_> {
                 self.state.mayday_watch.moved_at = self.now;
                 nodes.insert_all(&self.radios_taken_along());
             }
-            self.merge_tree_saved(id, &nodes, None);
+            self.merge_tree_saved(id, &nodes, &Departures::new(), None);
         }
     }
 

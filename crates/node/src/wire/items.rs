@@ -41,6 +41,9 @@ impl Age {
     }
 }
 
+/// With a move: some of its crews, each with a unit that it has been out of for at least so long.
+pub type Left = Vec<((NodeId, NodeId), Age)>;
+
 /// When a device came to its crew.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stay {
@@ -424,11 +427,13 @@ pub enum Item {
     TreeChange {
         change: Arc<TreeChange>,
         age: Option<Age>,
+        left: Left,
     },
     /// These have saved a move or a retirement of their own.
     TreeSaved {
         id: TreeChangeId,
         nodes: IdSet,
+        left: Left,
     },
     /// A copy that rides on the last of the records that it vouches for. It follows as a message too.
     Verdict(Verdict),

@@ -3,32 +3,36 @@
 //!
 //! Its crew records that as it gives its word on the move. The issuer does so too, for an order that may not have reached that crew.
 
-use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts};
 use echelon_incident::NodeId;
 
+use crate::replica::Departures;
 use crate::sync::Replicating;
 
 impl Replicating<'_> {
-    /// Before the tree takes word of a move, which was made no earlier than `made_since`. For each evacuation that this node
-    /// answers for, those of the `movers` that it binds.
-    pub(in crate::sync) fn evacuees_among(&self, movers: &IdSet, made_since: Option<Time>) -> Vec<(CommandId, IdSet)> {
+    /// Before the tree takes word of a move. For each evacuation that this node answers for, those of the `movers` that it binds.
+    pub(in crate::sync) fn evacuees_among(&self, movers: &IdSet) -> Vec<(CommandId, IdSet)> {
         let (replica, is_crew) = (&*self.replica, self.incident.tree.is_crew(self.me));
         let movers = if is_crew { movers.intersection(&replica.placed_in(self.me)) } else { movers.clone() };
-        // A later order may be from after the unit had left, which its issuer had yet to hear.
-        let is_earlier =
-            |id: CommandId| id.issuer() == self.me && id.earliest(replica.commands(), self.now) < made_since;
         let bound = |(id, entry): (CommandId, &Entry)| {
             let all = replica.addressed_by(id, entry).intersection(&movers);
             let is_sure = |radio| is_crew || replica.has_receipt(id, Receipts::LISTED, radio);
             let all = all.iter().map(NodeId).filter(|&radio| is_sure(radio) && !replica.has_outgrown(id, entry, radio));
             (id, all.map(|radio| radio.0).collect())
         };
-        let ids = replica.standing().filter(|&id| !movers.is_empty() && (is_crew || is_earlier(id)));
+        let ids = replica.standing().filter(|&id| !movers.is_empty() && (is_crew || id.issuer() == self.me));
         ids.map(|id| (id, &replica.commands()[&id])).filter(|(_, entry)| entry.is_evacuation()).map(bound).collect()
     }
 
-    /// After that.
-    pub(in crate::sync) fn list_carried_off(&mut self, evacuees: Vec<(CommandId, IdSet)>) {
+    /// Whether an order is proved to be from after a crew had left, which its issuer had yet to hear.
+    fn is_from_after(&self, id: CommandId, crew: NodeId, left: &Departures) -> bool {
+        let log = self.replica.commands();
+        let left_by = log[&id].targets().chain([id.issuer()]).filter_map(|unit| left.get(&(crew, unit))).max();
+        left_by.is_some_and(|&at| id.earliest(log, self.now) > Some(at))
+    }
+
+    /// After the tree has taken that word, by which these crews have `left`.
+    pub(in crate::sync) fn list_carried_off(&mut self, evacuees: Vec<(CommandId, IdSet)>, left: &Departures) {
         for (id, radios) in evacuees {
             let gone = radios.minus(&self.replica.addressed_by(id, &self.replica.commands()[&id]));
             let is_in_touch = |radio| match self.incident.tree.is_crew(self.me) {
@@ -39,7 +43,8 @@ impl Replicating<'_> {
                 let has = |rung| self.replica.has_receipt(id, rung, radio);
                 has(Receipts::APPLIED) || (has(Receipts::OUTSIDE) && is_in_touch(radio))
             };
-            let lacking = gone.iter().filter(|&radio| !is_settled(NodeId(radio))).collect();
+            let is_lacking = |radio| !is_settled(radio) && !self.is_from_after(id, self.replica.crew_of(radio), left);
+            let lacking = gone.iter().filter(|&radio| is_lacking(NodeId(radio))).collect();
             self.merge_receipts(id, Receipts::CARRIED_OFF, &lacking, None);
         }
     }

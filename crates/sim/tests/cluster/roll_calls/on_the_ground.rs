@@ -301,8 +301,7 @@ fn a_moved_team_with_no_standby_keeps_its_old_way_until_it_hears_its_new_parent(
 }
 
 #[test]
-#[should_panic(expected = "bug 2015")]
-fn open_an_evacuation_follows_a_unit_that_was_moved_just_before_its_cut_off_issuer_gave_it() {
+fn an_evacuation_follows_a_unit_that_was_moved_just_before_its_cut_off_issuer_gave_it() {
     let mut cluster = running("2x2x1x1", false);
     cluster.partition([&["d1"], &["ic", STRIKE, "d1-s2"]]);
     cluster.set_disk_stalled(STRIKE, true);
@@ -314,7 +313,68 @@ fn open_an_evacuation_follows_a_unit_that_was_moved_just_before_its_cut_off_issu
     cluster.heal();
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at("d1").roll_call(&id).targets, 2);
-    assert_ne!(cluster.at(DEVICE).entries_for(&id), [], "bug 2015");
+    assert_ne!(cluster.at(DEVICE).entries_for(&id), []);
+    expect_all_clear(&mut cluster, "d1", &id);
+}
+
+#[test]
+fn an_evacuation_follows_a_unit_if_its_cut_off_issuer_can_no_longer_date_it() {
+    let mut cluster = running("2x2x1x1", false);
+    cluster.partition([&["d1"], &["ic", STRIKE, "d1-s2"]]);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    await_saved_moves(&mut cluster, "ic");
+    cluster.run_for(MINUTE);
+    cluster.names().iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+    cluster.heal();
+    cluster.expect_delivery(DEVICE, &id);
+}
+
+#[test]
+fn an_evacuation_does_not_follow_a_unit_that_had_left_before_its_cut_off_issuer_gave_it() {
+    for divisions in [&["d2"][..], &["d2", "d3"]] {
+        let mut cluster = running("3x2x1x1", false);
+        cluster.partition([&["d1"], &["ic", STRIKE, "d1-s2"]]);
+        for division in divisions {
+            cluster.call("ic", transfer(STRIKE, division)).unwrap();
+            cluster.relink(STRIKE, division);
+            await_saved_moves(&mut cluster, "ic");
+        }
+        cluster.run_for(5 * SECOND);
+        let id = cluster.at("d1").evacuate("d1");
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at("d1").roll_call(&id).left, [DEVICE]);
+        assert_eq!(cluster.at(DEVICE).entries_for(&id), []);
+    }
+}
+
+#[test]
+fn a_warning_follows_a_radio_that_was_off_as_its_crew_was_moved() {
+    for is_crew_hidden in [false, true] {
+        let mut cluster = running("2x1x2x1", false);
+        cluster.kill(DEVICE);
+        if is_crew_hidden {
+            cluster.partition([&[STRIKE], &["ic", CREW]]);
+        }
+        let id = warn(&mut cluster, TEAM_MATE, STRIKE);
+        cluster.run_for(20 * SECOND);
+        cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+        cluster.relink(CREW, "d2-s1");
+        cluster.run_for(2 * MINUTE);
+        cluster.heal();
+        await_saved_moves(&mut cluster, "ic");
+        cluster.settle(CREW);
+        cluster.run_for(MINUTE);
+        for node in ["ic", TEAM_MATE] {
+            assert_eq!(receipt(&mut cluster, node, &id).pending.unwrap(), [DEVICE], "{node}, {is_crew_hidden}");
+        }
+        cluster.start(DEVICE, StartDisk::Kept);
+        for node in ["ic", TEAM_MATE] {
+            cluster.expect("all have it", |cluster| receipt(cluster, node, &id).is_delivered());
+        }
+        assert_eq!(receipt(&mut cluster, DEVICE, &id).from, TEAM_MATE);
+    }
 }
 
 #[test]
@@ -322,4 +382,20 @@ fn a_radio_that_missed_an_undone_move_gets_its_evacuation_though_its_team_saves_
     let (mut cluster, id) = after_a_missed_undoing();
     cluster.expect_delivery(DEVICE, &id);
     cluster.expect("no one is pending", |cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
+}
+
+#[test]
+fn a_caller_who_has_gone_home_keeps_no_list_stale() {
+    let mut cluster = running("2x2x2x1", false);
+    cluster.at(DEVICE).emit(crate::maydays::critical("mayday", "Broken leg"));
+    cluster.expect("it is listed", |cluster| maydays(cluster, "ic").total == 1);
+    cluster.switch_off(CREW);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.relink(STRIKE, "d2");
+    cluster.call("ic", retirement(CREW, true)).unwrap();
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(
+        ["d1", "d2"].map(|node| maydays(&mut cluster, node)).map(|it| (it.total, it.stale)),
+        [(0, false), (1, false)]
+    );
 }
