@@ -100,9 +100,8 @@ impl Views {
     }
 
     pub fn read(&mut self, sources: Sources, id: RequestId, request: Request) -> Replies {
-        if matches!(request, Request::Revisions(_)) {
-            self.revisions.review(&sources);
-        }
+        // What this reply shows may be over by the next review that is due, which would then find no change.
+        self.revisions.review(&sources);
         let mut serving = self.serving(sources);
         serving.read(id, request);
         serving.replies

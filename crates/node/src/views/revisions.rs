@@ -31,7 +31,7 @@ impl Revising {
             &mut self.counts;
         let changed: &mut [&mut u64] = match *change {
             Change::Link | Change::Clashes | Change::Upstream(_) | Change::Side(_) => &mut [status],
-            Change::Card | Change::Presence => &mut [roster, maydays],
+            Change::Card | Change::Presence => &mut [roster, roll_calls, maydays],
             Change::Duty => &mut [status, roll_calls],
             Change::Memos => &mut [messages],
             Change::Readings => &mut [readings],
@@ -40,7 +40,7 @@ impl Revising {
             Change::DiskRefused { has_criticals: true } => &mut [events, maydays],
             Change::Receipts { rung: Receipts::OVERRULED } => &mut [commands, roll_calls],
             Change::Vouched => &mut [status, commands, roll_calls],
-            Change::RetirementSaved => &mut [status, commands, roll_calls, maydays, messages],
+            Change::RetirementSaved => &mut [status, roster, commands, roll_calls, maydays, messages],
             Change::Receipts { .. } => &mut [roll_calls],
             Change::Placed(_) => &mut [roster, readings, commands, roll_calls, maydays, messages],
             Change::Command | Change::Swept(..) => &mut [commands, roll_calls, maydays],

@@ -160,3 +160,59 @@ fn a_far_break_and_a_revocation_raise_the_revisions_of_the_status_and_of_message
     }
     assert!(missed.is_empty(), "{}", missed.join("\n"));
 }
+
+fn revisions(cluster: &mut Cluster, node: &str) -> Revisions {
+    cluster.call(node, Request::Revisions(CursorQuery::default())).map(body_of!(Revisions)).unwrap()
+}
+
+/// Follows a reply through the next two minutes, in which it must change.
+fn assert_each_change_is_told<T: PartialEq + std::fmt::Debug, Cue: PartialEq>(
+    cluster: &mut Cluster,
+    mut read: impl FnMut(&mut Cluster) -> (T, Cue),
+) {
+    let (mut last, mut changes) = (read(cluster), 0);
+    for _ in 0..6_000 {
+        cluster.run_for(SECOND / 50);
+        let now = read(cluster);
+        assert!(now.0 == last.0 || now.1 != last.1, "{:?} became {:?}", last.0, now.0);
+        changes += u32::from(now.0 != last.0);
+        last = now;
+    }
+    assert!(changes > 0);
+}
+
+/// Bug 2455.
+#[test]
+fn a_pending_radio_that_falls_silent_raises_the_revision_of_roll_calls() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    let id = cluster.at("ic").evacuate(CREW);
+    assert_each_change_is_told(&mut cluster, |it| {
+        (it.at("ic").roll_call(&id).command.doubts, revisions(it, "ic").roll_calls)
+    });
+}
+
+/// Bug 2455.
+#[test]
+fn a_saved_retirement_raises_the_revision_of_the_roster() {
+    let mut cluster = Cluster::changing("1x1x2x2", false, &[], 1);
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    assert_each_change_is_told(&mut cluster, |it| (units_at(it, "ic").doubts, revisions(it, "ic").roster));
+}
+
+/// Bug 2456.
+#[test]
+#[should_panic(expected = "became Some(Partial")]
+fn open_a_unit_that_comes_back_into_reach_changes_the_cursor_of_a_roll_call() {
+    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    let id = cluster.at(CREW).evacuate(CREW);
+    cluster.run_for(20 * SECOND);
+    cluster.cut(CREW);
+    cluster.run_for(2 * MINUTE);
+    cluster.heal();
+    assert_each_change_is_told(&mut cluster, |cluster| {
+        let call = cluster.at("ic").roll_call(&id);
+        (call.partial, call.next)
+    });
+}
