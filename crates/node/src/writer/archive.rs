@@ -18,8 +18,8 @@ impl Drafting<'_> {
             )));
         }
         let from = from.as_ref().map_or(Ok(i64::MAX), |from| parse_time("from", from, 0))?;
-        let (write, through) = record.archive(before..from.max(record.wall(self.now) + DAY_MS))?.unzip();
-        draft.own.writes.extend(write);
+        let (writes, through) = record.archive(before..from.max(record.wall(self.now) + DAY_MS))?.unzip();
+        draft.own.writes.extend(writes.into_iter().flatten());
         Ok(Archived { through: through.map(time_text) })
     }
 }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use super::facts::{Fact, GapCause, Noted, WallMs};
-use super::index::{Indexing, SPAN_BYTES, Span, archive_key, scan, span_key};
+use super::index::{Indexing, SPAN_BYTES, Span, archive_key, archived_ahead_key, scan, span_key};
 use super::search::Record;
 use crate::disk::{Table, get, put};
 use crate::{Disk, DiskError, Write};
@@ -14,38 +14,53 @@ pub(super) fn archived(disk: &dyn Disk) -> Result<Option<Noted>, DiskError> {
     get(disk, &archive_key())
 }
 
+/// The first and last times that archived lines may have beyond that gap's own, as a clock was wrong.
+pub(super) fn archived_ahead(disk: &dyn Disk) -> Result<Option<(WallMs, WallMs)>, DiskError> {
+    get(disk, &archived_ahead_key())
+}
+
 impl Record<'_> {
     /// The time now, by the wall clock.
     pub fn wall(self, now: echelon_crdt::Time) -> WallMs {
         self.recorder.wall(self.recorder.ms(now))
     }
 
-    /// The row that drops as many spans as have no line of the times that are `kept`, and the last time before those that they have.
-    pub fn archive(self, kept: Range<WallMs>) -> Result<Option<(Write, WallMs)>, DiskError> {
+    /// The rows that drop as many spans as have no line of the times that are `kept`, and the last time before those that they have.
+    pub fn archive(self, kept: Range<WallMs>) -> Result<Option<(Vec<Write>, WallMs)>, DiskError> {
         let (mut spans, mut whole, mut last) = (Vec::new(), None, None);
-        let mut first = archived(self.disk)?.map_or(0, |gap| gap.number.saturating_add(1));
+        let (earlier, mut ahead) = (archived(self.disk)?, Vec::from_iter(archived_ahead(self.disk)?));
+        let mut first = earlier.as_ref().map_or(0, |gap| gap.number.saturating_add(1));
         scan(self.disk, [first, u64::MAX].map(span_key), |span: Span, _| {
             (!kept.contains(&span.latest)).then(|| spans.push(span)).is_some()
         })?;
         let mut latest = None;
         for span in spans {
+            let mut ahead_from = if span.earliest < kept.end { span.latest } else { span.earliest };
             if span.latest < kept.start {
                 latest = latest.max(Some(span.latest));
             } else if span.earliest < kept.end {
                 super::index::scan_log(self.disk, first, |entry, _| {
-                    latest = latest.max(Some(entry.wall).filter(|&wall| wall < kept.end));
+                    match entry.wall < kept.end {
+                        true => latest = latest.max(Some(entry.wall)),
+                        false => ahead_from = ahead_from.min(entry.wall),
+                    }
                     entry.number < span.last
                 })?;
             }
             if latest >= Some(kept.start) {
                 break;
             }
+            ahead.extend((span.latest >= kept.end).then_some((ahead_from, span.latest)));
             (whole, first) = (latest.map(|wall| (span.last, wall)), span.last.saturating_add(1));
         }
         let Some((number, wall)) = whole else { return Ok(None) };
         super::index::scan_log(self.disk, number, |entry, _| last.replace(entry).is_some())?;
         let (fact, nodes) = (Fact::Gap { cause: GapCause::Archived, since: WallMs::MIN }, Default::default());
-        Ok(last.map(|last| (put(archive_key(), &Noted { number, wall, fact, nodes, ..last }), wall)))
+        let gap = last.map(|last| put(archive_key(), &Noted { number, wall, fact, nodes, ..last }));
+        ahead.extend(earlier.filter(|earlier| earlier.wall > wall).map(|earlier| (wall, earlier.wall)));
+        let ahead = ahead.into_iter().reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+        let ahead = ahead.map(|times| put(archived_ahead_key(), &times));
+        Ok(gap.map(|gap| (ahead.into_iter().chain([gap]).collect(), wall)))
     }
 }
 

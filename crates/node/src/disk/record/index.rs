@@ -46,6 +46,10 @@ pub fn archive_key() -> Vec<u8> {
     key(b'a', &[], 0)
 }
 
+pub fn archived_ahead_key() -> Vec<u8> {
+    key(b'a', &[], 1)
+}
+
 pub fn span_key(last: u64) -> Vec<u8> {
     key(b's', &[], last)
 }

@@ -8,6 +8,7 @@ use super::facts::{Fact, GapCause, Wording};
 use crate::change::Change;
 use crate::disk::{Effect, InboxLine, LineKind, OwnWrites, Saver, Saving};
 use crate::replica::Replica;
+use crate::sync::needs_list;
 use crate::{DiskError, Write};
 
 type Facts = Vec<(Fact, IdSet)>;
@@ -44,14 +45,19 @@ impl Recorder {
     fn news_of_command(&mut self, replica: &Replica, id: CommandId, before: Option<&Entry>, after: &Entry) -> Facts {
         let (named, mut facts) = (|| after.targets().map(|target| target.0).collect(), Facts::new());
         let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
-        // One that comes after its end was not for today's members.
-        let bound = || if after.expired { IdSet::default() } else { bound_here(replica, id, after) };
+        // One that comes after its end was not for today's members, if anyone can have moved into its target.
+        let is_left_to_list = after.expired && needs_list(replica, id, after);
+        let bound = || if is_left_to_list { IdSet::default() } else { bound_here(replica, id, after) };
         if before.is_none_or(|before| before.body.is_none())
             && let Some(order) = Wording::of(id, after)
         {
             let (mut sure, mut unsure) = (rung(Receipts::APPLIED), rung(Receipts::MAYBE));
+            let (bound, enrolled) = (bound().minus(&rung(Receipts::LATE)), replica.amendments.enrolled());
+            let maybe_late =
+                if after.expired { bound.intersection(enrolled).minus(&named()) } else { IdSet::default() };
             let list = if after.area().is_some() { &mut unsure } else { &mut sure };
-            list.insert_all(&IdSet::union([bound(), rung(Receipts::LISTED)]));
+            list.insert_all(&IdSet::union([bound.minus(&maybe_late), rung(Receipts::LISTED)]));
+            unsure.insert_all(&maybe_late.minus(&sure));
             facts.push((Fact::Order(order.clone()), named()));
             facts.extend(after.area().map(|area| (Fact::Area(id, area.to_string()), named())));
             facts.extend(self.target(id, Some(after), &sure));

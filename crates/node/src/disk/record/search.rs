@@ -7,7 +7,7 @@ use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
 
 use super::Recorder;
-use super::archive::archived;
+use super::archive::{archived, archived_ahead};
 use super::facts::{Fact, Noted, Subject, WallMs};
 use super::index::{
     Span, by_shelf, scan, scan_log, shelf_key, span_key, subject_key, unit_key, visitor_key, voided_key,
@@ -82,7 +82,10 @@ impl Record<'_> {
         let shelves = shelves.filter(|shelves| shelves.len() <= SHELVES_MAX);
         let mut search = Search { disk: self.disk, filter, shelves, visit, next: first, room: SEARCH_BYTES };
         if let Some(gap) = archived(self.disk)?.filter(|gap| gap.number >= first) {
-            search.offer(gap, 0);
+            match archived_ahead(self.disk)?.is_some_and(|(earliest, latest)| filter.meets(earliest, latest)) {
+                true => search.pass_on(gap.number, Some(gap), 0),
+                false => search.offer(gap, 0),
+            };
         }
         while search.room > 0
             && let Some(span) = search.next_span()?
@@ -166,8 +169,11 @@ impl Record<'_> {
 impl Search<'_> {
     /// Returns whether to go on.
     fn offer(&mut self, entry: Noted, bytes: usize) -> bool {
-        let number = entry.number;
-        let is_taken = self.filter.narrow(entry).is_none_or(&mut *self.visit);
+        self.pass_on(entry.number, self.filter.narrow(entry), bytes)
+    }
+
+    fn pass_on(&mut self, number: u64, narrowed: Option<Noted>, bytes: usize) -> bool {
+        let is_taken = narrowed.is_none_or(&mut *self.visit);
         self.next = number.saturating_add(is_taken.into());
         self.room = if is_taken { self.room.saturating_sub(bytes) } else { 0 };
         self.room > 0

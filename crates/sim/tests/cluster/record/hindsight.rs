@@ -73,3 +73,49 @@ fn a_radio_that_is_enrolled_under_a_standing_order_and_never_heard_is_its_target
         assert_eq!(whats(&read(&mut cluster, node, json!({"device": "Engine 9"}))), [Gap, Enrolled, Targeted]);
     }
 }
+
+/// Bug 2451. No list names the targets of a post's order to everyone, or to one device.
+#[test]
+fn an_order_that_expired_on_its_way_has_its_targets() {
+    for (target, device, what) in
+        [("ic", DEVICE, Targeted), (DEVICE, DEVICE, Targeted), ("ic", "Engine 9", MaybeTargeted)]
+    {
+        let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+        enrol(&mut cluster, newcomer("Engine 9", CREW));
+        cluster.run_for(20 * SECOND);
+        cluster.cut("ic2");
+        let id = cluster.at("ic2").issue(NewCommand { expires_s: Some(10), ..evacuation(target) });
+        cluster.run_for(20 * SECOND);
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        assert!(cluster.at("ic").roll_call(&id).pending.contains(&device.to_owned()));
+        let mut lines = whats(&read(&mut cluster, "ic", json!({"id": id, "device": device})));
+        lines.retain(|&line| line != Order);
+        assert_eq!(lines, [Gap, what], "to {target}");
+    }
+}
+
+/// Bug 2453.
+#[test]
+fn the_gap_of_an_archive_is_shown_for_the_time_of_each_line_in_it() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let mut write_and_archive = |clocks: &[(i64, usize)], copied| {
+        for &(days, notices) in clocks {
+            cluster.set_wall_clock("ic", days * 86_400);
+            for number in 0..notices {
+                cluster.run_for(SECOND);
+                cluster.at("ic").issue(long_notice(DEVICE, number));
+            }
+        }
+        cluster.run_for(10 * MINUTE);
+        let archived = cluster.call("ic", Request::Archive(serde_json::from_value(copied).unwrap()));
+        assert!(archived.map(body_of!(Archived)).unwrap().through.is_some());
+        ["2028-01-01", "2035-01-01", "2036-01-01"].map(|from| {
+            let lines = read(&mut cluster, "ic", json!({"from": from, "to": from.replace("01-01", "12-31")}));
+            lines.iter().any(|line| line.kind.as_deref() == Some("archived"))
+        })
+    };
+    let first = write_and_archive(&[(3_000, 5), (0, 100), (5, 1)], json!({"to": "2027-08-15", "from": "2027-08-25"}));
+    let second = write_and_archive(&[(5, 100), (10, 1)], json!({"to": "2027-08-20", "from": "2027-08-30"}));
+    assert_eq!([first, second], [[false, true, false]; 2]);
+}
