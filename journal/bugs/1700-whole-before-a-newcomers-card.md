@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 1700: A whole roll call lacked a newcomer that its crew had heard
 
@@ -17,6 +17,10 @@ names a crew that its card does not. The crew's watermark, and its own `targets_
 
 A radio that falls silent before its card has come counts for twice the time in which a link is given up, which is 20 s on a private link. If it had named this crew as its own, the crew then lists it as one that may be a target, so it is under `maybe_left` until its card comes. The crew does so for new orders too, until it restarts or has other news of the radio, or for a minute if that is of another division. One that had only opened a session is like one that was never heard,
 as every radio that searches for a crew does that. `roll_calls::lasting::a_newcomer_that_names_its_crew_and_falls_silent_before_its_card_is_named` shows the first. In 200 runs on private links, no real radio's advert came without its card.
+
+## What is left
+The frame that has a newcomer's advert can be lost, and a later one brings the link up. If the radio falls silent just then, it is in no list. `open_a_newcomer_that_falls_silent_after_its_first_frame_is_named` first met that in its seventh seed.
+A radio could repeat its advert in every frame to its crew or its host until that has taken it in. That changes the draws of every scenario, and has not been run.
 
 ## What failed
 These were weighed, and not built.

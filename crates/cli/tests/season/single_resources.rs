@@ -143,3 +143,16 @@ fn the_nearest_help_to_a_lookout_is_not_the_lookout() {
     assert_eq!(names(&ground.json("nearest --to LOOKOUT")["devices"], "device"), "a1 a2 b1 dozer");
     assert_eq!(names(&ground.json("nearest --to a1 --limit 1")["devices"], "device"), "a2");
 }
+
+/// Bug 2311.
+#[test]
+fn the_deputy_receives_the_message_of_a_dead_posts_single_resource() {
+    let rows = "-,-,Ash,a1,-,\n-,-,-,chief,-,";
+    let mut ground = Ground::made(23_640, &[",,", "-,-,Ash"], rows, &format!("--deputy={}:23659", host()));
+    ground.start("ic ic2 Ash a1 chief");
+    ground.ok("say ic Here --node chief");
+    ground.until("messages --node chief", |all| all["messages"][0]["received"] == true);
+    ground.stop("ic", Signal::KILL);
+    ground.ok("say ic Embers --node chief");
+    ground.until("messages --node chief", |all| all.to_string().matches(r#""received":true"#).count() == 2);
+}

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use echelon_api::{EventClass, NewEvent, Reply, Request};
+use echelon_radio::LinkOverride;
 use echelon_scenario::{Promise, Scenario};
 use echelon_sim::{Cluster, MILLISECOND, Options, SECOND, StartDisk, run};
 
@@ -146,5 +147,36 @@ fn a_caller_is_not_shown_at_another_disks_position_without_a_doubt() {
         let Ok(Reply::Maydays(list)) = cluster.call(node, Request::Maydays(Default::default())) else { panic!() };
         let is_in_doubt = list.maydays[0].doubts.iter().any(|doubt| doubt.code == "maybe_elsewhere");
         assert!(is_in_doubt || callers_latitude(&mut cluster, node) == Some(NEW), "{node}");
+    }
+}
+
+/// Bug 2301. No age can tell these two starts apart.
+#[test]
+fn the_start_that_a_crew_is_talking_to_is_the_last_however_soon_it_followed_the_one_before() {
+    let mut cluster = after_starts(3);
+    cluster.heal();
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.at(DEVICE).emit(fix(OLD));
+    run_until_crew_counts(&mut cluster, 4);
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    call_mayday(&mut cluster);
+    // Clocks may drift by more than the time between the two.
+    cluster.run_for(2 * MINUTE);
+    cluster.heal();
+    // The advert that names the start can be lost (bug 1700).
+    cluster.change_uplink(DEVICE, LinkOverride { loss: Some(0.0), ..LinkOverride::default() });
+    run_until_crew_counts(&mut cluster, 5);
+    cluster.kill(DEVICE);
+    cluster.run_for(MINUTE);
+    for node in [CREW, STRIKE, "ic"] {
+        assert_eq!(cluster.at(node).latitude(DEVICE), Some(NEW), "{node}");
+        assert_ne!(callers_latitude(&mut cluster, node), Some(OLD), "{node}");
+    }
+}
+
+fn run_until_crew_counts(cluster: &mut Cluster, events: u64) {
+    while cluster.at(CREW).summary(CREW).events < events {
+        cluster.run_for(MILLISECOND);
     }
 }

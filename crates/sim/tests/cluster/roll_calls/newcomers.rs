@@ -126,3 +126,20 @@ fn open_radios_that_move_to_another_division_on_nets_are_current_in_a_minute() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 1700")]
+fn open_a_newcomer_that_falls_silent_after_its_first_frame_is_named() {
+    for seed in 1..=200 {
+        let mut cluster = Cluster::ready("1x2x1x1", seed);
+        hear_without_a_card(&mut cluster);
+        let id = cluster.at("ic").evacuate(CREW);
+        cluster.expect("it is whole", |cluster| cluster.at("ic").roll_call(&id).partial.is_none());
+        let roll = cluster.at("ic").roll_call(&id);
+        assert_eq!(
+            [roll.pending, roll.maybe_left].concat().iter().filter(|it| *it == NEWCOMER).count(),
+            1,
+            "bug 1700, seed {seed}"
+        );
+    }
+}
