@@ -12,7 +12,11 @@ An engine's radio had `--gps`, and a handset 330 m away raised an emergency. `ic
 A device has one position. The gateway settles which handset gives it, and knows nothing of the receiver.
 
 ## Fix
-None yet. Silencing the receiver while the call is open would misplace a mayday of the engine's own crew. The better lead is for the status to say that there is a receiver, so that the gateway raises the call apart, as it does for a second handset.
+None yet. Three designs were weighed by reading:
+
+- The gateway raises every call apart when the radio has a receiver, as it does for a second handset. That is never wrong, but someone who runs with both would be followed for only eight steps of 50 m.
+- The receiver gives way while a handset's call is open, as another handset does. That misplaces a later mayday of the engine's own crew, and hides the engine's place from orders to areas.
+- The call is raised apart as soon as the handset and the receiver are over 50 m apart, and is followed until then. This is the best. It needs the status to give the receiver's last fix.
 
 ## Test
 `test_open_a_handset_s_mayday_stays_with_it_though_the_radio_has_a_receiver` in `interop/test_gpsd.py`.

@@ -1,8 +1,9 @@
 //! Seeded mutation of bytes and of structures, and what a node must still do afterwards.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use echelon_api::*;
@@ -23,15 +24,30 @@ pub fn for_each_seed(count: u64, case: fn(&mut Random)) {
         ends.expect("give ECHELON_FUZZ_SEEDS as FIRST..END, such as 0..1000")
     });
     let fails = |&seed: &u64| {
-        let (sender, receiver) = channel();
-        let run = move || sender.send(catch_unwind(AssertUnwindSafe(|| case(&mut Random::seed_from_u64(seed)))));
+        let ((sender, receiver), (tell_thread, its_thread)) = (channel(), channel());
+        let run = move || {
+            tell_thread.send(std::fs::canonicalize("/proc/thread-self/schedstat").ok()).unwrap();
+            sender.send(catch_unwind(AssertUnwindSafe(|| case(&mut Random::seed_from_u64(seed)))))
+        };
         thread::Builder::new().name(format!("seed {seed}")).spawn(run).unwrap();
-        let outcome = receiver.recv_timeout(HUNG_AFTER);
-        assert!(!matches!(outcome, Err(RecvTimeoutError::Timeout)), "seed {seed} hangs");
-        outcome.unwrap().is_err()
+        let (statistics, began) = (its_thread.recv().unwrap(), Instant::now());
+        loop {
+            match receiver.recv_timeout(Duration::from_secs(1)) {
+                Err(RecvTimeoutError::Timeout) => {
+                    let queued = statistics.as_deref().and_then(wait_for_a_core).unwrap_or_default();
+                    assert!(began.elapsed() < HUNG_AFTER + queued, "seed {seed} hangs");
+                }
+                outcome => return outcome.unwrap().is_err(),
+            }
+        }
     };
     let failed: Vec<u64> = seeds.filter(fails).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
+}
+
+/// How long a thread has been ready to run while others did. That is the machine's doing, and no sign of a hang.
+fn wait_for_a_core(schedstat: &Path) -> Option<Duration> {
+    Some(Duration::from_nanos(std::fs::read_to_string(schedstat).ok()?.split(' ').nth(1)?.parse().ok()?))
 }
 
 /// Small enough to be a node's id, or at the edge of some integer type.
