@@ -4,9 +4,27 @@ use echelon_api::Doubt;
 use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
 
-use super::Lookup;
+use super::{Lookup, Outcome};
 
 impl Lookup<'_> {
+    /// Of several that share a name, the only one that is this node, or a unit above or below it.
+    pub fn sole_near_namesake(&self, name: &str) -> Option<NodeId> {
+        let tree = &self.incident.tree;
+        let named = self.replica.find(name).filter(|&named| tree.find_code(name) != Some(named))?;
+        let rivals = Some(self.replica.rivals(named)).filter(|rivals| !rivals.is_empty())?;
+        let mut near = rivals.iter().map(NodeId).chain([named]).filter(|&node| {
+            node == self.me
+                || self.replica.units_above().any(|above| above == node)
+                || (tree.is_unit(node) && tree.contains(self.me, node))
+        });
+        near.next().filter(|_| near.next().is_none())
+    }
+
+    /// For a read or a message, neither of which can be meant for a namesake elsewhere.
+    pub fn find_near(&self, name: &str) -> Outcome<NodeId> {
+        self.sole_near_namesake(name).map_or_else(|| self.find(name), Ok)
+    }
+
     /// Of the clashes that concern any of these radios.
     pub fn clash_doubts(&self, radios: &IdSet) -> Vec<Doubt> {
         let contested = radios.intersection(&self.replica.amendments.contested());

@@ -97,12 +97,12 @@ impl Lookup<'_> {
 
     /// The unit that a query names, if `is_in_view`. `what` says what the view is.
     pub fn unit_in_view(&self, name: Option<&str>, what: &str, is_in_view: impl Fn(NodeId) -> bool) -> Outcome<NodeId> {
-        let unit = name.map_or(Ok(self.replica.unit_of(self.me)), |name| self.find(name))?;
+        let unit = name.map_or(Ok(self.replica.unit_of(self.me)), |name| self.find_near(name))?;
         let unit = self.incident.tree.place(unit);
         if !self.incident.tree.is_unit(unit) {
             return Err(bad_request(format!("{} is a device; name a crew or a unit above one", self.name(unit))));
         }
-        name.map(|name| self.find_unit(name)).transpose()?;
+        name.filter(|name| self.sole_near_namesake(name).is_none()).map(|name| self.find_unit(name)).transpose()?;
         let message = || format!("{} holds {what}; ask {} or a unit above it", self.name(self.me), self.name(unit));
         // A unit whose only child is hosted has no more in it than that.
         let tree = &self.incident.tree;
@@ -115,7 +115,7 @@ impl Lookup<'_> {
     /// On a device, whether a query names its crew, as one does by default.
     pub fn is_own_crew(&self, name: Option<&str>) -> bool {
         self.is_device
-            && name.is_none_or(|name| name != self.name(self.me) && self.replica.find(name) == self.replica.parent())
+            && name.is_none_or(|name| name != self.name(self.me) && self.find_near(name).ok() == self.replica.parent())
     }
 
     /// Whether a read has the positions of this device's crew-mates.

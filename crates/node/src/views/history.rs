@@ -134,7 +134,7 @@ impl View<'_> {
         if !(1..=PAGE_EVENTS_MAX).contains(&limit) {
             return Err(bad_request(format!("limit is {limit}; give 1 to {PAGE_EVENTS_MAX}")));
         }
-        let origin = query.origin.as_deref().map(|name| self.find(name)).transpose()?;
+        let origin = query.origin.as_deref().map(|name| self.find_near(name)).transpose()?;
         if origin.is_some_and(|origin| !self.incident.tree.is_device(origin)) {
             return Err(bad_request("origin must name a device, not a unit"));
         }

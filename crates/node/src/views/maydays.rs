@@ -312,7 +312,9 @@ impl View<'_> {
     /// Those that this start has seen end come first.
     fn own_cleared_maydays(&self) -> Vec<ClearedMayday> {
         let ended = self.replicator.mayday_watch().ended().map(|(at, id, clearing)| (Some(*at), *id, clearing.clone()));
-        let mut last = Vec::from_iter(ended);
+        // One whose clearing was a thief's opens again, and may then be cleared a second time.
+        let mut seen = std::collections::BTreeSet::new();
+        let mut last = Vec::from_iter(ended.filter(|&(_, id, _)| seen.insert(id)));
         if self.is_device && last.len() < CLEARED_MAX {
             let maydays = &self.replica.maydays;
             let mut earlier = self.saver.cleared_of(maydays, self.me).unwrap_or_default();
@@ -327,6 +329,7 @@ impl View<'_> {
             let (unit, text) = clearing.by_unit().map(|(unit, text)| (unit, text.to_owned()))?;
             Some(ClearedMayday { id: self.mayday_name(id), by: self.name(unit), text, learned_ms: self.age_ms(at) })
         };
+        last.retain(|(_, id, _)| !self.replica.maydays.open().contains_key(id));
         last.into_iter().filter_map(describe).collect()
     }
 }

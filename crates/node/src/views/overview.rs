@@ -62,7 +62,7 @@ impl View<'_> {
 
     pub(super) fn summaries(&self, query: &UnitQuery) -> Outcome<Summaries> {
         let mut summaries = vec![self.summary(query)?];
-        let unit = query.unit.as_deref().map_or(Ok(self.replica.unit_of(self.me)), |name| self.find(name))?;
+        let unit = query.unit.as_deref().map_or(Ok(self.replica.unit_of(self.me)), |name| self.find_near(name))?;
         let tree = &self.incident.tree;
         let is_held =
             |&child: &NodeId| tree.is_unit(child) && tree.contains(self.me, child) && self.replica.is_in_picture(child);
@@ -128,7 +128,7 @@ impl View<'_> {
             Action::Reassign { .. } | Action::ReassignUnlisted { .. } if !entry.is_dead() => 1,
             _ => 2,
         });
-        let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
+        let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find_near(name))?;
         let (stale, unheard) = self.staleness_of_commands(node);
         let tally = |&(id, entry, body): &(CommandId, &Entry, &Body)| {
             let roll = self.roll(id, entry);

@@ -67,7 +67,7 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let mut commands = self.commands_listed(query)?;
         let unordered = self.sort_by_issuer(&mut commands).into_iter().map(|id| self.command_name(id)).collect();
-        let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
+        let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find_near(name))?;
         let (stale, unheard) = self.staleness_of_commands(node);
         Ok(Commands {
             commands: commands.into_iter().map(|command| self.show_command(command)).collect(),

@@ -16,7 +16,7 @@ impl Drafting<'_> {
             return Err(bad_request("the message has no text"));
         }
         let tree = &self.incident.tree;
-        let mut to = tree.place(self.find(&message.to)?);
+        let mut to = tree.place(self.find_near(&message.to)?);
         if !self.replica.units_above().any(|unit| unit == to) {
             let named = self.replica.units_above().filter(|&unit| !tree.is_hosted(unit));
             let above = Vec::from_iter(named.map(|unit| self.name(unit)));

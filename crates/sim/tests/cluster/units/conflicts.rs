@@ -1,6 +1,6 @@
 //! Both posts change the tree while they can't hear each other.
 
-use echelon_api::{ErrorCode, Request};
+use echelon_api::{CommandsQuery, ErrorCode, NewMessage, Request};
 use echelon_sim::{Cluster, SECOND};
 
 use super::{FAR, alarm, names_in};
@@ -81,4 +81,19 @@ fn two_units_of_one_name_both_stand_and_an_order_to_that_name_awaits_both() {
     cluster.call("ic", Request::Summaries(unit(STRIKE))).unwrap();
     let code = units_at(&mut cluster, "ic").units.pop().unwrap().code.unwrap();
     assert_alarm_until(&mut cluster, "one_name_two_units", "Hotshots", retirement(&code, true));
+}
+
+/// Bug 2421.
+#[test]
+fn in_a_read_or_a_message_a_shared_name_means_the_one_unit_that_is_above_or_below() {
+    let team_of = |division, crew| vec![addition("Hot", division), transfer(crew, "Hot")];
+    let mut cluster = after_both([team_of("d1", CREW), team_of("d2", "d2-s1-c1")]);
+    for (division, device) in [("d1", DEVICE), ("d2", FAR)] {
+        let orders = CommandsQuery { unit: Some("Hot".into()), ..CommandsQuery::default() };
+        for read in [Request::Tallies(orders), Request::Summaries(unit("Hot"))] {
+            cluster.call(division, read).unwrap();
+        }
+        let message = NewMessage { to: "Hot".into(), text: "Spot fire".into() };
+        cluster.call(device, Request::Say { message, key: None }).unwrap();
+    }
 }
