@@ -63,7 +63,7 @@ impl<'de> Deserialize<'de> for Area {
 const NEAR_WGS_84: [&str; 6] = ["CRS84", "4326", "4979", "CRS83", "4269", "6318"];
 
 /// The first GeoJSON let any object name its own datum. Another one can shift an area by hundreds of metres.
-fn foreign_crs(object: &Value) -> Option<&Value> {
+pub fn foreign_crs(object: &Value) -> Option<&Value> {
     let is_near = |crs: &Value| {
         let code = crs["properties"]["name"].as_str().and_then(|name| name.rsplit([':', '/']).next());
         crs.is_null() || code.is_some_and(|code| NEAR_WGS_84.contains(&code))

@@ -17,7 +17,7 @@ mod reply;
 mod request;
 mod units;
 
-pub use area::{Area, Preview, audience_in_words};
+pub use area::{Area, Preview, audience_in_words, foreign_crs};
 pub use ban::{Ban, Bans};
 pub use doubt::Doubt;
 pub use enrolment::*;

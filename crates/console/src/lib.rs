@@ -73,6 +73,7 @@ const FILES: &[(&str, &str)] = files![
     "unit/roll-call.js",
     "unit/side.js",
     "unit/sketch.js",
+    "unit/sought.js",
     "unit/tree.js",
     "words.js",
 ];

@@ -130,4 +130,7 @@ test("a node refuses a map's file that it can't use, and says why", () => {
       rig.run("node", "incident/nodes/ic", ...flags);
   assert.throws(start("--tiles", "roster.csv"), /roster.csv as the map's tiles: it is not an MBTiles file/);
   assert.throws(start("--overlay", "roster.csv"), /it is not GeoJSON/);
+  const crs = { type: "name", properties: { name: "urn:ogc:def:crs:EPSG::4267" } };
+  savePerimeter(JSON.stringify({ type: "Point", coordinates: [-120.2, 39.5], crs }));
+  assert.throws(start("--overlay", "perimeter.geojson"), /its crs is .*4267.*; export it in WGS 84/);
 });

@@ -173,6 +173,12 @@ test("a mayday that leaves the list is said to be cleared, or not to be", async 
   json("order", "reassign", "Baker", "--to", "Dozers", "--wait");
   for (const page of [chen, valley]) await see(page, "Mayday may still be open: Baker");
   await assertUnsaid(valley, /open: Ortiz/);
+
+  rig.run("clear", json("maydays", "Baker", "--node", "Baker").maydays[0].id, "Safe", "--node", "Baker");
+  json("order", "reassign", "Baker", "--to", "Hotshots", "--wait");
+  await see(chen, "Mayday cleared: Baker");
+  for (const page of [chen, valley]) await page.getByText("may still be open").first().waitFor({ state: "detached" });
+  json("order", "reassign", "Baker", "--to", "Dozers", "--wait");
 });
 
 test("a phone with no fix of its own marks a crew-mate who is out of contact", async () => {

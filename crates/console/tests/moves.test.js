@@ -120,6 +120,17 @@ test("the old division's evacuation of a moved team by name is marked as the for
   await banner.waitFor({ state: "detached" });
 });
 
+test("a former unit's evacuation leaves the page when the node hears of its end", async () => {
+  const { id } = json("order", "evacuate", "Bravo", "Go west", "--node", "Bravo", "--wait");
+  const ridge = await open("Ridge");
+  await see(ridge.locator(".banner.grave"), "Go west");
+  await move("Ridge", "Alpha");
+  const banner = ridge.locator(".banner", { hasText: "Go west" });
+  await see(banner, "Your former unit's");
+  rig.run("cancel", id, "--node", "Bravo");
+  await banner.waitFor({ state: "detached" });
+});
+
 test("the pages of a retired team say first that they get no orders", async () => {
   const pages = [await open("Evans", {}, SMALL_PHONE), await open("Creek"), await open("Creek", {}, SMALL_PHONE)];
   rig.run("unit", "retire", "Creek");

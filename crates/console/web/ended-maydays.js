@@ -43,8 +43,9 @@ export class EndedMaydays {
   #listed = new Map();
   /** @type {Map<string, Mayday>} Those that have left, until the node has been asked why. */
   #unexplained = new Map();
-  /** @type {Map<string, Ending>} By caller and outcome, the latest last. */
+  /** @type {Map<string, Ending>} By id, the latest last. */
   #endings = new Map();
+  #turn = 0;
   #feed = new Feed(
     () => this.#explain(),
     () => 1000,
@@ -55,15 +56,22 @@ export class EndedMaydays {
     const listed = new Map(open.map((call) => [call.id, call]));
     // A caller's oldest is explained first, so that the words of the latest are kept.
     for (const [id, call] of [...this.#listed].reverse()) if (!listed.has(id)) this.#unexplained.set(id, call);
-    for (const [key, { call }] of this.#endings) if (listed.has(call.id)) this.#endings.delete(key);
+    for (const id of listed.keys()) this.#endings.delete(id);
     this.#listed = listed;
     if (this.#unexplained.size > 0) this.#feed.refresh();
   }
 
-  /** Newest first. A clearing is no news while its caller has another mayday open, and would read as an all-clear. */
+  /**
+   * The latest of each caller and outcome, newest first. A clearing is no news while its caller has another mayday open, and would
+   * read as an all-clear.
+   */
   get all() {
     const calling = new Set([...this.#listed.values()].map(({ device }) => device));
-    return [...this.#endings.values()].filter((it) => !it.isCleared || !calling.has(it.call.device)).reverse();
+    const told = new Set();
+    return [...this.#endings.values()].reverse().filter(({ call: { device }, isCleared }) => {
+      const kind = `${device} ${isCleared}`;
+      return !(told.has(kind) || (isCleared && calling.has(device))) && told.add(kind);
+    });
   }
 
   async #explain() {
@@ -72,10 +80,11 @@ export class EndedMaydays {
       const { total, is_cleared: isCleared = false } = await get("/v1/maydays", { id });
       this.#unexplained.delete(id);
       // It is only on a page of the list that has not been read.
-      if (total > 0) continue;
-      const key = `${call.device} ${isCleared}`;
-      this.#endings.delete(key);
-      this.#endings.set(key, { call, isCleared, at: new Moment() });
+      if (total === 0) this.#endings.set(id, { call, isCleared, at: new Moment() });
     }
+    // A clearing can come after its caller has left.
+    const open = [...this.#endings.values()].filter(({ isCleared }) => !isCleared);
+    const ending = open[this.#turn++ % open.length];
+    if (ending) ending.isCleared = (await get("/v1/maydays", { id: ending.call.id })).is_cleared === true;
   }
 }

@@ -118,7 +118,7 @@
  * @property {string[]} [outside_names]
  * @property {Record<string, string>} [reasons]
  * @property {string[]} [accepted_names]
- * @property {{crews: string[]} & Record<"crew" | "lat" | "lon" | "age_ms", (number | null)[]>} [last_seen]
+ * @property {{crews: string[], present: boolean[]} & Record<"crew" | "lat" | "lon" | "age_ms", (number | null)[]>} [last_seen]
  * @typedef {Command & Names & Caveats} RollCall
  *
  * @typedef {object} Mayday

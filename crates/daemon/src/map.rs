@@ -101,8 +101,12 @@ impl Overlay {
         if fs::metadata(path)?.len() > OVERLAY_BYTES_MAX {
             return Err(format!("it is over {} MiB; simplify its outlines", OVERLAY_BYTES_MAX >> 20).into());
         }
-        let parsed = encoding_rs::UTF_8.decode(&fs::read(path)?).0.parse();
-        let geometries = match parsed.map_err(|error| format!("it is not GeoJSON ({error})"))? {
+        let not_geojson = |error| format!("it is not GeoJSON ({error})");
+        let given = serde_json::from_str(&encoding_rs::UTF_8.decode(&fs::read(path)?).0).map_err(not_geojson)?;
+        if let Some(crs) = echelon_api::foreign_crs(&given) {
+            return Err(format!("its crs is {crs}; export it in WGS 84 (EPSG:4326)").into());
+        }
+        let geometries = match serde_json::from_value(given).map_err(not_geojson)? {
             GeoJson::Geometry(geometry) => vec![geometry],
             GeoJson::Feature(feature) => Vec::from_iter(feature.geometry),
             GeoJson::FeatureCollection(all) => all.into_iter().filter_map(|feature| feature.geometry).collect(),

@@ -1,5 +1,6 @@
 // What the units above have ordered, and how evacuations have ended. The reader did not do it, and must not have to look for it.
 
+import { commandPath, get } from "../api.js";
 import { formerUnit, superiors } from "../chain.js";
 import { keyedBanner } from "../contact.js";
 import { button, h, quoted } from "../dom.js";
@@ -65,6 +66,7 @@ export class FormerEvacuations {
   #bound;
   /** @type {Tally[]} */
   #left = [];
+  #turn = 0;
   #slot;
 
   /** @param {Status} status */
@@ -95,11 +97,18 @@ export class FormerEvacuations {
     inTab.keep(this.#slot, JSON.stringify([...this.#bound]));
   }
 
+  /** The node may yet hear of the end of one, though it no longer lists it. They take turns. */
+  async askOfOne() {
+    const order = this.#left[this.#turn++ % this.#left.length];
+    const call = order && (await get(commandPath(order.id), { stale: "ok" }).catch(() => undefined));
+    if (call && call.state !== "standing") this.#bound.delete(call.id);
+  }
+
   view() {
     const banner = (/** @type {Tally} */ order) =>
       keyedBanner(`former ${order.id}`, "warn", `Your former unit's: Evacuate ${addressee(order)}`, [
         ...["From ", quoted(order.issuer), order.text && ": ", quoted(order.text)],
-        " · It stood when this unit was moved, and this node won't hear of its end. If you are still there, ask by voice. ",
+        " · It stood when this unit was moved, and this node may not hear of its end. If you are still there, ask by voice. ",
         button("small", "Dismiss", () => this.#bound.delete(order.id)),
       ]);
     return this.#left.filter(({ id }) => this.#bound.has(id)).map(banner);

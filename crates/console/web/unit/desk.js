@@ -13,10 +13,10 @@ import { inTab } from "../storage.js";
 import { BANNERS_MAX, FormerEvacuations, storyOf } from "./above.js";
 import { tellOfUnlisted } from "./maydays.js";
 import { endedBadly } from "./orders.js";
-import { Picture } from "./picture.js";
+import { nameOf, Picture } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { Reports } from "./reports.js";
-import { offRoster } from "./retired.js";
+import { identify, needsSightings } from "./sought.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Story } from "../news.js" */
@@ -39,8 +39,8 @@ const unlessRefused = (read) => read.catch((error) => (error instanceof Refusal 
 const callers = remembered((/** @type {Maydays | undefined} */ list) => byCaller(list?.maydays ?? []));
 
 export class Desk {
-  /** @type {string | undefined} The device that the reader is looking at. */
-  device;
+  /** @type {string | undefined} The key of the device that the reader is looking at. */
+  deviceKey;
   /** @type {string | undefined} The order whose roll call is open. */
   order;
   /** @type {Part} */
@@ -65,6 +65,7 @@ export class Desk {
   /** @type {Status["chain"]} The units that it is also under, while a move is unsaved. */
   #otherChains = [];
   #slot;
+  #unitKey = "";
   /** @type {string | undefined} The mayday that the reader is looking at. */
   #call;
 
@@ -86,7 +87,9 @@ export class Desk {
   /** This changes at every read, so it is kept apart from the roll call. */
   #targetsAge = { ms: /** @type {number | null} */ (null), at: new Moment() };
   /** Likewise, where those of its pending were whom the picture lacks. */
-  offRoster = { all: /** @type {ReturnType<typeof offRoster>} */ (new Map()), at: new Moment() };
+  offRoster = { all: /** @type {ReturnType<typeof identify>["offRoster"]} */ (new Map()), at: new Moment() };
+  /** @type {ReturnType<typeof identify>["keys"]} Likewise, by list, the keys of those whom it names, if their names won't do. */
+  sought = {};
   /** @type {Feed<RollCall>} */
   #rollCall = new Feed(
     () => this.#readRollCall(),
@@ -111,14 +114,15 @@ export class Desk {
     this.unit = this.me;
     this.expanded = new Set([this.me]);
     this.#slot = `echelon view ${contact.status.fingerprint} ${contact.status.node}`;
-    const { expanded = [], ...choices } = JSON.parse(inTab.recall(this.#slot) ?? "{}");
-    Object.assign(this, choices, { expanded: new Set([this.me, ...expanded]) });
+    // An earlier release kept the device by its name.
+    const { expanded = [], device: deviceKey, ...choices } = JSON.parse(inTab.recall(this.#slot) ?? "{}");
+    Object.assign(this, { deviceKey }, choices, { expanded: new Set([this.me, ...expanded]) });
   }
 
   /** Keeps the reader's choices through a reload, and above all whom **Evacuate** is for. */
   keepChoices() {
-    const { unit, device, order, part, tab } = this;
-    inTab.keep(this.#slot, JSON.stringify({ unit, device, order, part, tab, expanded: [...this.expanded] }));
+    const { unit, deviceKey, order, part, tab } = this;
+    inTab.keep(this.#slot, JSON.stringify({ unit, deviceKey, order, part, tab, expanded: [...this.expanded] }));
   }
 
   /** The news that has no heading on the page. */
@@ -144,6 +148,14 @@ export class Desk {
 
   get rollCall() {
     return this.#rollCall.value?.id === this.order ? this.#rollCall.value : undefined;
+  }
+
+  get unitKey() {
+    return nameOf(this.#unitKey) === this.unit ? this.#unitKey : this.unit;
+  }
+
+  get device() {
+    return this.deviceKey && nameOf(this.deviceKey);
   }
 
   /** Whom the next order goes to: the device that is highlighted, or else the unit. */
@@ -195,8 +207,9 @@ export class Desk {
   get focus() {
     const all = this.maydays.value?.maydays ?? [];
     const call =
-      all.find(({ id }) => id === this.#call) ?? all.find(({ device, revoked }) => !revoked && device === this.device);
-    const position = (call ? this.locateCaller(call) : this.picture.value?.device(this.device ?? ""))?.position;
+      all.find(({ id }) => id === this.#call) ??
+      all.find(({ device, revoked }) => !revoked && device === this.deviceKey);
+    const position = (call ? this.locateCaller(call) : this.picture.value?.device(this.deviceKey ?? ""))?.position;
     return position ? { name: call?.device ?? this.device ?? "", position } : undefined;
   }
 
@@ -206,7 +219,7 @@ export class Desk {
     const isUnit = picture?.unit(name) !== undefined;
     if (isUnit) {
       for (const above of picture.lineage(name).slice(1)) this.expanded.add(above.name);
-      this.unit = name;
+      [this.unit, this.#unitKey] = [nameOf(name), name];
       this.summaries.refresh();
     }
     this.highlight(isUnit ? undefined : name);
@@ -215,7 +228,9 @@ export class Desk {
 
   /** @param {Mayday} call */
   chooseCaller(call) {
-    this.highlight(call.revoked ? undefined : call.device);
+    const picture = this.picture.value;
+    const key = picture?.namesakes(call.device).find((key) => picture.device(key)?.crew === call.crew);
+    this.highlight(call.revoked ? undefined : (key ?? call.device));
     this.#call = call.id;
     this.journeys += 1;
   }
@@ -225,7 +240,7 @@ export class Desk {
    * @param {string | undefined} device
    */
   highlight(device) {
-    [this.device, this.#call] = [device, undefined];
+    [this.deviceKey, this.#call] = [device, undefined];
   }
 
   /**
@@ -283,6 +298,7 @@ export class Desk {
     }));
     this.#otherChains = status.chain.slice(own.chain.length);
     this.formerEvacuations.note(all.tallies, status);
+    this.formerEvacuations.askOfOne();
     const above = superiors(status);
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
     const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
@@ -302,7 +318,7 @@ export class Desk {
       (picture?.lineage(unit) ?? []).every(({ name, tier }) => this.expanded.has(name) && tier !== "crew");
     // One read gives a unit and all that are directly below it.
     const aboveFound = [...this.found].map((unit) => picture?.lineage(unit)[1]?.name ?? this.me);
-    const units = new Set([this.me, this.unit, ...[...this.expanded].filter(isOnShow), ...aboveFound]);
+    const units = new Set([this.me, this.unit, ...[...this.expanded].filter(isOnShow).map(nameOf), ...aboveFound]);
     /** @type {Map<string, Summary>} */
     const all = new Map();
     for (const unit of [...units].filter((unit) => !this.lacks(unit))) {
@@ -311,6 +327,8 @@ export class Desk {
       const reply = await (unit === this.me ? read : unlessRefused(read));
       for (const summary of reply?.summaries ?? []) all.set(summary.unit, summary);
     }
+    // A summary does not say which bearer of a name it is of.
+    for (const key of picture?.unitKeys ?? []) if (key !== nameOf(key)) all.delete(nameOf(key));
     return all;
   }
 
@@ -320,7 +338,7 @@ export class Desk {
     if (!order || tab !== "orders" || document.hidden) return this.#rollCall.value;
     try {
       const last = this.#rollCall.value;
-      const last_seen = String(last?.pending.some((name) => !this.picture.value?.devicePlaces.has(name)) === true);
+      const last_seen = String(last !== undefined && needsSightings(last, this.picture.value));
       const read = (/** @type {boolean} */ names) =>
         get(commandPath(order), { names: String(names), last_seen, ...EVEN_IF_STALE });
       /** @type {RollCall} */
@@ -328,7 +346,8 @@ export class Desk {
       // One who has not moved may have answered, so only the names give the count of those who have not.
       if (call.kind === "reassign" && !call.applied_names) call = await read(true);
       this.#targetsAge = { ms: call.targets_age_ms, at: new Moment() };
-      this.offRoster = { all: offRoster(call, this.picture.value), at: new Moment() };
+      const { keys, offRoster } = identify(call, this.picture.value);
+      [this.sought, this.offRoster] = [keys, { all: offRoster, at: new Moment() }];
       // Keeping the last one spares all that was worked out from it.
       const mark = (/** @type {RollCall} */ it) =>
         JSON.stringify([it.id, it.next, !it.applied_names, it.stale, it.unheard, it.partial, it.doubts]);

@@ -9,6 +9,7 @@ import { Painter } from "./paint.js";
 import { STALE_AFTER_MS } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { Sketch } from "./sketch.js";
+import { withoutGuesses } from "./sought.js";
 
 /** @import { Child } from "../dom.js" */
 /** @import { Desk } from "./desk.js" */
@@ -69,7 +70,7 @@ const survey = remembered((/** @type {Picture} */ picture, /** @type {string} */
   for (const place of places) isChosen[place] = 1;
   const labels = (picture.children[picture.unitPlaces.get(unit) ?? -1] ?? []).flatMap((child) => {
     const name = picture.units[child]?.name ?? "";
-    const members = picture.within(name);
+    const members = picture.within(picture.unitKeys[child] ?? "");
     const [lat, lon] = [median(picture.devices.lat, members), median(picture.devices.lon, members)];
     return lat === undefined || lon === undefined ? [] : { name, position: { lat, lon } };
   });
@@ -78,7 +79,7 @@ const survey = remembered((/** @type {Picture} */ picture, /** @type {string} */
 });
 
 const placesOf = remembered((/** @type {Picture} */ picture, /** @type {string[] | undefined} */ names) =>
-  (names ?? []).map((name) => picture.devicePlaces.get(name) ?? -1),
+  withoutGuesses(picture, names ?? []).map((name) => picture.devicePlaces.get(name) ?? -1),
 );
 
 const legend = remembered((/** @type {boolean} */ _isDark) => {
@@ -231,7 +232,7 @@ export class MapView {
       const { position } = desk.locateCaller(call);
       if (position) marks.push({ name: call.device, position, mark: "mayday" });
     }
-    const marked = placesOf(picture, corners ? included : call?.pending);
+    const marked = placesOf(picture, corners ? included : call && (desk.sought.pending ?? call.pending));
     const area = corners ?? call?.area?.coordinates[0] ?? [];
     this.#painter.paint({
       picture,
@@ -307,15 +308,15 @@ export class MapView {
    * @param {number} y
    */
   #pick(x, y) {
-    const devices = this.desk.picture.value?.devices;
+    const picture = this.desk.picture.value;
     let nearest = PICK_WITHIN;
     let picked;
-    devices?.name.forEach((name, place) => {
-      const [lat, lon] = [devices.lat[place], devices.lon[place]];
+    picture?.deviceKeys.forEach((key, place) => {
+      const [lat, lon] = [picture.devices.lat[place], picture.devices.lon[place]];
       if (lat == null || lon == null) return;
       const at = this.#camera.toScreen({ lat, lon });
       const distance = Math.hypot(at.x - x, at.y - y);
-      if (distance < nearest) [nearest, picked] = [distance, name];
+      if (distance < nearest) [nearest, picked] = [distance, key];
     });
     this.desk.highlight(picked);
     redraw();

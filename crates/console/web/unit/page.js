@@ -126,7 +126,7 @@ function deviceCard(desk) {
   /** @type {Feed<Facts>} */
   const facts = new Feed(
     async () => {
-      const device = desk.picture.value?.device(desk.device ?? "");
+      const device = desk.picture.value?.device(desk.deviceKey ?? "");
       if (!device) return undefined;
       const query = { unit: device.crew, stale: "ok" };
       /** @type {[{members: Facts[], doubts?: Doubt[]}, {features: {properties: Facts}[]}]} */
@@ -142,7 +142,7 @@ function deviceCard(desk) {
     () => 1000,
   );
   return (/** @type {Picture} */ picture) => {
-    const device = picture.device(desk.device ?? "");
+    const device = picture.device(desk.deviceKey ?? "");
     if (!device) return null;
     const known = facts.value?.device === device.name ? facts.value : undefined;
     const chips = Object.entries({ ...known?.capabilities, ...known?.readings }).map(([name, value]) =>

@@ -18,6 +18,33 @@ export const STALE_AFTER_MS = 60_000;
  * @property {boolean} isStale
  */
 
+/**
+ * Two posts that are apart can give one name twice. Each bearer then has a key of its own, and any other's key is its name.
+ * @param {string[]} names
+ */
+function keysOf(names) {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  const serials = names.map((name) => counts.set(name, (counts.get(name) ?? 0) + 1).get(name));
+  return names.map((name, place) => (counts.get(name) === 1 ? name : keyOf(name, serials[place])));
+}
+
+/** @type {(name: string, bearer: unknown) => string} No name has a tab in it. */
+export const keyOf = (name, bearer) => `${name}\t${bearer}`;
+
+/** @param {string} key */
+export const nameOf = (key) => key.split("\t")[0] ?? "";
+
+/**
+ * By key. A shared name by itself leads to its last bearer.
+ * @type {(names: string[], keys: string[]) => Map<string, number>}
+ */
+function placesOf(names, keys) {
+  const places = new Map(names.map((name, place) => [name, place]));
+  if (places.size < names.length) for (const [place, key] of keys.entries()) places.set(key, place);
+  return places;
+}
+
 export class Picture {
   at = new Moment();
 
@@ -32,13 +59,14 @@ export class Picture {
     this.units = units;
     this.devices = devices;
     this.offShift = new Set(this.devices.off_shift);
+    const unitNames = units.map(({ name }) => name);
+    this.unitKeys = keysOf(unitNames);
+    this.unitPlaces = placesOf(unitNames, this.unitKeys);
+    const fits = last?.size === this.size && devices.name.every((name, place) => name === last.devices.name[place]);
+    /** @type {string[]} */
+    this.deviceKeys = fits ? last.deviceKeys : keysOf(devices.name);
     /** @type {Map<string, number>} */
-    this.unitPlaces = new Map(units.map(({ name }, place) => [name, place]));
-    /** @type {Map<string, number>} */
-    this.devicePlaces =
-      last?.size === this.size && devices.name.every((name, place) => name === last.devices.name[place])
-        ? last.devicePlaces
-        : new Map(devices.name.map((name, place) => [name, place]));
+    this.devicePlaces = fits ? last.devicePlaces : placesOf(devices.name, this.deviceKeys);
     /** @type {number[][]} For each unit, the places of its units. */
     this.children = units.map(() => []);
     units.forEach(({ parent }, place) => {
@@ -66,7 +94,17 @@ export class Picture {
   }
 
   /**
+   * The keys of the radios that share a name, if any do.
    * @param {string} name
+   */
+  namesakes(name) {
+    const keys = [];
+    while (this.devicePlaces.has(keyOf(name, keys.length + 1))) keys.push(keyOf(name, keys.length + 1));
+    return keys;
+  }
+
+  /**
+   * @param {string} name Or key.
    * @returns {Device | undefined}
    */
   device(name) {
@@ -75,7 +113,7 @@ export class Picture {
     const { crew, present, lat, lon, age_ms } = this.devices;
     const [north, east, age] = [lat[place], lon[place], this.at.aged(age_ms[place])];
     return {
-      name,
+      name: nameOf(name),
       crew: this.unitAt(crew[place])?.name ?? "",
       present: present[place] === true,
       isOffShift: this.offShift.has(place),
@@ -112,7 +150,7 @@ export class Picture {
   }
 
   /** @param {number[]} places */
-  names(places) {
-    return places.map((place) => this.devices.name[place] ?? "");
+  keys(places) {
+    return places.map((place) => this.deviceKeys[place] ?? "");
   }
 }

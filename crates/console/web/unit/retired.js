@@ -3,33 +3,6 @@
 import { button, h, quoted } from "../dom.js";
 import { askToStopWaiting } from "./reshape.js";
 
-/** @import { Position, RollCall } from "../types.js" */
-/** @import { Picture } from "./picture.js" */
-
-/** @typedef {{crew: string, position: Position | null, age: number | null}} Sighting */
-
-/**
- * Those who are pending, and are in a crew under this node though the picture lacks them.
- * @param {RollCall} call
- * @param {Picture | undefined} picture
- */
-export function offRoster({ unable, left, pending, last_seen: seen }, picture) {
-  /** @type {Map<string, Sighting>} */
-  const all = new Map();
-  if (!seen) return all;
-  pending.forEach((name, offset) => {
-    const place = unable.length + left.length + offset;
-    const [crew, lat, lon] = [seen.crews[seen.crew[place] ?? -1], seen.lat[place], seen.lon[place]];
-    if (crew === undefined || picture?.devicePlaces.has(name)) return;
-    all.set(name, {
-      crew,
-      position: lat == null || lon == null ? null : { lat, lon },
-      age: seen.age_ms[place] ?? null,
-    });
-  });
-  return all;
-}
-
 /**
  * Those that have not confirmed their retirement.
  * @param {import("../types.js").Status} status

@@ -146,7 +146,9 @@ export function rollCall(desk, picture) {
     ),
     reasons(call, names),
     names?.length === 0 && h("p.empty", { key: "none" }, whyEmpty(call, desk.part, isSure)),
-    names && names.length > 0 && people.view(desk, picture, wordsFor(call, desk.part).title, names, remarks),
+    names &&
+      names.length > 0 &&
+      people.view(desk, picture, wordsFor(call, desk.part).title, desk.sought[desk.part] ?? names, remarks),
   ];
 }
 

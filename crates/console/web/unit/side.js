@@ -15,7 +15,7 @@ import { rollCall } from "./roll-call.js";
 const people = new People("missing");
 
 const absentees = remembered((/** @type {Picture} */ picture, /** @type {string} */ unit) =>
-  picture.names(picture.within(unit).filter((place) => !picture.devices.present[place])),
+  picture.keys(picture.within(unit).filter((place) => !picture.devices.present[place])),
 );
 
 /**

@@ -4,6 +4,7 @@ import { h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
 import { age, label, mayBeDirection, mean, number, reading, tier } from "../words.js";
 import { LongList } from "./long-list.js";
+import { nameOf } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { reshaping } from "./reshape.js";
 
@@ -15,12 +16,12 @@ const list = new LongList("tree", "tree", 38);
 /** @param {string} text */
 const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
-const plainNames = remembered((/** @type {Map<string, number>} */ places) => [...places.keys()].map(plain));
+const plainNames = remembered((/** @type {string[]} */ keys) => keys.map(nameOf).map(plain));
 
 const matches = remembered((/** @type {Picture} */ picture, /** @type {string} */ search) => {
-  const [wanted, devices] = [plain(search), plainNames(picture.devicePlaces)];
-  const units = picture.units.map(({ name }) => name).filter((name) => plain(name).includes(wanted));
-  return units.concat(picture.devices.name.filter((_, place) => devices[place]?.includes(wanted)));
+  const [wanted, devices] = [plain(search), plainNames(picture.deviceKeys)];
+  const units = picture.unitKeys.filter((key) => plain(nameOf(key)).includes(wanted));
+  return units.concat(picture.deviceKeys.filter((_, place) => devices[place]?.includes(wanted)));
 });
 
 /**
@@ -30,9 +31,9 @@ const matches = remembered((/** @type {Picture} */ picture, /** @type {string} *
 function unfolded(desk, picture) {
   /** @type {(place: number) => string[]} */
   const from = (place) => {
-    const name = picture.units[place]?.name ?? "";
+    const name = picture.unitKeys[place] ?? "";
     if (!desk.expanded.has(name)) return [name];
-    return [name, ...(picture.children[place] ?? []).flatMap(from), ...picture.names(picture.members[place] ?? [])];
+    return [name, ...(picture.children[place] ?? []).flatMap(from), ...picture.keys(picture.members[place] ?? [])];
   };
   return from(0);
 }
@@ -68,7 +69,7 @@ export function tree(desk, picture) {
     names.length === 0 && h("p.empty", { key: "none" }, "No name has that in it"),
     list.view("Units", {
       names,
-      chosen: desk.target,
+      chosen: desk.deviceKey ?? desk.unitKey,
       choose: (name) => desk.choose(name),
       row: (name) => row(desk, picture, name, search !== ""),
       key: (event, name) => fold(desk, picture, name, event.key),
@@ -88,7 +89,7 @@ function fold(desk, picture, name, key) {
     desk.expanded.add(name);
     desk.summaries.refresh();
   } else if (key === "ArrowLeft" && !desk.expanded.delete(name)) {
-    desk.choose(picture.lineage(name).find((unit) => unit.name !== name)?.name ?? name);
+    desk.choose(picture.lineage(name).find((unit) => unit.name !== nameOf(name))?.name ?? name);
   }
   return key === "ArrowRight" || key === "ArrowLeft";
 }
@@ -96,23 +97,23 @@ function fold(desk, picture, name, key) {
 /**
  * @param {Desk} desk
  * @param {Picture} picture
- * @param {string} name
+ * @param {string} key
  * @param {boolean} isFlat
  */
-function row(desk, picture, name, isFlat) {
-  const device = picture.device(name);
-  const level = isFlat ? 1 : picture.lineage(name).length + (device ? 1 : 0);
-  const isOpen = device || isFlat ? null : desk.expanded.has(name);
+function row(desk, picture, key, isFlat) {
+  const [name, device] = [nameOf(key), picture.device(key)];
+  const level = isFlat ? 1 : picture.lineage(key).length + (device ? 1 : 0);
+  const isOpen = device || isFlat ? null : desk.expanded.has(key);
   const onclick = (/** @type {Event} */ event) => {
     event.stopPropagation();
-    fold(desk, picture, name, isOpen ? "ArrowLeft" : "ArrowRight");
+    fold(desk, picture, key, isOpen ? "ArrowLeft" : "ArrowRight");
     redraw();
   };
   const twisty = h("span.twisty", { "aria-hidden": true, onclick: isOpen === null ? null : onclick });
   const title = h("span.name", { title: name, style: `--level: ${level}` }, twisty, quoted(name));
-  const summary = desk.summaries.value?.get(name);
+  const summary = key === name ? desk.summaries.value?.get(name) : headCount(picture, key);
   const isUnsure = summary && (summary.stale || desk.summaries.error);
-  if (isFlat && !device) desk.found.add(name);
+  if (isFlat && !device) desk.found.add(key);
   const figures = device
     ? { present: device.present ? "✓" : "", missing: device.present ? 0 : 1, age: device.age }
     : summary && {
@@ -134,6 +135,17 @@ function row(desk, picture, name, isFlat) {
     props: { "aria-level": level, "aria-expanded": isOpen, "aria-label": said },
     cells: [title, ...(cells ?? ["…", "…", "…"].map((wait) => h("span.faint", {}, wait)))],
   };
+}
+
+/**
+ * In place of a summary, for a unit that shares its name.
+ * @param {Picture} picture
+ * @param {string} key
+ */
+function headCount(picture, key) {
+  const places = picture.within(key);
+  const present = places.filter((place) => picture.devices.present[place]).length;
+  return { devices: places.length, present, stale: picture.stale, age_ms: null };
 }
 
 /**
