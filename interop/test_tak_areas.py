@@ -1,6 +1,7 @@
 """A handset is shown an order to an area, with its shape, only once its holder is in it."""
 
 import json
+from itertools import pairwise
 
 from interop.gateway import GatewayCase, number
 from interop.handset import RIDGE, attributes
@@ -30,3 +31,14 @@ class AreaTest(GatewayCase):
 
         self.run_verb("cancel", order)
         self.assertEqual(attributes(handset.expect("t-x-d-d"), "detail/link")["uid"], shape.get("uid"))
+
+    def test_a_hole_is_left_out_of_the_shape(self) -> None:
+        handset = self.in_contact()
+        hole = [[-120.87, 39.23], [-120.83, 39.23], [-120.83, 39.27], [-120.87, 39.27], [-120.87, 39.23]]
+        (self.home / "area.json").write_text(json.dumps({"type": "Polygon", "coordinates": [RING, hole]}))
+        self.order("evacuate", "ic", "All but the safety zone", "--area", "area.json")
+        links = handset.expect("u-d-f").findall("detail/link")
+        line = [[float(degrees) for degrees in link.attrib["point"].split(",")] for link in links]
+        enclosed = sum((to[0] - at[0]) * (to[1] + at[1]) / 2 for at, to in pairwise(line))
+        self.assertEqual(line[0], line[-1])
+        self.assertAlmostEqual(abs(enclosed), 0.1**2 - 0.04**2)

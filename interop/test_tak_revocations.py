@@ -9,7 +9,7 @@ from configparser import ConfigParser
 from pytak.client_functions import get_ssl_ctx, read_pref_package  # type: ignore[import-untyped]
 
 from interop.gateway import UNITS, GatewayCase, number
-from interop.handset import Handset
+from interop.handset import Handset, remarks
 from interop.rig import CREW, DEVICE, eventually
 
 NORTH = (39.5, -120.9)
@@ -155,9 +155,38 @@ class DoorTest(GatewayCase):
         self.assertIn("911 Alert (certificate not checked) from", self.texts()[0])
         spare.send(spare.cancel())
         spare.expect_chat("can't be sure of your certificate")
+        detail = f'<__chat id="All Chat Rooms"/><link uid="{spare.uid}"/><remarks>Road is clear</remarks>'
+        spare.send(spare.event("b-t-f", f"GeoChat.{spare.uid}.All Chat Rooms.1", detail))
+        spare.expect_chat("Saved on the radio: your message")
+        self.assertIn("(certificate not checked) Road is clear", self.run_verb("messages", "--node", DEVICE))
 
         self.resume(*UNITS[1:])
         spare.expect_chat("Your mayday is cancelled")
+
+    def test_words_that_wait_for_the_check_overrule_none_that_were_said_since_at_the_radio(self) -> None:
+        self.start_all()
+        order = self.order("evacuate", "ic", "South road")
+        eventually(lambda: self.read("orders", order)["applied"])
+        self.make_certificates("spare")
+        self.stop(DEVICE)
+        self.pause(*UNITS)
+        self.start(DEVICE)
+        self.serve()
+        spare = self.secure("spare")
+        chat = spare.expect_chat("EVACUATE")
+        for words in [f"ACCEPT {number(chat)}", "off shift"]:
+            spare.send(spare.answer(chat, words))
+            spare.expect_chat("NOT SENT YET")
+        self.run_verb("reply", order, "unable", "Road is cut", "--node", DEVICE)
+        self.run_verb("duty", "on", "--node", DEVICE)
+
+        self.resume(*UNITS)
+        outcomes = [
+            spare.expect("b-t-f", lambda it: remarks(it).startswith(("NOT SENT:", "Saved"))) for _ in range(2)
+        ]
+        self.assertEqual([remarks(outcome)[:9] for outcome in outcomes], ["NOT SENT:"] * 2)
+        self.assertEqual(self.read("orders", order, "--node", DEVICE)["reasons"], {DEVICE: "Road is cut"})
+        self.assertNotIn("off_shift", self.read("status", "--node", DEVICE))
 
     def test_until_a_unit_is_heard_a_handset_can_call_and_undo_nothing(self) -> None:
         self.start_all()

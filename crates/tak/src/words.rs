@@ -45,7 +45,7 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         ),
     ];
     let doubts: String = doubts.into_iter().flatten().flat_map(|doubt| ["\n", doubt]).collect();
-    let (is_missing, is_left, order) = (order.is_missing, order.is_left, &order.command);
+    let &Order { is_missing, is_left, is_former, command: ref order, .. } = order;
     let Command { issuer, target, text, .. } = order;
     let number = number(order);
     let target = match order.area {
@@ -67,9 +67,15 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         }
         CommandState::Cancelled => ended("CANCELLED"),
         CommandState::Expired if is_left => {
-            ended("NO LONGER FOR THIS UNIT")
+            let (how, moved) = match (&all.unit, can_answer) {
+                (Some(_), _) => ("NO LONGER FOR THIS UNIT", "The unit has"),
+                (None, true) => ("NO LONGER FOLLOWED", "You have"),
+                (None, false) => ("NO LONGER FOLLOWED", "A unit has"),
+            };
+            ended(how)
                 + &format!(
-                    " The unit has been moved. That order has not been cancelled, so ask {issuer} if you are still on its ground."
+                    " {moved} been moved. As far as the radio knows, that order has not been cancelled, so ask {issuer} if you \
+                     are still on its ground."
                 )
         }
         CommandState::Expired if is_missing => {
@@ -79,7 +85,17 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         CommandState::Standing => {
             let hint = if can_answer { format!(" Answer ACCEPT {number} or UNABLE {number}.") } else { String::new() };
             let (which, note) = (format!("{number} from {issuer}"), order.note.as_deref().unwrap_or_default());
+            let former = match can_answer || all.unit.is_some() {
+                true => {
+                    "YOUR FORMER UNIT'S: you have been moved since this order. If you are still on its ground, or it \
+                         differs from your other orders, ask by voice now."
+                }
+                false => {
+                    "FROM BEFORE A MOVE: a unit has been moved from under this order, and this feed may not hear of its end."
+                }
+            };
             match order.unmoved {
+                None if is_former => format!("{former}\n{kind}: {text}\nOrder {which}, for {target}.{hint}{doubts}"),
                 None => format!("{kind}: {text}\nOrder {which}, for {target}.{hint}{doubts}"),
                 Some(Unmoved::Undecided) => {
                     format!("IN DOUBT: {note}\n{kind}: {text}\nOrder {which}, for {target}.{hint}{doubts}")
@@ -173,6 +189,10 @@ pub fn mayday_end(Mayday { device, text, .. }: &Mayday, end: End, is_own: bool, 
     }
 }
 
+pub fn mayday_again(Mayday { text, .. }: &Mayday) -> String {
+    format!("This radio's mayday is OPEN AGAIN: {text}\nIf you need no help, cancel it or ask command to clear it.")
+}
+
 pub fn reach(reach: &Reach) -> String {
     match reach {
         Reach::Command => "In contact with command.".into(),
@@ -185,6 +205,7 @@ pub fn reach(reach: &Reach) -> String {
     }
 }
 
+pub const UNCHECKED_MARK: &str = "(certificate not checked)";
 pub const UNCHECKED: &str = "the radio can't check your certificate until it has heard its crew";
 pub const UNCONFIRMED: &str = "the radio can't be sure of your certificate until it has heard the units above it";
 

@@ -221,7 +221,7 @@ fn a_marker_goes_grey_a_minute_after_its_fix_however_an_app_counts() {
         (None, 0, "The age of this position is unknown"),
     ] {
         let (document, _) =
-            Element::read(&write::marker("u1", RIDGE, age_s.map(Duration::from_secs), None, false, now));
+            Element::read(&write::marker("u1", "u1", RIDGE, age_s.map(Duration::from_secs), None, false, now));
         let [time, start, stale] = ["time", "start", "stale"].map(|key| {
             let time: Timestamp = document.find("event").unwrap().get(key).unwrap().parse().unwrap();
             time.duration_since(now).as_secs()

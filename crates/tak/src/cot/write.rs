@@ -85,6 +85,7 @@ pub fn contact(me: &Contact, now: Timestamp) -> String {
 /// Its time is that of the fix. ATAK ignores that, and greys a marker 1.5 × (`stale` − `start`) after it arrives. So
 /// those two span two thirds of the freshness that the fix has left.
 pub fn marker(
+    key: &str,
     device: &str,
     at: Position,
     age: Option<Duration>,
@@ -104,7 +105,7 @@ pub fn marker(
     let remarks = Element::new("remarks").text(remarks.join(". "));
     let mut detail = vec![Element::new("contact").set("callsign", device), group("Team Member"), track, remarks];
     detail.extend(battery_pct.map(|pct| Element::new("status").set("battery", pct.round())));
-    event(&device_uid(device), MEMBER, [time, start, stale], Some(at), detail)
+    event(&device_uid(key), MEMBER, [time, start, stale], Some(at), detail)
 }
 
 /// What to say of a fix that is not fresh.
@@ -136,10 +137,28 @@ pub fn cancel(mayday: &Mayday, now: Timestamp) -> String {
     event(&alert_uid(mayday), "b-a-o-can", lasting(now, FRESH), mayday.position, vec![emergency])
 }
 
-/// A closed shape, as an app draws one by hand. It has no holes, as few apps can show them.
+/// Few apps can show a shape with holes. So one line goes round the outline, and then out to each hole, round it the other way
+/// and back. That leaves the holes unfilled by either rule of filling.
+fn in_one_line(area: &Area) -> Vec<[f64; 2]> {
+    let Some((outline, holes)) = area.coordinates.split_first() else { return Vec::new() };
+    let is_clockwise = |ring: &[[f64; 2]]| {
+        ring.iter().zip(ring.iter().skip(1)).map(|(from, to)| (to[0] - from[0]) * (to[1] + from[1])).sum::<f64>() > 0.0
+    };
+    let mut line = outline.clone();
+    for mut hole in holes.iter().cloned() {
+        if is_clockwise(&hole) == is_clockwise(outline) {
+            hole.reverse();
+        }
+        line.extend(hole.iter().chain(outline.first()));
+    }
+    line
+}
+
+/// A closed shape, as an app draws one by hand.
 pub fn area(order: &str, area: &Area, label: &str, text: &str, now: Timestamp) -> String {
     let outline = area.coordinates.first().map_or(&[][..], Vec::as_slice);
-    let corners = outline.iter().map(|[lon, lat]| Element::new("link").set("point", format!("{lat},{lon}")));
+    let corners =
+        in_one_line(area).into_iter().map(|[lon, lat]| Element::new("link").set("point", format!("{lat},{lon}")));
     let value = |name, value: i32| Element::new(name).set("value", value);
     let style = [
         value("strokeColor", RED.cast_signed()),

@@ -23,9 +23,15 @@ pub struct Order {
     pub arrived_in: Option<String>,
     /// Whether it counts as ended only because a node that would hold it lacks it.
     pub is_missing: bool,
-    /// Whether it is missing because the unit has been moved from under it.
+    /// Whether it is missing because the node has been moved from under it.
     #[serde(default)]
     pub is_left: bool,
+    /// Whether it stands, but is of a unit that the node has left. In a feed, a move has taken it out of the node's list.
+    #[serde(default)]
+    pub is_former: bool,
+    /// It is drawn anew whenever the order may read as it once did, as an app shows only the first chat of each subject.
+    #[serde(default)]
+    pub spell: u64,
     /// Whether the node lacks it, and can't tell whether it has ended or was lost with a disk.
     #[serde(skip)]
     pub is_unheld: bool,
@@ -41,6 +47,8 @@ impl From<Command> for Order {
             arrived_in: None,
             is_missing: false,
             is_left: false,
+            is_former: false,
+            spell: 0,
             is_unheld: false,
         }
     }
@@ -49,6 +57,19 @@ impl From<Command> for Order {
 impl Order {
     pub fn stands(&self) -> bool {
         self.command.state == CommandState::Standing
+    }
+
+    /// That of the chat which tells of it as it is now.
+    pub fn subject(&self) -> String {
+        let Command { id, state, unmoved, .. } = &self.command;
+        let unmoved = unmoved.map(|unmoved| format!(" {unmoved:?}")).unwrap_or_default();
+        let spell = if self.spell == 0 { String::new() } else { format!(" again {}", self.spell) };
+        format!("{id} {state:?}{unmoved}{spell}")
+    }
+
+    /// Whether its end may not be one.
+    fn may_stand_again(&self) -> bool {
+        self.is_missing || self.command.doubts.iter().any(|doubt| doubt.code == "stolen_cancellation")
     }
 
     pub fn missing(command: Command) -> Self {
@@ -98,18 +119,23 @@ impl Book {
     pub fn take(&mut self, mut order: Order) {
         if let Some(index) = self.orders.iter().position(|known| known.command.id == order.command.id) {
             let known = &mut self.orders[index];
-            if known.stands() == order.stands() {
+            let is_end_of_left = known.is_left && !order.is_missing;
+            if known.stands() == order.stands() && !is_end_of_left {
                 order.doubts.retain(|doubt| !known.doubts.contains(doubt));
                 known.doubts.extend(order.doubts);
                 known.command.doubts = order.command.doubts;
                 if known.stands() {
+                    if known.command.unmoved != order.command.unmoved {
+                        known.spell = rand::random();
+                    }
                     (known.command.unmoved, known.command.note) = (order.command.unmoved, order.command.note);
                 }
                 return;
             }
-            if !(known.stands() || known.is_missing) {
+            if !(known.stands() || known.may_stand_again()) {
                 return;
             }
+            order.spell = if known.stands() { known.spell } else { rand::random() };
             self.orders.remove(index);
         }
         if !order.stands() {
@@ -126,7 +152,7 @@ impl Book {
         later: impl IntoIterator<Item = &'a Command>,
         unordered: &[String],
     ) {
-        if self.find(&order.command.id).is_some_and(|known| !known.is_missing) {
+        if self.find(&order.command.id).is_some_and(|known| known.stands() || !known.may_stand_again()) {
             return;
         }
         let later: HashSet<_> = later.into_iter().map(|command| &command.id).collect();
@@ -140,6 +166,12 @@ impl Book {
 
     pub fn set_unheld(&mut self, id: &str, is_unheld: bool) {
         self.orders.iter_mut().filter(|order| order.command.id == id).for_each(|order| order.is_unheld = is_unheld);
+    }
+
+    pub fn set_former(&mut self, id: &str, is_former: bool) {
+        for order in self.orders.iter_mut().filter(|order| order.command.id == id && order.is_former != is_former) {
+            (order.is_former, order.spell) = (is_former, rand::random());
+        }
     }
 
     pub fn trim(&mut self, owed: &HashSet<String>) {
@@ -187,6 +219,19 @@ pub mod tests {
             [standing.clone().into(), end, standing.clone().into()].into_iter().for_each(|order| book.take(order));
             assert_eq!(book.standing().count(), usize::from(stands_again));
         }
+    }
+
+    #[test]
+    fn an_order_that_a_thief_cancelled_stands_again_in_a_chat_of_its_own() {
+        let standing = command(1, CommandState::Standing);
+        let doubts = vec![Doubt::new("stolen_cancellation", "It may still hold.")];
+        let mut book = Book::default();
+        let turns = [standing.clone(), Command { doubts, ..command(1, CommandState::Cancelled) }, standing];
+        let subjects = turns.map(|command| {
+            book.take(command.into());
+            book.orders[0].subject()
+        });
+        assert_eq!((book.standing().count(), HashSet::from(subjects).len()), (1, 3));
     }
 
     #[test]

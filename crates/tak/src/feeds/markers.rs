@@ -18,6 +18,7 @@ const PAUSE_PER_DEVICE: Duration = Duration::from_micros(250);
 const SAME_FIX: Duration = Duration::from_secs(1);
 
 pub struct Marker {
+    pub device: String,
     pub position: Position,
     pub battery_pct: Option<f64>,
     pub is_off_shift: bool,
@@ -43,6 +44,7 @@ impl Marker {
 
 #[derive(Default)]
 pub struct Markers {
+    /// By name. Those who share one each have a number after it.
     pub by_device: BTreeMap<String, Marker>,
     /// Counts the reads.
     pub generation: u64,
@@ -52,9 +54,17 @@ impl Markers {
     fn update(&mut self, positions: Positions, asked_at: Moment) {
         self.generation += 1;
         let mut before = std::mem::take(&mut self.by_device);
+        let mut bearers = BTreeMap::<String, (u32, u32)>::new();
+        for feature in &positions.features {
+            bearers.entry(feature.properties.device.clone()).or_default().0 += 1;
+        }
         for Feature { geometry, properties } in positions.features {
+            let (count, seen) = bearers.get_mut(&properties.device).expect("it has been counted");
+            *seen += 1;
+            let key = if *count == 1 { properties.device.clone() } else { format!("{}#{seen}", properties.device) };
             let [lon, lat] = geometry.coordinates;
             let marker = Marker {
+                device: properties.device,
                 position: Position { lat, lon },
                 battery_pct: properties.readings.get("battery_pct").copied(),
                 is_off_shift: properties.off_shift,
@@ -62,10 +72,9 @@ impl Markers {
                 asked_at,
                 age_then: properties.age_ms.map(Duration::from_millis),
             };
-            let unchanged = before
-                .remove(&properties.device)
-                .filter(|old| old.is_same_fix(&marker) && old.is_off_shift == marker.is_off_shift);
-            self.by_device.insert(properties.device, unchanged.unwrap_or(marker));
+            let unchanged =
+                before.remove(&key).filter(|old| old.is_same_fix(&marker) && old.is_off_shift == marker.is_off_shift);
+            self.by_device.insert(key, unchanged.unwrap_or(marker));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The maydays that are open at the node, and those that no longer are.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use echelon_api::{Mayday, MaydaysQuery, Position};
@@ -21,6 +21,7 @@ const ENDED_KEPT: usize = 2_000;
 const FOLLOW_S: f64 = 2.0;
 /// The list changes with each caller's every move, so it is not read more often than this.
 const PAUSE: Duration = Duration::from_millis(200);
+const OUT_OF_VIEW_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Open {
@@ -56,6 +57,9 @@ pub struct Board {
     pub open: Vec<Open>,
     /// ATAK shows an alert until it is cancelled, so a handset that was away is told of these.
     pub ended: Vec<(Mayday, End)>,
+    /// By id, those that have been listed again after an end, each with a number for its last opening.
+    #[serde(default)]
+    pub reopened: BTreeMap<String, u64>,
     /// Whether the node has been read since the gateway started.
     #[serde(skip)]
     pub is_loaded: bool,
@@ -98,7 +102,8 @@ impl Board {
         let before = std::mem::replace(&mut self.open, listed.map(open).collect());
         let listed: HashSet<_> = self.open.iter().map(|open| open.mayday.id.clone()).collect();
         self.open.extend(before.into_iter().filter(|open| !listed.contains(&open.mayday.id)));
-        self.ended.retain(|(mayday, _)| !listed.contains(&mayday.id));
+        let back = self.ended.extract_if(.., |(mayday, _)| listed.contains(&mayday.id));
+        self.reopened.extend(back.map(|(mayday, _)| (mayday.id, rand::random())));
         self.is_loaded = true;
     }
 
@@ -115,6 +120,34 @@ impl Board {
 }
 
 pub async fn follow(gateway: &Gateway) {
+    tokio::join!(follow_list(gateway), follow_out_of_view(gateway));
+}
+
+/// A clearing can reach the node after its caller has left, and changes no list.
+async fn follow_out_of_view(gateway: &Gateway) {
+    loop {
+        sleep(OUT_OF_VIEW_EVERY).await;
+        or_pause(ask_of_out_of_view(gateway).await).await;
+    }
+}
+
+async fn ask_of_out_of_view(gateway: &Gateway) -> Result<(), CallError> {
+    let out = &gateway.feeds.maydays;
+    let id_of = |(mayday, end): &(Mayday, End)| (*end == End::OutOfView).then(|| mayday.id.clone());
+    let ids = Vec::from_iter(out.borrow().ended.iter().filter_map(id_of));
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let (listing, no_start) = (Listing::read(&gateway.node, MaydaysQuery::default()).await?, String::new());
+    let fates = listing.fates(&gateway.node, ids.iter().map(|id| (id, false, &no_start))).await?;
+    out.send_modify(|board| {
+        let cleared = board.ended.iter_mut().filter(|(mayday, _)| fates.get(&mayday.id) == Some(&Fate::Cleared));
+        cleared.for_each(|(_, end)| *end = End::Cleared);
+    });
+    Ok(())
+}
+
+async fn follow_list(gateway: &Gateway) {
     let mut after = None;
     loop {
         after = or_pause(read(gateway, after).await).await;
@@ -149,7 +182,9 @@ async fn read(gateway: &Gateway, after: Option<String>) -> Result<String, CallEr
             .filter(|(mayday, _)| gateway.uplink.calls.is_outlived(&mayday.id))
             .for_each(|(_, end)| *end = End::Cleared);
         let kept = board.ended.len().min(ENDED_KEPT);
-        board.ended.extract_if(kept.., |(mayday, _)| !owed.contains(&mayday.id)).for_each(drop);
+        for (forgotten, _) in board.ended.extract_if(kept.., |(mayday, _)| !owed.contains(&mayday.id)) {
+            board.reopened.remove(&forgotten.id);
+        }
     });
     // The node has lost that clearing with its disk.
     for Mayday { id, .. } in listing.list.maydays.iter().filter(|mayday| gateway.uplink.calls.is_cancelled(&mayday.id))

@@ -10,9 +10,9 @@ use echelon_api::{
 use echelon_daemon::CallError;
 use tokio::time::{Instant, sleep};
 
-use super::{Book, Doubter, Order, or_pause, publish};
+use super::{Book, Doubter, Order, chains, or_pause, publish};
 use crate::node::{HOLD_S, Node, ask, code};
-use crate::server::{Gateway, Role};
+use crate::server::Gateway;
 use crate::sight::{self, Sight};
 
 /// A unit's revisions change with every reading, so they are not read more often than this.
@@ -36,10 +36,7 @@ async fn or_lose_sight<T>(gateway: &Gateway, result: Result<T, CallError>) -> Op
 }
 
 fn binds(status: &Status, order: &Command) -> bool {
-    let own = Role::from(status).addressed_as;
-    let is_ours = |target: &String| *target == own || status.chain.iter().any(|up| up.unit == *target);
-    !order.spared
-        && if order.target_names.is_empty() { is_ours(&order.target) } else { order.target_names.iter().any(is_ours) }
+    !order.spared && chains::names(status, order)
 }
 
 /// What the node says of its commands.
@@ -73,31 +70,68 @@ impl<'a> States<'a> {
         }
     }
 
-    /// Whether a unit has been moved from under a standing order.
-    fn has_left(&self, status: &Status, order: &Command) -> bool {
-        order.state == CommandState::Standing
-            && !self.sight.is_stale
-            && !binds(status, order)
-            && self.listed.iter().all(|listed| listed.id != order.id)
+    fn lists(&self, order: &Command) -> bool {
+        self.listed.iter().any(|listed| listed.id == order.id)
+    }
+
+    /// Whether a move has parted this node from an order that was for it.
+    async fn has_left(&self, gateway: &Gateway, status: &Status, order: &Command) -> Result<bool, CallError> {
+        if !chains::is_former(status, order) {
+            return Ok(false);
+        }
+        if !gateway.is_device() {
+            // A feed also has the orders to the unit's parts.
+            return Ok(!(gateway.has_onlookers && self.lists(order)));
+        }
+        // A reassignment is meant to leave its target behind, and a radio that can't tell its crew takes every order for its own.
+        if order.kind == CommandKind::Reassign || status.maybe_crew.is_some() {
+            return Ok(false);
+        }
+        // A status from before the list could call the new unit's order a former one's.
+        Ok(chains::is_former(&chains::status_with_all_chains(self.node).await?, order))
+    }
+
+    /// Brings one order up to date, of those that have not been seen to end.
+    async fn review(&self, order: Order, book: &mut Book, gateway: &Gateway, status: &Status) -> Result<(), CallError> {
+        let id = &order.command.id.clone();
+        // The start that took it has lost no disk since.
+        let would_hold = self.sight.rules_out_lost_orders() || order.arrived_in.as_ref() == Some(&self.sight.boot);
+        book.set_unheld(id, false);
+        match self.look_up(id).await? {
+            Some(command) if command.state != CommandState::Standing => book.take(command.into()),
+            _ if order.is_left => {}
+            Some(command) => {
+                // A stale node may have its chain from an old disk.
+                let has_left =
+                    (order.is_former || !self.sight.is_stale) && self.has_left(gateway, status, &command).await?;
+                if has_left && book.unit.is_some() && !self.lists(&command) {
+                    book.take(Order::left(command));
+                } else {
+                    book.take(command.into());
+                    book.set_former(id, has_left);
+                }
+            }
+            None if !would_hold => book.set_unheld(id, true),
+            // A former unit's order never comes back to a node that has lost it, so that proves no end.
+            None if self.has_left(gateway, status, &order.command).await? && !gateway.has_onlookers => {
+                book.take(Order::left(order.command))
+            }
+            None if order.is_former => book.take(Order::left(order.command)),
+            None => book.take(Order::missing(order.command)),
+        }
+        Ok(())
     }
 
     /// Ends those of the book's orders that have ended, and publishes it. No trouble with one holds up the others.
     async fn settle(&self, mut book: Book, gateway: &Gateway, status: &Status) -> Result<(), CallError> {
         let mut result = Ok(());
-        for Order { command, arrived_in, .. } in
-            Vec::from_iter(book.orders.iter().filter(|order| order.stands()).cloned())
-        {
-            // The start that took it has lost no disk since.
-            let would_hold = self.sight.rules_out_lost_orders() || arrived_in.as_ref() == Some(&self.sight.boot);
-            book.set_unheld(&command.id, false);
-            match self.look_up(&command.id).await {
-                Ok(Some(command)) if book.unit.is_some() && self.has_left(status, &command) => {
-                    book.take(Order::left(command))
-                }
-                Ok(Some(command)) => book.take(command.into()),
-                Ok(None) if would_hold => book.take(Order::missing(command)),
-                Ok(None) => book.set_unheld(&command.id, true),
-                Err(error) => result = Err(error),
+        for order in Vec::from_iter(book.orders.iter().filter(|order| order.stands() || order.is_left).cloned()) {
+            result = self.review(order, &mut book, gateway, status).await.and(result);
+        }
+        // A doubt about an order's end can come at any time after it.
+        for ended in self.listed.iter().filter(|order| order.state != CommandState::Standing) {
+            if book.find(&ended.id).is_some() {
+                book.take(ended.clone().into());
             }
         }
         // A device lists an order before its inbox has it. A unit's reassignment may be for others, and never enter.
@@ -139,7 +173,7 @@ async fn read_unit(gateway: &Gateway, boot: &mut Option<String>) -> Result<(), C
     let mut book = gateway.feeds.orders.borrow().clone();
     // Once the orders are going out, a restart of the node holds up neither them nor the doubt that it casts on them.
     let states = States::read(&gateway.node, book.is_open.then_some(Stale::Ok)).await?;
-    let status = &super::chains::status_with_all_chains(&gateway.node).await?;
+    let status = &chains::status_with_all_chains(&gateway.node).await?;
     let arrived_in = boot.replace(states.sight.boot.clone()).filter(|boot| *boot == states.sight.boot);
     let bound = states.listed.iter().filter(|order| gateway.has_onlookers || binds(status, order));
     let (standing, ended): (Vec<_>, Vec<_>) = bound.partition(|order| order.state == CommandState::Standing);

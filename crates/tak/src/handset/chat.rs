@@ -1,6 +1,6 @@
 //! Chat, as messages. Each unit above a radio is a contact of its handset's, and a chat with one is what is said to that unit.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use echelon_api::Message;
@@ -10,8 +10,6 @@ use crate::cot::write::{self, Contact};
 use crate::fingerprint;
 use crate::server::Gateway;
 
-/// A handset that connects is not sent older ones.
-const OLD_AFTER: Duration = Duration::from_secs(3_600);
 /// An app dates a chat by its arrival, so one that is older than this says so.
 pub const FRESH_FOR: Duration = Duration::from_secs(30);
 
@@ -55,8 +53,9 @@ fn receipt(message: &Message, age: Option<Duration>) -> Option<String> {
     if message.is_delivered() {
         return Some(format!("DELIVERED to {}: \"{}\"", message.to, message.text));
     }
-    (age.is_none_or(|age| age > FRESH_FOR) && !missing.is_empty())
-        .then(|| format!("NOT YET RECEIVED by {}: \"{}\". Still trying. Use voice.", missing.join(", "), message.text))
+    let whom = if missing.is_empty() { "some whom this radio may not know of".to_owned() } else { missing.join(", ") };
+    age.is_none_or(|age| age > FRESH_FOR)
+        .then(|| format!("NOT YET RECEIVED by {whom}: \"{}\". Still trying. Use voice.", message.text))
 }
 
 /// The messages that a connection has been told of, each with whether it was then delivered.
@@ -67,16 +66,14 @@ impl Heard {
     /// They are direct chats, so they wait until the handset has named itself.
     pub fn news(&mut self, gateway: &Gateway, handset: &Handset) -> Vec<String> {
         let (talk, me, mut chats) = (gateway.feeds.talk.borrow(), gateway.node_name(), Vec::new());
-        // People's messages stay inside the incident.
-        let Some(holder) = handset.contact().filter(|_| !gateway.has_onlookers) else { return chats };
-        let is_to_me =
-            |message: &Message| gateway.role.borrow().as_ref().is_some_and(|role| role.addressed_as == message.to);
-        self.0.retain(|id, _| talk.messages.iter().any(|message| message.id == *id));
-        for message in talk.messages.iter().filter(|it| gateway.is_device() || is_to_me(it) || it.received.is_none()) {
-            let (age, is_own) = (talk.age(message), message.from == me);
+        let Some(holder) = handset.contact() else { return chats };
+        let ids: HashSet<_> = talk.recent().map(|(message, _)| &message.id).collect();
+        self.0.retain(|id, _| ids.contains(id));
+        for (message, age) in talk.recent() {
+            let is_own = message.from == me;
             let is_delivered = is_own && message.is_delivered();
             let text = if is_own { receipt(message, age) } else { Some(words(message, age)) };
-            if let Some(text) = text.filter(|_| age < Some(OLD_AFTER))
+            if let Some(text) = text
                 && self.0.insert(message.id.clone(), is_delivered) != Some(is_delivered)
             {
                 let from = if gateway.is_device() { contact_of(&message.to) } else { gateway.contact() };
@@ -91,5 +88,18 @@ impl Heard {
             }
         }
         chats
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stale_receipt_that_names_no_one_is_not_passed_over() {
+        let fields =
+            r#"{"id": "m", "from": "a", "to": "b", "text": "Go", "received": true, "pending": [], "stale": true}"#;
+        let told = receipt(&serde_json::from_str(fields).unwrap(), Some(2 * FRESH_FOR));
+        assert!(told.is_some_and(|text| text.starts_with("NOT YET RECEIVED")));
     }
 }

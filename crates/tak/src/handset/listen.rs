@@ -333,12 +333,18 @@ impl<'a> Listener<'a> {
     fn chat(&self, room: &str, text: &str, mark: Mark, now: Timestamp) {
         let unit = super::chat::addressee(self.gateway, room);
         let message = match unit.map(|to| Errand::Say(echelon_api::NewMessage { to, text: text.to_owned() })) {
-            Some(message) if room == crate::cot::write::Contact::everyone().uid => return self.send(message),
             None if room != self.gateway.contact().uid => return self.handset.notes.say(words::NO_SUCH_ROOM),
             // An order names its issuer, so people answer it there too.
             message => message,
         };
-        if let Some(duty) = words::duty(text).filter(|_| room == self.gateway.contact().uid) {
+        let own_chat = self.gateway.contact().callsign;
+        if let Some(duty) = words::duty(text) {
+            if let Some(message) = message {
+                self.handset.notes.say(format!(
+                    "SHIFT NOT CHANGED: that goes only as a message. Say it in the chat with {own_chat}."
+                ));
+                return self.send(message);
+            }
             let subject = format!("{:?} shift", self.handset.uid());
             if self.is_overtaken(&subject, mark, now) {
                 return self.post("NOT PASSED ON: word of your shift came late. Your newer one stands.".into());
@@ -348,7 +354,11 @@ impl<'a> Listener<'a> {
         }
         let orders = self.gateway.feeds.orders.borrow();
         let (text, reason) = words::split_reason(text);
-        match words::answer(text, &orders) {
+        let answer = match room == cot::write::Contact::everyone().uid {
+            true => Err(format!("NOT PASSED ON from All Chat Rooms. Send it in the chat with {own_chat}.")),
+            false => words::answer(text, &orders),
+        };
+        match answer {
             Ok((order, reply)) => {
                 let subject = format!("{:?} {}", self.handset.uid(), order.id);
                 if self.is_overtaken(&subject, mark, now) {
@@ -377,7 +387,7 @@ impl<'a> Listener<'a> {
 
 /// For what goes to command before its sender's certificate has been checked.
 fn mark_unchecked(message: &mut Message) {
-    const MARK: &str = "(certificate not checked)";
+    use words::UNCHECKED_MARK as MARK;
     match message {
         Message::Alert(alert) => alert.what = format!("{} {MARK}", alert.what),
         Message::Item(item) | Message::Unit(_, item) => {

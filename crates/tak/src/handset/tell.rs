@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Bound;
 use std::time::Duration;
 
-use echelon_api::{Command, CommandState, Position, Unmoved};
+use echelon_api::{Command, Position};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -100,8 +100,8 @@ struct Pass {
 struct Told<'a> {
     gateway: &'a Gateway,
     handset: &'a Handset,
-    /// None until the orders have gone out once.
-    orders: Option<HashMap<String, (CommandState, Option<Unmoved>)>>,
+    /// By id, the subject of each order's last chat. None until the orders have gone out once.
+    orders: Option<HashMap<String, String>>,
     /// Those of them that it has been sent.
     shown: HashSet<String>,
     doubts: Voiced,
@@ -212,23 +212,21 @@ impl<'a> Told<'a> {
         if self.handset.uid().is_none() || !book.is_open {
             return Vec::new();
         }
-        let state = |order: &Order| (order.command.id.clone(), (order.command.state, order.command.unmoved));
+        let state = |order: &Order| (order.command.id.clone(), order.subject());
         let owed = self.owed().ends;
         let told = self.orders.replace(book.orders.iter().map(state).collect()).unwrap_or_else(|| {
             let older = book.orders.iter().rev().filter(|order| !order.stands()).skip(ENDED_SHOWN);
-            older.filter(|order| !owed.contains(&order.command.id)).map(state).collect()
+            older
+                .filter(|order| !owed.contains(&order.command.id) && order.command.doubts.is_empty())
+                .map(state)
+                .collect()
         });
         let is_news = |order: &&Order| told.get(&order.command.id) != Some(&state(order).1);
         let mut news: Vec<_> = book.orders.iter().filter(is_news).collect();
-        news.sort_by_key(|order| order.stands());
+        news.sort_by_key(|order| (order.stands(), !order.is_former));
         let mut chats = Vec::new();
         for order in news {
-            let Command { id, state, unmoved, .. } = &order.command;
-            // An app would take an order that stands again for the chat that it has already.
-            let is_back = order.stands() && told.contains_key(id);
-            let again = if is_back { format!(" again {}", rand::random::<u64>()) } else { String::new() };
-            let unmoved = unmoved.map(|unmoved| format!(" {unmoved:?}")).unwrap_or_default();
-            let subject = format!("{id} {state:?}{unmoved}{again}");
+            let (id, subject) = (&order.command.id, order.subject());
             chats.push(self.chat(&subject, &words::order(order, &book, self.gateway.is_device())));
             chats.extend(self.area(order));
             self.track(id, order.stands());
@@ -270,7 +268,7 @@ impl<'a> Told<'a> {
         if !board.is_loaded {
             return Vec::new();
         }
-        let (mut events, mut raised) = (Vec::new(), HashMap::new());
+        let (mut events, mut raised, device) = (Vec::new(), HashMap::new(), self.gateway.node_name());
         for open in &board.open {
             let ((at, age), id) = (open.whereabouts(), &open.mayday.id);
             if sends_all || self.raised.get(id) != Some(&at) {
@@ -278,17 +276,21 @@ impl<'a> Told<'a> {
             }
             if !self.raised.contains_key(id) {
                 self.track(id, true);
+                if let Some(spell) = board.reopened.get(id).filter(|_| open.mayday.device == device) {
+                    events.push(self.chat(&format!("{id} open {spell}"), &words::mayday_again(&open.mayday)));
+                }
             }
             raised.insert(id.clone(), at);
         }
-        let (owed, device) = (self.owed().ends, self.gateway.node_name());
+        let owed = self.owed().ends;
         let told = std::mem::take(&mut self.ended);
         for (mayday, end) in board.ended.iter().filter(|(mayday, end)| told.get(&mayday.id) != Some(end)) {
             events.extend((*end == End::Cleared).then(|| write::cancel(mayday, now)));
             if self.raised.contains_key(&mayday.id) || owed.contains(&mayday.id) {
                 let has_another = board.open.iter().any(|open| open.mayday.device == device);
                 let text = words::mayday_end(mayday, *end, mayday.device == device, has_another);
-                events.extend(text.map(|text| self.chat(&format!("{} {end:?}", mayday.id), &text)));
+                let spell = board.reopened.get(&mayday.id).map(|spell| format!(" {spell}")).unwrap_or_default();
+                events.extend(text.map(|text| self.chat(&format!("{} {end:?}{spell}", mayday.id), &text)));
                 self.track(&mayday.id, false);
             }
         }
@@ -312,9 +314,9 @@ impl<'a> Told<'a> {
             markers.by_device.range((after, Bound::Unbounded)).filter(|&(device, _)| Some(device) != own.as_ref());
         let some: Vec<_> = rest.filter(|(_, marker)| marker.generation > newer_than).take(MARKERS_AT_ONCE).collect();
         self.pass = some.last().map(|&(device, _)| Pass { newer_than, after: Bound::Excluded(device.clone()) });
-        let events = some
-            .iter()
-            .map(|(device, at)| write::marker(device, at.position, at.age(), at.battery_pct, at.is_off_shift, now));
+        let events = some.iter().map(|(key, at)| {
+            write::marker(key, &at.device, at.position, at.age(), at.battery_pct, at.is_off_shift, now)
+        });
         events.collect()
     }
 }

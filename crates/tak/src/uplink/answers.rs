@@ -78,24 +78,21 @@ pub async fn save(
     let (own, other) = if reply == Answer::Accepted { ("ACCEPT", "UNABLE") } else { ("UNABLE", "ACCEPTED") };
     let refuse = || {
         attempt.say(format!(
-            "NOT SENT: your {own} for order {number} waited through a restart, and {other} stands. Answer again."
+            "NOT SENT: your {own} for order {number} had to wait, and {other} stands, which may be newer. Answer again."
         ));
         Ok(())
     };
-    // The node's answer may have been given while the gateway was down, or after a backup of the gateway's disk.
-    if waiting.is_from_disk {
+    // The node's answer may have been given while this one waited, or after a backup of the gateway's disk.
+    if waiting.has_waited() {
+        let (differs, is_stale) = differs_at_node(order, reply, attempt).await?;
         if gateway.uplink.errands.is_followed(waiting) {
             return Ok(());
         }
-        let (differs, is_stale) = differs_at_node(order, reply, attempt).await?;
-        // In doubt, command must not count on a crew that may be unable.
-        if differs
-            && (reply == Answer::Accepted || !waiting.follows_accept || is_answered_since(order, attempt).await?)
-        {
+        if differs && !is_newer_than_other(order, reply, attempt).await? {
             return refuse();
         }
         // A radio that is cut off may stay stale, and those in reach must hear an UNABLE.
-        if is_stale && reply == Answer::Accepted {
+        if is_stale && waiting.is_from_disk && reply == Answer::Accepted {
             return Err(CallError::Refused(ApiError::new(ErrorCode::CatchingUp, "the radio has yet to catch up")));
         }
     }
@@ -103,7 +100,7 @@ pub async fn save(
     let (text, loss) = reason.map(super::shortened).unzip();
     gateway.node.call(Request::Answer { id, answer: NewAnswer { reply, text }, key }).await?;
     // Its key saves nothing if it was saved before, and has been replaced.
-    if waiting.is_from_disk && differs_at_node(order, reply, attempt).await?.0 {
+    if waiting.has_waited() && differs_at_node(order, reply, attempt).await?.0 {
         return refuse();
     }
     gateway.uplink.accepted.0.send_modify(|accepted| {
@@ -122,12 +119,17 @@ async fn tallies(node: &Node) -> Result<Tallies, CallError> {
     ask!(node, Request::Tallies(query) => Tallies)
 }
 
-/// Whether the holder has answered at the node since this answer came. One step proves nothing, as a radio takes that
-/// by itself to overrule a lost disk.
-async fn is_answered_since(order: &Command, attempt: &Attempt<'_>) -> Result<bool, CallError> {
-    let Some(followed) = attempt.waiting.follows_version else { return Ok(false) };
+/// Whether an answer that has waited was given after the other one, which stands at the node. In doubt, command must not count on
+/// a crew that may be unable.
+async fn is_newer_than_other(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<bool, CallError> {
+    let waiting = attempt.waiting;
     let tally = tallies(&attempt.gateway.node).await?.tallies.into_iter().find(|tally| tally.command.id == order.id);
-    Ok(tally.and_then(|tally| tally.answer_version).is_some_and(|version| version.saturating_sub(followed) >= 2))
+    let versions = waiting.follows_version.zip(tally.and_then(|tally| tally.answer_version));
+    Ok(match reply {
+        Answer::Accepted => !waiting.is_from_disk && versions.is_some_and(|(then, now)| then == now),
+        // One step is no new answer, as a radio takes that by itself to overrule a lost disk.
+        Answer::Unable => waiting.follows_accept && versions.is_none_or(|(then, now)| now.saturating_sub(then) < 2),
+    })
 }
 
 /// Whether the other answer stands, and whether that read is stale.

@@ -46,6 +46,11 @@ impl Errand {
         }
     }
 
+    /// Whether only the radio's own holder can say it.
+    fn is_holders_word(&self) -> bool {
+        matches!(self, Self::Answer(..) | Self::Say(_) | Self::SetDuty(_))
+    }
+
     fn subjects(&self) -> &[String] {
         std::slice::from_ref(match self {
             Self::Cancel(uids) => return uids,
@@ -243,7 +248,11 @@ impl Errands {
                         *count += 1;
                         last.serial = *count;
                     }
-                    (last.errand, last.heard_at, last.is_repeated) = (errand, heard_at, true);
+                    // An app sends a report again by itself, which makes its words no newer.
+                    if !matches!(errand, Errand::Report(..)) {
+                        last.heard_at = heard_at;
+                    }
+                    (last.errand, last.is_repeated) = (errand, true);
                 }
                 _ => {
                     *count += 1;
@@ -286,18 +295,16 @@ impl Errands {
         cancels.map(|waiting| waiting.serial).max()
     }
 
-    /// Whether a related one has come after it, from a handset that had been checked.
-    pub fn is_followed(&self, Waiting { serial, errand, .. }: &Waiting) -> bool {
-        let is_later = |other: &Waiting| other.serial > *serial && other.unchecked.is_none();
+    /// Whether a related one has come after it, with the same certificate or one that had been checked.
+    pub fn is_followed(&self, Waiting { serial, errand, unchecked, .. }: &Waiting) -> bool {
+        let is_later =
+            |other: &Waiting| other.serial > *serial && (other.unchecked.is_none() || other.unchecked == *unchecked);
         self.0.borrow().waiting.iter().any(|other| is_later(other) && other.errand.is_related(errand))
     }
 
-    /// Drops what only the radio's own holder can say.
     pub fn drop_words(&self, gateway: &Gateway, why: &str) {
         self.0.send_modify(|queue| {
-            for dropped in queue.waiting.extract_if(.., |waiting| {
-                matches!(waiting.errand, Errand::Answer(..) | Errand::Say(_) | Errand::SetDuty(_))
-            }) {
+            for dropped in queue.waiting.extract_if(.., |waiting| waiting.errand.is_holders_word()) {
                 dropped.post(gateway, format!("NOT SENT: {}. {why}", dropped.errand.name()));
             }
         });
@@ -325,10 +332,10 @@ impl Errands {
     fn settle(&self, gateway: &Gateway, tried: &Waiting, outcome: Result<(), CallError>, kept: u64) {
         self.0.send_modify(|Queue { waiting: queue, .. }| match outcome {
             Err(error) if may_pass(&error) => {
-                // A node that gives no answer would give none to the others, and an answer waits behind an earlier one.
+                // A node that gives no answer would give none to the others, and a holder's word waits behind an earlier one.
                 let is_held_too = |waiting: &Waiting| {
                     code(&error).is_none()
-                        || (matches!(tried.errand, Errand::Answer(..)) && waiting.errand.is_related(&tried.errand))
+                        || (tried.errand.is_holders_word() && waiting.errand.is_related(&tried.errand))
                 };
                 for waiting in queue
                     .iter_mut()
@@ -389,8 +396,8 @@ fn least_urgent(queue: &[Waiting]) -> usize {
     ranked.map_or(0, |(index, _)| index)
 }
 
-/// A node dates a message by when it saves it, so its words must tell of a wait here.
-fn lateness(heard_at: Moment) -> String {
+/// A node dates a message or a report by when it saves it, so its words must tell of a wait here.
+pub fn lateness(heard_at: Moment) -> String {
     if heard_at.is_surely_within(crate::handset::FRESH_FOR) {
         String::new()
     } else if heard_at.is_surely_within(std::time::Duration::MAX) {
@@ -404,7 +411,7 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
     let role = gateway.role.borrow().clone();
     let device = role.ok_or_else(|| CallError::Unreachable("it has not answered yet".into()))?.name;
     let attempt = Attempt { gateway, waiting, device };
-    if matches!(waiting.errand, Errand::Cancel(_) | Errand::Answer(..) | Errand::Say(_) | Errand::SetDuty(_)) {
+    if waiting.errand.is_holders_word() || matches!(waiting.errand, Errand::Cancel(_)) {
         let refuse = |code, why| Err(CallError::Refused(ApiError::new(code, why)));
         match gateway.standing(waiting.unchecked.as_ref()) {
             Standing::Unconfirmed if matches!(waiting.errand, Errand::Cancel(_)) => {
@@ -420,11 +427,11 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
         Errand::Cancel(uids) => emergencies::cancel(uids, &attempt).await,
         Errand::Report(item, from) => gateway.uplink.reports.save(item, from.as_deref(), &attempt).await,
         Errand::Answer(order, reply, reason) => answers::save(order, *reply, reason.clone(), &attempt).await,
-        // The holder may have gone back on shift while the gateway was down.
-        Errand::SetDuty(Duty { on: false }) if waiting.is_from_disk => {
+        // The holder may have gone back on shift meanwhile, of which a radio that is on shift keeps no trace.
+        Errand::SetDuty(Duty { on: false }) if waiting.has_waited() => {
             if !ask!(gateway.node, Request::Status => Status)?.off_shift {
                 attempt.say(
-                    "NOT SENT: your going off shift waited through a restart. If it still holds, say it again.".into(),
+                    "NOT SENT: your going off shift had to wait, and may be out of date. If it still holds, say it again.".into(),
                 );
             }
             Ok(())
@@ -436,7 +443,10 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
         }
         Errand::Say(NewMessage { to, text }) => {
             let unit = crate::handset::unit_of_room(gateway, to).filter(|_| gateway.is_device());
-            let (to, (text, loss)) = (unit.as_ref().unwrap_or(to), super::shortened(lateness(waiting.heard_at) + text));
+            let is_checked = gateway.standing(waiting.unchecked.as_ref()) == Standing::Good;
+            let text = if is_checked { text.clone() } else { format!("{} {text}", words::UNCHECKED_MARK) };
+            let (to, (text, loss)) =
+                (unit.as_ref().unwrap_or(to), super::shortened(lateness(waiting.heard_at) + &text));
             let (message, key) = (NewMessage { to: to.clone(), text }, Some(waiting.key.clone()));
             match gateway.node.call(Request::Say { message, key }).await {
                 // An earlier try was saved, when it was less late.

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use echelon_api::{EventClass, NewEvent, Request};
+use echelon_api::{ErrorCode, EventClass, NewEvent, Request};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
 
-use super::errands::Attempt;
+use super::errands::{Attempt, lateness};
 use super::{coordinates, fitted};
 use crate::cot::{Item, ItemClass};
 use crate::fingerprint;
 use crate::moment::Moment;
-use crate::node::ask;
+use crate::node::{ask, code};
 
 /// No link may drop a critical event, so a map that is sent whole must not reach them. Twenty markers of 100 B are
 /// about a second of one link's air.
@@ -23,9 +23,9 @@ const REMEMBERED_MAX: usize = 256;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedReport {
     uid: String,
-    /// Of its text.
+    /// Of its text, without any word of a wait.
     fingerprint: String,
-    /// Its idempotency key, and the id of its event.
+    /// Its idempotency key, and the id of its event, which is empty if the node's reply was lost.
     key: String,
     id: String,
     /// The limit goes by this, so that no wait for the node makes a flood of what came slowly.
@@ -43,7 +43,8 @@ impl Reports {
         let place = item.position.map_or("an unknown place".into(), coordinates);
         let colon = if item.remarks.is_empty() { "" } else { ": " };
         let text = format!("{label} at {place}, from {}{colon}{}", from.unwrap_or("a handset"), item.remarks);
-        let (text, loss) = fitted(text, 0, item.is_damaged);
+        let (dated, loss) = fitted(lateness(heard_at) + &text, 0, item.is_damaged);
+        let (text, _) = fitted(text, 0, false);
 
         let fingerprint = fingerprint(&text);
         let last = self.0.borrow().iter().rfind(|saved| saved.uid == item.uid).cloned();
@@ -65,16 +66,25 @@ impl Reports {
             uptime_ms: None,
             readings: [].into(),
             kind,
-            text: Some(text.clone()),
+            text: Some(dated),
         };
-        let id = ask!(attempt.gateway.node, Request::Emit { event, key: Some(key.clone()) } => Emitted)?.id;
+        let id = match ask!(attempt.gateway.node, Request::Emit { event, key: Some(key.clone()) } => Emitted) {
+            // It was saved before, when it was more or less late.
+            Err(error)
+                if code(&error) == Some(ErrorCode::Conflict) && (same.is_some() || attempt.waiting.has_waited()) =>
+            {
+                None
+            }
+            emitted => Some(emitted?.id),
+        };
         let is_news = notes.mention(&text) || attempt.waiting.has_waited();
-        if same.is_some_and(|same| same.id == id) {
+        if same.is_some_and(|same| id.as_ref().is_none_or(|id| same.id == *id)) {
             if is_news {
                 attempt.say(format!("{label} is saved on the radio already.{loss}"));
             }
             return Ok(());
         }
+        let id = id.unwrap_or_default();
         self.0.send_modify(|all| {
             all.push(SavedReport { uid: item.uid.clone(), fingerprint, key, id, heard_at: Some(heard_at) });
             all.drain(..all.len().saturating_sub(REMEMBERED_MAX));
