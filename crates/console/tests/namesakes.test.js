@@ -17,7 +17,7 @@ test("a roll call has the position of the namesake who is missing the order", as
   for (const [node, lat] of Object.entries(LATITUDES)) rig.run("emit", "--node", node, "--position", `${lat},-120.2`);
   await until(() => json("positions").features.length === 2);
   for (const [node, lat] of Object.entries(LATITUDES)) {
-    signal(node, "SIGSTOP");
+    const pid = signal(node, "SIGSTOP");
     try {
       const { id } = json("order", "evacuate", "ic", `Out of ${lat}`);
       await until(() => json("orders", id).applied === 2);
@@ -29,7 +29,7 @@ test("a roll call has the position of the namesake who is missing the order", as
       await row.click();
       await see(ic.getByLabel("Chosen device"), lat);
     } finally {
-      signal(node, "SIGCONT");
+      process.kill(pid, "SIGCONT");
     }
   }
 });
@@ -44,4 +44,13 @@ test("the tree counts each of two crews of one name by itself", async () => {
     (await rows.allInnerTexts()).map((row) => row.match(/Engine 7\s+(\d)/)?.[1]),
     ["2", "1"],
   );
+});
+
+test("the question before an order to a shared name counts all its bearers", async () => {
+  const ic = await open("ic", { "/v1/commands/preview": { devices: 2 }, ...SHARED });
+  await see(ic, "3 of 3 present");
+  await ic.getByRole("searchbox").fill("Ortiz");
+  await ic.getByRole("treeitem", { name: "Ortiz" }).first().click();
+  await button(ic.getByRole("banner"), "Evacuate Ortiz").click();
+  await button(ic, "Send evacuation to 2").waitFor();
 });

@@ -143,6 +143,8 @@ export function compose(desk, target, first) {
     const targets = [...new Set([target, ...(takesList() ? others.names : [])])];
     return targets.length > 1 ? { kind, targets } : { kind, target };
   };
+  /** A name that several share means them all. */
+  const isForSeveral = () => address().targets || desk.picture.value?.isShared(target);
   const named = () => quoted(addressee({ target, target_names: address().targets }));
   const onchange = (/** @type {Event} */ event) => {
     kind = /** @type {Kind} */ (/** @type {HTMLSelectElement} */ (event.target).value);
@@ -156,7 +158,7 @@ export function compose(desk, target, first) {
   ask({
     body: () => [
       first === "evacuate" ? heading("Evacuate ", named(), "?") : heading("Order to ", named()),
-      address().targets ? audienceView(desk, address()) : statement(desk, target, kind),
+      isForSeveral() ? audienceView(desk, address()) : statement(desk, target, kind),
       first !== "evacuate" && choice("Kind", kinds, { onchange }),
       kind === "reassign" &&
         h("label", { key: "to" }, "Crew to join", h("input", { name: "to", list: "crews", required: true }), crewList),
@@ -172,7 +174,7 @@ export function compose(desk, target, first) {
       takesList() && others.view(),
     ],
     yes: () => {
-      const figures = address().targets ? audienceOf(address()).value : reach(desk, target, kind);
+      const figures = isForSeveral() ? audienceOf(address()).value : reach(desk, target, kind);
       const noun = { evacuate: "evacuation", notice: "notice", reassign: "reassignment" }[kind];
       return `Send ${noun}${figures ? ` to ${number(figures.devices)}` : ""}`;
     },

@@ -93,6 +93,11 @@ export class Picture {
     return this.unitAt(this.unitPlaces.get(name));
   }
 
+  /** @param {string} name */
+  isShared(name) {
+    return [this.unitPlaces, this.devicePlaces].some((places) => places.has(keyOf(name, 1)));
+  }
+
   /**
    * The keys of the radios that share a name, if any do.
    * @param {string} name

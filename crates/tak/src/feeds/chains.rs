@@ -17,7 +17,7 @@ pub fn names(status: &Status, order: &Command) -> bool {
 pub fn is_former(status: &Status, order: &Command) -> bool {
     let is_from_above = status.chain.iter().chain(&status.posts).any(|up| up.unit == order.issuer);
     // One that can't place its crew in the tree does not know whom it is under.
-    let is_placed = status.chain.last().is_none_or(|top| top.unit == "ic");
+    let is_placed = status.chain.is_empty() || status.chain.iter().any(|up| up.unit == "ic");
     is_placed && !(names(status, order) && (is_from_above || order.issuer == status.node))
 }
 
