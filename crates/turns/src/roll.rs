@@ -11,7 +11,7 @@ use crate::{LONG_AGO, MILLISECOND, Need, SECOND, Time};
 
 /// Anyone can claim any name, so the roll is bounded.
 const STATIONS_MAX: usize = 512;
-/// At 30% loss, a station that is there misses so many turns in a row once in 10,000 times.
+/// At 30% loss, a station that is there misses so many turns in a row about once in a million times.
 const ABSENT_AFTER_MISSES: u8 = 9;
 /// An absent station is tried this often. One that hears calls again knocks sooner.
 pub(crate) const ABSENT_PERIOD: Time = 8 * SECOND;
@@ -342,6 +342,7 @@ impl Roll {
         let routine = if is_crowded { routine.max(ROUTINE_MAX) } else { routine };
         // With so few, a turn that holds two copies costs less than another round.
         let for_receipts = timing.size_for(RECEIPT_BYTES, answering <= FEW_ANSWERS);
+        let for_two = timing.size_for(RECEIPT_BYTES, true);
         let is_brevity_worth_it = timing.key_up < timing.air(ROUTINE_TURN_BYTES);
         let modest_max = Size(Size::FRAME.0 + u8::from(timing.key_up > timing.air(timing.frame_bytes)));
         let shortest = timing.size_for(ACKNOWLEDGMENT_BYTES, false);
@@ -353,7 +354,7 @@ impl Roll {
             let (waited, modest) = (now - station.served_at, station.wish.min(modest_max));
             let (rank, size) = match () {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((1, shortest))?,
-                () if station.is_new && station.heard_at == LONG_AGO => (0, timing.size_for(Frame::BYTES_MIN, true)),
+                () if station.is_new && station.heard_at == LONG_AGO => (0, for_two),
                 () if station.is_opening() => (0, Size(Size::FRAME.0 + 1)),
                 () if station.need == Need::Urgent && station.misses <= 3 && (answering > 0 || has_openings) => {
                     (0, modest.max(for_receipts))
@@ -376,22 +377,25 @@ impl Roll {
                 }
                 () => (station.owes == Some(Reply::Acknowledgment)).then_some((1, modest))?,
             };
-            // One that may have gone is given less and less.
+            // One that may have gone is given less and less, but room to say twice that it is there.
             let size = match station.misses {
                 // Someone waits for what it has lost, so it has room for a second copy.
                 1..3 if size <= Size::FRAME && rank > 0 && station.is_awaited() => {
                     size.max(timing.size_for(timing.frames(station.wish).1, true))
                 }
                 // Its wish is too old to go by.
-                0..3 if waited > ROUTINE_MAX && rank > 0 => size.max(timing.size_for(RECEIPT_BYTES, true)),
+                0..3 if waited > ROUTINE_MAX && rank > 0 => size.max(for_two),
                 0..3 => size,
-                3..5 => size.min(Size::FRAME),
-                _ => size.min(for_receipts),
+                3..5 => size.clamp(for_two, Size::FRAME),
+                _ if station.is_present() => for_two,
+                _ => size,
             };
             // One that has lost a turn keeps its place for a few more tries.
-            let since = if (1..=3).contains(&station.misses) { station.heard_at } else { station.called_at };
+            let since =
+                if (1..=3).contains(&station.misses) || station.is_new { station.heard_at } else { station.called_at };
             let lead =
                 Time::from(station.need == Need::Urgent) + Time::from(station.is_awaited() && station.misses <= 3);
+            let lead = lead + Time::from(station.is_new);
             Some((rank, since - lead * self.routine, id, size))
         };
         let is_alone = answering > 0 && now - self.roll_call_at < timing.scaled(ROLL_CALL_ALONE_FOR);

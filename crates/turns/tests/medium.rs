@@ -267,3 +267,16 @@ fn a_lost_child_that_hears_only_its_crew_mates_joins_a_live_net_on_its_channel()
     channel.run(20 * SECOND);
     assert_eq!(channel.stations[2].access.net(), NodeId(STATIONS as u32), "bug 2040");
 }
+
+#[test]
+fn a_station_that_has_missed_several_turns_has_room_to_answer_twice() {
+    let mut channel = Channel::new(1, 0.0, 0.0);
+    channel.stations[2].is_on = false;
+    while channel.stations[HEAD].access.misses(NodeId(2)).unwrap() < 4 {
+        channel.step();
+    }
+    channel.stations[2].is_on = true;
+    channel.post(2, Some(HEAD), b"here", Need::None, 1);
+    channel.run(2 * SECOND);
+    assert_eq!(channel.stations[HEAD].heard.len(), 2);
+}

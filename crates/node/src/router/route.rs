@@ -276,6 +276,9 @@ impl Routing<'_> {
         if stays && !upstreams.contains(&parent) {
             upstreams.push(parent);
         }
+        // On another crew's net, a device has no other way to choose from.
+        let host = self.units_on_net().next().filter(|&head| chosen.is_none() && head != parent);
+        upstreams.extend(host.filter(|&head| self.is_returning_to(head)));
         upstreams.extend(self.crews_on_islands(&upstreams));
         upstreams
     }

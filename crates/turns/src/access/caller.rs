@@ -169,6 +169,8 @@ impl Access {
         let earned = (since / (DOOR_SPACING * self.timing.door())).clamp(1, 7) as u8;
         let resting = (self.timing.scaled(REST) / (self.timing.door() + self.roll.gap())).clamp(1, DOORS_MAX) as u8;
         let doors = match () {
+            // The next round has no room for more newcomers.
+            () if self.roll.openings().nth(FEW_DOORS.into()).is_some() => earned.min(FEW_DOORS),
             () if self.roll.expects_newcomers() && now - self.doors_at >= self.timing.scaled(SECOND) => {
                 DOORS_FOR_NEWCOMERS.min(2 * resting.max(FEW_DOORS))
             }

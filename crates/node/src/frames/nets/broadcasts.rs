@@ -234,12 +234,13 @@ impl Framing<'_> {
             sending.net.access.expect(*id, reply.min(Reply::Acknowledgment));
         }
 
-        let stations = frames.len() as f64;
+        let (stations, is_evacuating) = (frames.len() as f64, self.owes_evacuation(&listeners));
         let letter = Letter { to: None, bytes: self.endpoint.seal_broadcast(self.now, &payload, frames) };
         let Sending { net, grant, .. } = sending;
         // Each miss of a long one costs many letters, and that of an order holds up the next.
         let risk =
             MISSES.min(1.0 / grant.load.frames_for(&letter) as f64) / stations / if has_orders { 3.0 } else { 1.0 };
+        let risk = if has_orders && is_evacuating { risk.min(RISK_OF_ORDER / 2.0) } else { risk };
         let before = grant.load.air_bytes();
         grant.load.add_surely(letter, net.access.loss(), if scope == Scope::FreshOrder { RISK_OF_ORDER } else { risk });
         let took = net.access.air_time(grant.load.air_bytes() - before);

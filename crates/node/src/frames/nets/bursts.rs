@@ -46,8 +46,11 @@ impl Framing<'_> {
             }
             if self.is_in_haste(sending, is_fresh) || is_fresh {
                 self.add_orders(sending, is_fresh);
-            } else if sending.grant.is_tight && self.owes_evacuation(&sending.peers) {
+            } else if self.owes_evacuation(&sending.peers) {
+                // In a longer broadcast it could be read only with all the rest, and letters would come between its copies.
+                let before = sending.grant.load.air_bytes();
                 self.add_broadcast(sending, Scope::Evacuations);
+                sending.grant.is_tight |= sending.grant.load.air_bytes() > before;
             }
             if !(is_fresh && sending.net.is_lean) {
                 self.add_handshakes(sending);
