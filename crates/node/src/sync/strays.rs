@@ -126,7 +126,10 @@ impl Replicating<'_> {
         }
         let (replica, interest) = (&self.replica, &self.route.interest);
         let Some(Peer { is_upstream, exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
-        let (strays, has_taken_all) = (&mut exchange.strays, exchange.resync.has_taken_all());
+        // On a net they take many turns, and would go ahead of the few records that a device needs to be level.
+        let must_be_level = self.is_device && exchange.on_net.is_some();
+        let has_taken_all = if must_be_level { exchange.resync.is_level() } else { exchange.resync.has_taken_all() };
+        let strays = &mut exchange.strays;
         let found = || {
             let is_stray = |&(&id, entry): &(&CommandId, &Entry)| {
                 interest.stray_part(replica, id, entry).is_some() || interest.has_stray_ended_body(replica, id, entry)

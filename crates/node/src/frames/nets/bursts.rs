@@ -6,9 +6,9 @@ use echelon_turns::Slot;
 
 use super::Sending;
 use super::broadcasts::Scope;
-use super::letters::Takes;
+use super::letters::{AWAITED_MAX, Takes};
 use crate::frames::Framing;
-use crate::peer::{Class, Exchange};
+use crate::peer::{Class, Exchange, Key};
 
 /// The copies of a fresh order that is for one station, in its first burst and in later ones.
 const FIRST_COPIES: usize = 4;
@@ -188,11 +188,18 @@ impl Framing<'_> {
         all.any(|exchange| !exchange.held_up_evacuations(self.replica).is_empty())
     }
 
-    /// An evacuation is of no use to a station until it has that issuer's earlier orders.
+    /// An evacuation is of no use to a station until it has that issuer's earlier orders, or a gap in their place.
     fn add_backlogs_of_orders(&mut self, sending: &mut Sending) {
         sending.grant.load.make_room(BACKLOG_FRAMES);
         let listeners = self.listeners(sending);
         for id in sending.peers.clone() {
+            let is_gap = |key| matches!(key, Key::Gap(_));
+            if self.peers[&id].exchange.as_ref().is_some_and(|it| it.outbox.waiting(Class::Orders).any(is_gap))
+                && self.endpoint.session(id).is_some_and(|session| session.awaited() < AWAITED_MAX)
+                && !self.is_held_in_reserve(sending.net, id)
+            {
+                self.add_letter(sending, id, Takes::Urgent, false);
+            }
             let is_its_own = |framing: &Self, sending: &Sending| {
                 let next = framing.peers[&id].exchange.as_ref().and_then(|it| it.outbox.waiting(Class::Orders).next());
                 next.is_some_and(|key| !framing.audience(sending, &listeners, Class::Orders, key).contains(&id))
