@@ -13,7 +13,10 @@ Routine turns are 3 s apart, and a link is dead after 10 s with no acknowledgmen
 Its head had heard both turns, so it gave no other.
 
 ## Fix
-A station whose link has gone unconfirmed for three fifths of that time asks for another turn at once. A crowded net has a longer limit already, and is left alone.
+A station whose link has gone unconfirmed for three fifths of that time asks for another turn at once.
+
+The same symptom had a second cause: nine lost turns in a row, after which a head takes its station for absent. After three misses, each turn now has room for two copies.
+That is `a_station_that_has_missed_several_turns_has_room_to_answer_twice`, in `crates/turns`, which fails without it.
 
 ## Cost
 One short turn after some lost acknowledgments.

@@ -218,10 +218,9 @@ impl Framing<'_> {
     }
 
     /// Whether a station would take its link for dead if it waited for a routine turn, and that went wrong too.
-    fn lacks_acknowledgment(&self, net: &Net, caller: NodeId) -> bool {
+    fn lacks_acknowledgment(&self, caller: NodeId) -> bool {
         let link = self.peers.get(&caller).filter(|peer| peer.is_upstream).zip(self.endpoint.session(caller));
         link.is_some_and(|(peer, session)| self.now - session.confirmed_at() > DEAD_AFTER.at(peer.period()) * 3 / 5)
-            && !net.access.is_crowded()
     }
 
     fn fill_grant(&mut self, mut sending: Sending) {
@@ -245,7 +244,7 @@ impl Framing<'_> {
             sending.net.access.set_backlog(bytes);
         }
         let Sending { net, grant, peers, .. } = sending;
-        let lacks_acknowledgment = slot == Slot::Turn && self.lacks_acknowledgment(net, grant.caller);
+        let lacks_acknowledgment = slot == Slot::Turn && self.lacks_acknowledgment(grant.caller);
         let need = self.need_of_net(net, false).max(if lacks_acknowledgment { Need::Soon } else { Need::None });
         net.access.set_need(need);
         let frames = net.access.send(self.now, grant, has_rest);
