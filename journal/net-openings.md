@@ -30,3 +30,12 @@ Its one failure had the symptom of [2320](bugs/2320-lost-acknowledgments-kill-an
 - Dropping a station that had left from the roll made its crew-mates' arrival invite it again, in every round. It is marked absent instead.
 - Without the wait for a group, the results differed by no more than the seeds do, so it stays.
 - The short rounds alone did not help a reassigned crew (49 s against 44 s). They halved the violations of constant movers.
+
+## Figures
+
+| | before | after |
+| --- | --- | --- |
+| the swarm's fresh seeds 95100001 to 95100080, with `--nets` | 3 wrong, 18 late | 1 wrong, 17 late |
+| `net-crews-merge`, on eight seeds | some still catching up | none |
+
+The swarm was run before the last few mends. Its wrong seed, 95100069, was wrong before too: a division's maydays stay `stale` after one post retires its only team and the other moves a crew out. It was not traced.

@@ -25,7 +25,9 @@ Evacuations, their receipts and single maydays [now go first](../net-overload.md
 and on two of eight seeds of that a roll call named a leaver. `init` refuses a net whose round is over 5 s.
 
 An evacuation [now lends its priority](../net-joins.md) to the orders that it waits for until it is confirmed. Voice together with a dead head still makes evacuations late, at 9.6 kbps or in crews of 20.
-The seeds 92000139, 169, 353, 369, 418, 515, 549 and 585 are still wrong at the check. Five move every device every 18 s. Their arithmetic has not been done.
+On a crowded net, [routine turns now give way](../net-openings.md) to newcomers and to those who are catching up, and a mayday ranks with a roll call.
+The seeds 92000139, 169, 353, 369, 418, 515, 549 and 585 have still not settled at the check. Five move every device every 18 s.
+In one minute of 92000353, a team's bursts took 50 kB of the channel's 72 kB, and its crews' turns 10 kB more. Those bursts held about 16 kB of records, over half of it orders.
 
 ## Test
 `open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`, which plays a flood of 130 maydays at 9.6 kbps, and then crews of 30. The roll call that names a leaver has no test of its own.

@@ -29,5 +29,9 @@ Several of its turns held one short letter beside what was probably a hello to t
 
 [A later round of logs](../net-joins.md) mended more. With a head dead for 70 s, evacuations now keep their deadline in crews of 20 and with a key-up of 150 ms. The head itself is still `stale` for more than 60 s after it returns.
 
+[Quicker handshakes](../net-openings.md) did not mend that: six seeds of six still fail, and the last device is level 57 to 78 s after the return. In one logged run the head sent 77 kB in those 70 s, and the devices' turns took 30 s.
+The devices came over during 30 s, and the same missed orders were broadcast for each batch. One evacuation cut into six rounds, as it was new to each batch, and welcomes were lost with them.
+Each device also searched the roster for the same few records. Next, try not cutting in for a station that is opening its session, and a mark with the first verdict on the roster.
+
 ## Test
 For the first, `nets::a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise`. It has 30 orders a minute, and no reassignment.

@@ -37,7 +37,22 @@ These were weighed, and not built.
 A reply names each such radio twice, and a held read is looked at again when presence changes. A mover whose card is overdue can show as absent until that has crossed.
 On the overloaded links of [1261](1261-12149.toml), where an emptied division sends every card again, a radio with a path was absent at `ic` in 5 of 12 draws, and in none without the gate.
 To hold only the cards of new moves left that at 6. Also sending three overdue cards at a time as urgent took it to 2, but 7 draws then had a node still catching up at the check, against 5. Neither was kept.
-Four seeds on overloaded nets, 92000353, 92000369, 92000418 and 92000549, still await a radio that had left, with or without urgent cards.
+
+## On nets
+Four seeds on overloaded nets still awaited a radio that had left. In the two that were traced, no node had the card: the radio had moved on each time before its handshake ended.
+[Quicker handshakes](../net-openings.md) changed their wrong findings so:
+
+| seed | before | after |
+| --- | ---: | ---: |
+| 92000353 | 37 | 7 |
+| 92000369 | 127 | 0 |
+| 92000418 | 31 | 38 |
+| 92000549 | 17 | 0 |
+
+**Two are still wrong.** In both, every radio moves about every 18 s, the modems take 100 ms, and the net runs at 9.6 kbps or has a key-up of 150 ms. Rounds then last 3 to 6 s, and a card needs at least three.
+On the usual radios, with crews of ten that move as often, one seed of four is wrong, where two were. Next, try a knock that carries the hello where the key-up is long, and a hello that carries the card.
 
 ## Test
 `roll_calls::sight::a_roll_call_says_that_a_silent_radio_may_have_left_before_the_order`, and `roll_calls::newcomers::a_roll_call_doubts_each_radio_that_had_long_left_until_its_card_has_come`, which failed without the gate, and the checker's `to_await_one_that_had_long_left_is_wrong_whatever_the_roll_call_doubts`.
+
+`net_movers::open_no_roll_call_awaits_a_radio_that_keeps_moving_among_slow_nets` shows what is left.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2040: A crew stays on its dead net, beside a live one on its channel
 
@@ -15,14 +15,18 @@ A standby read the same field as a sign that its head was alive.
 ## Fix
 A blind knock gives no round's end. A child on a shared channel also waits four times as long as on its own, which is 12 s on the usual radios, where it always waited 25.
 
-The outside case is now right: the mayday took 34 s, and the evacuation 51.
+A later tester put one device out of its living relay's range, and in range of a crew-mate, whose real turns held it on the net for good. So the wait now runs from the last frame of the head or the standby,
+and a crew-mate's frame renews nothing.
 
-**What is left.** A later tester put one device out of its living relay's range, and in range of a crew-mate. That one's real turns hold it on the net for good.
-A child that is lost should not count a crew-mate's turn. That came too late to be tried.
+The crew then still came over one by one, the last after 41 to 53 s. Each had a session with the other crew early, but waited out its dead relay's timers before it attached. A relay now counts as dead once the radio has left its net,
+a guest attaches in its first letter, and [its first turns go first](../net-openings.md).
+
+In the last six runs of the outside case, the mayday took 19 to 23 s and the evacuation 28 to 33 s. **The case passed only four of them.** It reads the crew-mates' inboxes the moment that the caller has the order.
+In the other two runs nine radios had it from one broadcast. The tenth had lost every copy in one, and had been a second too late for it in the other.
 
 ## Cost
-A child that hears nothing of its own net for 12 s joins its neighbours' until it does.
+A child that hears nothing of its own net's callers for 12 s joins its neighbours' until it does.
 
 ## Test
-`children_of_a_dead_net_do_not_hold_each_other_from_a_live_one_on_their_channel`, in `crates/turns`. Without the fix all ten stayed.
-`open_a_lost_child_that_hears_only_its_crew_mates_joins_a_live_net_on_its_channel` shows the rest.
+`children_of_a_dead_net_do_not_hold_each_other_from_a_live_one_on_their_channel` and `a_lost_child_that_hears_only_its_crew_mates_joins_a_live_net_on_its_channel`, in `crates/turns`. Each failed without its fix.
+Only the outside case shows how soon a guest attaches.

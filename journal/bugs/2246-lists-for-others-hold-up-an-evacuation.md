@@ -21,6 +21,8 @@ With 45 lists of 1,000 characters on `2x1x2x5`, the slowest evacuation of four s
 The first try chose the class for each device. Crew-mates then had one notice in two classes, so their net said it twice, and those on the lists were late on three seeds of three.
 The class now goes by the whole strike team.
 
+On one seed the evacuation still took 16 s. It had come without its gap, and the bursts of its own roll call took no gaps. They now do.
+
 A header that names the smallest unit around the list was not built, as a listed radio can move out of that unit.
 
 ## Cost
