@@ -28,6 +28,7 @@ Its one failure had the symptom of [2320](bugs/2320-lost-acknowledgments-kill-an
 
 - Letting summaries gather for 20 s on a crowded net, and not 10, gained nothing: a reassigned crew was level after 39 s, against 33 s, on five seeds.
 - Dropping a station that had left from the roll made its crew-mates' arrival invite it again, in every round. It is marked absent instead.
+- With routine turns 7 s apart, adverts that waited to ride on acknowledgments kept an idle net counted as crowded, and an added radio `stale`. They now wait only while stations queue for the air.
 - Without the wait for a group, the results differed by no more than the seeds do, so it stays.
 - The short rounds alone did not help a reassigned crew (49 s against 44 s). They halved the violations of constant movers.
 

@@ -185,6 +185,7 @@ impl Framing<'_> {
             // It may change again before the station's next turn, and rides on the acknowledgment that goes with that.
             Key::Advert
                 if is_gathering
+                    && sending.net.access.has_waiting()
                     && self.peers[&id].is_attached()
                     && own.waiting(Class::Roster).all(|it| it == key || is_news(it)) =>
             {
