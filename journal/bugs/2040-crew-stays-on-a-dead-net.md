@@ -21,8 +21,8 @@ and a crew-mate's frame renews nothing.
 The crew then still came over one by one, the last after 41 to 53 s. Each had a session with the other crew early, but waited out its dead relay's timers before it attached. A relay now counts as dead once the radio has left its net,
 a guest attaches in its first letter, and [its first turns go first](../net-openings.md).
 
-In the last six runs of the outside case, the mayday took 19 to 23 s and the evacuation 28 to 33 s. **The case passed only four of them.** It reads the crew-mates' inboxes the moment that the caller has the order.
-In the other two runs nine radios had it from one broadcast. The tenth had lost every copy in one, and had been a second too late for it in the other.
+In the last six runs of the outside case, the mayday took 20 to 34 s and the evacuation 30 to 38 s. **The case passed only three of them.** It reads the crew-mates' inboxes the moment that the caller has the order, and one radio then lacked it.
+In two such runs that were logged, nine had it from one broadcast. The tenth had not heard that in one, and had been a second too late for it in the other.
 
 ## Cost
 A child that hears nothing of its own net's callers for 12 s joins its neighbours' until it does.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2320: On an idle net, two lost acknowledgments make a radio's replies partial
 
@@ -17,6 +17,9 @@ A station whose link has gone unconfirmed for three fifths of that time asks for
 
 The same symptom had a second cause: nine lost turns in a row, after which a head takes its station for absent. After three misses, each turn now has room for two copies.
 That is `a_station_that_has_missed_several_turns_has_room_to_answer_twice`, in `crates/turns`, which fails without it.
+
+**It still happens.** On two of 20 seeds of [1703](1703-movers-on-nets-are-slow-to-be-current.md)'s smaller scenario, a reply was `partial` at the check. In the one that was traced, the head heard none of a radio's turns for over 15 s, and the radio knocked only every 5 s.
+`net_movers::open_no_reply_is_partial_after_a_quiet_minute_on_nets` shows that.
 
 ## Cost
 One short turn after some lost acknowledgments.

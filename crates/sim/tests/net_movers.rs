@@ -31,3 +31,25 @@ fn open_no_roll_call_awaits_a_radio_that_keeps_moving_among_slow_nets() {
         assert_eq!(examples.iter().find(|it| it.contains("was no target")), None, "bug 1580, seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 2320")]
+fn open_no_reply_is_partial_after_a_quiet_minute_on_nets() {
+    let radios = "nodes = ['d2-s1-c1-u1', 'd2-s1-c2-u1', 'd2-s1-c3-u1']";
+    let text = format!(
+        "shape = '2x1x3x5'
+        duration_s = 130
+        load = {{ commands_per_min = 10, cancel_share = 0, moves_per_h = 0 }}
+        net = {{ tiers = ['crew', 'strike'] }}
+        step = [
+            {{ at_s = 1, do = 'command', kind = 'notice', nodes = 'd1-s1', cancel_after_s = 5 }},
+            {{ at_s = 8, do = 'kill', {radios}, for_s = 1 }},
+            {{ at_s = 128, do = 'move', {radios}, to = 'd1-s1-c1' }},
+        ]"
+    );
+    for seed in 7..=80 {
+        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+        let examples = &report.promises[&Promise::Converged].examples;
+        assert_eq!(examples.iter().find(|it| it.contains("still partial")), None, "bug 2320, seed {seed}");
+    }
+}

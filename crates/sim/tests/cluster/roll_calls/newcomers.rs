@@ -3,6 +3,7 @@
 use echelon_radio::LinkOverride;
 use echelon_scenario::{Promise, Report, Scenario};
 use echelon_sim::{Cluster, MILLISECOND, Micros, Options, SECOND, run};
+use rayon::prelude::*;
 
 use crate::support::*;
 
@@ -117,13 +118,12 @@ fn radios_that_join_the_target_of_a_cancelled_order_on_a_net_confirm_that_in_a_m
 }
 
 #[test]
-#[should_panic(expected = "bug 1703")]
-fn open_radios_that_move_to_another_division_on_nets_are_current_in_a_minute() {
+fn radios_that_move_to_another_division_on_nets_are_current_in_a_minute() {
     for (shape, cancel_share, duration_s) in [("2x2x3x5", 0.3, 200), ("2x1x3x5", 0.0, 130)] {
-        for seed in 1..=20 {
+        (1..=20).into_par_iter().for_each(|seed| {
             let report = move_into_a_cancelled_order_on_nets(shape, cancel_share, duration_s, seed);
             assert_eq!(report.promises[&Promise::CaughtUp].examples.first(), None, "bug 1703, {shape}, seed {seed}");
-        }
+        });
     }
 }
 
