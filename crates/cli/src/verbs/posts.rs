@@ -263,6 +263,21 @@ fn replace(name: &str, relay: RelayArgs, path: &Path) -> Result<()> {
 
 const UNFINISHED: &str = "the revocation is not complete; run this again";
 
+/// A post that will refuse the warrant would still make the moves that come before it.
+fn require_fit_post(session: &Session, dir: &IncidentDir, relay: &RelayOfPost, list: &Deeds) -> Result<()> {
+    let status = session.status()?;
+    ensure!(
+        status.fingerprint == dir.incident().fingerprint_text(),
+        "{} is of another incident than the called post, or has another catalogue; nothing was changed",
+        dir.path().display()
+    );
+    ensure!(
+        relay.back > 0 || status.node != list.post,
+        "a revoked post could not pass that on; call the other post. Nothing was changed"
+    );
+    Ok(())
+}
+
 fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()> {
     let (dir, session) = (open(&relay.session.target.dir)?, relay.session.open()?);
     let (post, list) = (find_post(&dir, &relay.name)?, relay.deeds(&session)?);
@@ -288,11 +303,14 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
     // Only a move that is signed before the warrant comes after the thief's, and after all that the thief's took the place of.
     // Until then, a name that the thief has given again finds the thief's unit.
     let is_thiefs = |name: &String| additions(&void).any(|it| it.name().map(name::fold) == Some(name::fold(name)));
-    let (mut moves, now): (Vec<_>, _) =
+    let (mut moves, now): (Vec<_>, Vec<_>) =
         ways_back(&list.deeds, &void).into_iter().partition(|way| way.iter().any(is_thiefs));
+    if !now.is_empty() {
+        require_fit_post(&session, &dir, relay, &list)?;
+    }
     moves.append(&mut move_back(&session, now).context(UNFINISHED)?);
     // No node lists those after the warrant, so a run that stops must leave them to the next.
-    let note = dir.path().join(format!("{}.moves", list.post));
+    let note = dir.path().join(format!("{}.{}.moves", list.post, list.serial));
     if !moves.is_empty() {
         fs::write(&note, serde_json::to_vec(&moves)?)
             .with_context(|| format!("nothing is revoked, as {} can't be written", note.display()))?;

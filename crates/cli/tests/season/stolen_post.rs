@@ -190,3 +190,18 @@ fn the_deputy_names_a_relay_before_the_last_and_its_record_has_its_own_lines() {
     crate::common::eventually(|| ground.ok("record").contains(",contact,,,,ic2,").then_some(()));
     assert!(ground.ok("record --unit ic2").contains(",contact,,,,ic2,"));
 }
+
+/// Bug 2457.
+#[test]
+fn a_revocation_that_is_refused_moves_no_unit() {
+    let ground = Ground::new(21_960);
+    ground.ok("unit move Birch --under T1");
+    ground.ok("init other --shape 1x1x1x1");
+    for (option, cause) in [("", "call the other post"), (" --dir other --node incident/nodes/ic", "another incident")]
+    {
+        ground.refused(&format!("post revoke ic --back 0 --after none --stale --unsure void{option}"), cause);
+        let units = &ground.json("units")["units"];
+        let is_unmoved = |unit: &serde_json::Value| unit["name"] == "Birch" && unit["parent"] == "T1";
+        assert!(units.as_array().unwrap().iter().any(is_unmoved), "{units}");
+    }
+}
