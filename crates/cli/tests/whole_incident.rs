@@ -121,3 +121,32 @@ fn events_capabilities_and_moves_reach_command() {
     incident.until("roster", |roster| roster["members"][0]["crew"] == "d1-s1-c2");
     assert!(incident.ok("roster d1-s1-c2").contains("medic=1 pump_lpm=190"));
 }
+
+/// Bug 2452. A contact changes no row, so its line would wait a minute for a batch.
+#[test]
+fn a_clean_stop_saves_each_line_that_the_record_has_shown() {
+    let mut incident = Incident::whole();
+    for signal in [Signal::TERM, Signal::INT] {
+        let shown = common::eventually(|| {
+            let lines = incident.ok("record --json");
+            let of_this_start = lines.rsplit("\"gap\"").next().unwrap();
+            of_this_start.contains(DEVICE).then_some(lines)
+        });
+        assert!(incident.stop("ic", signal).success());
+        incident.start("ic");
+        let kept = incident.ok("record --json");
+        assert!(kept.starts_with(&shown), "{shown}\nhas become\n{kept}");
+    }
+}
+
+/// Bug 2458. Under this limit, as on a full disk, a file can be made but not written.
+#[test]
+fn no_radio_is_shut_out_for_a_replacement_whose_folder_has_no_room() {
+    let incident = Incident::whole();
+    let mut shell = std::process::Command::new("sh");
+    let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" enrol {DEVICE} --replace --out new");
+    shell.args(["-c", &script]).arg(incident.command("").get_program()).current_dir(incident.path(""));
+    let refusal = String::from_utf8(shell.output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("too large"), "{refusal}");
+    assert!(!incident.ok("record").contains("revoked"), "{refusal}");
+}

@@ -57,6 +57,7 @@ pub struct Driver {
     commits: u64,
     commits_failed: u64,
     disk_failing: bool,
+    is_stopping: bool,
     losses: Losses,
 }
 
@@ -87,12 +88,13 @@ impl Driver {
             commits: 0,
             commits_failed: 0,
             disk_failing: false,
+            is_stopping: false,
             losses: Losses::default(),
         })
     }
 
-    /// Runs until the store proves damaged, and returns what is wrong with it. The store is closed by then.
-    pub async fn drive(&mut self, mut node: Node, mut storage: Storage) -> io::Result<String> {
+    /// Runs until it is told to stop or the store proves damaged, and returns any damage. The store is closed by then.
+    pub async fn drive(&mut self, mut node: Node, mut storage: Storage) -> io::Result<Option<String>> {
         self.count_losses(&storage);
         time_reads(&mut node)?;
         self.modems.roles().for_each(|role| node.attach_radio(role));
@@ -108,7 +110,11 @@ impl Driver {
             if self.switch.retry(now()) {
                 self.switch.address().into_iter().for_each(&self.announce);
             }
+            let is_last_turn = self.is_stopping && node.save_all(now());
             self.carry_out(&mut node, &storage);
+            if is_last_turn {
+                return Ok(None);
+            }
             self.modems.flush(now());
             if let Some(hosting) = &mut self.hosting {
                 hosting.follow(node.tree(), &self.switch, &self.addresses)?;
@@ -133,7 +139,7 @@ impl Driver {
                 news = storage.news() => match news {
                     News::Committed(Err(StoreError::Damaged(damage))) => {
                         self.waiting.clear();
-                        return Ok(damage);
+                        return Ok(Some(damage));
                     }
                     News::Committed(Err(StoreError::Unsure(cause))) => {
                         let error = DiskError(cause);
@@ -185,6 +191,7 @@ impl Driver {
                 self.waiting.insert(id, responder);
                 node.handle_request(now(), id, *request);
             }
+            Message::Stop => self.is_stopping = true,
             Message::Forget(id) => {
                 if self.waiting.remove(&id).is_some() {
                     node.forget_request(id);

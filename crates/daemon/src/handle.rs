@@ -23,6 +23,7 @@ pub type Responder = oneshot::Sender<Result<Reply, ApiError>>;
 pub enum Message {
     Call(RequestId, Box<Request>, Responder),
     Forget(RequestId),
+    Stop,
 }
 
 #[derive(Clone)]
@@ -46,6 +47,11 @@ impl Handle {
         let (handle, receiver) = Self::new();
         self.hosted.lock().expect("nothing panics under this lock").push(handle);
         receiver
+    }
+
+    /// The node saves all that it holds first.
+    pub fn stop(&self) {
+        _ = self.messages.send(Message::Stop);
     }
 
     pub fn count_busy(&self) {

@@ -132,22 +132,19 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     if let Some(address) = gps {
         tokio::spawn(gps::follow(address, handle.clone()));
     }
-    tokio::spawn(http::server::serve(listener, handle, token, tier, map));
+    tokio::spawn(http::server::serve(listener, handle.clone(), token, tier, map));
     announce(bound.listen);
     info!(node = %name, listen = %bound.listen, api = %bound.api, "running");
 
     // On a task of their own, the signals are not looked at each time that the driver wakes.
-    let mut stop = tokio::spawn(async move {
+    tokio::spawn(async move {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
+        handle.stop();
     });
-    loop {
-        let damage = tokio::select! {
-            damage = driver.drive(node, storage) => damage?,
-            _ = &mut stop => break,
-        };
+    while let Some(damage) = driver.drive(node, storage).await? {
         (node, storage) = boot.start_again(&damage)?;
     }
     info!(node = %name, "stopped");

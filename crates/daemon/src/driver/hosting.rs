@@ -54,9 +54,10 @@ impl Hosting {
                 let (modems, incident) = (Modems::default(), boot.incident.clone());
                 let mut driver = Driver::new(switch, modems, Box::new(drop), incident, addresses, messages)?;
                 let (mut node, mut storage) = boot.start()?;
-                loop {
-                    (node, storage) = boot.start_again(&driver.drive(node, storage).await?)?;
+                while let Some(damage) = driver.drive(node, storage).await? {
+                    (node, storage) = boot.start_again(&damage)?;
                 }
+                Ok(())
             };
             let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve());
             std::thread::Builder::new().name(FOLDER.to_owned()).spawn(|| {

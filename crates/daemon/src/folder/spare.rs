@@ -66,7 +66,11 @@ impl SpareFolder {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 found => return found.and(Err(ErrorKind::AlreadyExists.into())).at(path),
             }
-            tempfile::tempfile_in(path.with_file_name(".")).at(path)?;
+            let mut trial = tempfile::tempfile_in(path.with_file_name(".")).at(path)?;
+            // An empty file fits on a full disk.
+            for name in files::SHARED {
+                File::open(dir.join(name)).and_then(|mut file| std::io::copy(&mut file, &mut trial)).at(path)?;
+            }
         }
         Ok(spare)
     }

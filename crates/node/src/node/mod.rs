@@ -151,6 +151,13 @@ impl Node {
         self.saver.recorder.iter_mut().for_each(|recorder| recorder.set_wall_clock(now, unix_us));
     }
 
+    /// Before a stop. Unless a batch is out, it makes one due with all that is unsaved, and returns true.
+    pub fn save_all(&mut self, now: Micros) -> bool {
+        self.advance(now);
+        self.saver.save_soon(self.now);
+        self.saver.is_idle()
+    }
+
     /// Drops a held read whose client has gone.
     pub fn forget_request(&mut self, id: RequestId) {
         self.views.forget(id);
