@@ -21,6 +21,12 @@ pub struct Partial {
 }
 
 impl Partial {
+    /// For a digest. Its own encoding leaves the empty ones out, and so can't tell one list from another.
+    pub fn fields(&self) -> impl Serialize {
+        let Self { whole_on, out_of_reach, behind, absent } = self;
+        (whole_on, out_of_reach, behind, absent)
+    }
+
     /// `None` if it gives no reason.
     pub fn if_any(self) -> Option<Self> {
         (self != Self::default()).then_some(self)

@@ -192,10 +192,11 @@ impl View<'_> {
             &command.doubts,
             stale,
             &unheard,
-            &partial,
+            partial.as_ref().map(|it| it.fields()),
         ));
         let off_shift =
             self.replica.off_shift().intersection(&IdSet::union([&roll.targets, &roll.left, &roll.outside]));
+        let off_shift: IdSet = off_shift.iter().filter(|&device| self.is_off_shift(NodeId(device))).collect();
         let next = digest(if off_shift.is_empty() { state } else { fingerprint(&(state, off_shift)) });
         if may_wait
             && (query.after.is_some() || !roll.pending.is_empty())

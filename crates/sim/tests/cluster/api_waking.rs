@@ -203,8 +203,7 @@ fn a_saved_retirement_raises_the_revision_of_the_roster() {
 
 /// Bug 2456.
 #[test]
-#[should_panic(expected = "became Some(Partial")]
-fn open_a_unit_that_comes_back_into_reach_changes_the_cursor_of_a_roll_call() {
+fn a_unit_that_comes_back_into_reach_changes_the_cursor_of_a_roll_call() {
     let mut cluster = Cluster::ready("1x1x2x2", 1);
     let id = cluster.at(CREW).evacuate(CREW);
     cluster.run_for(20 * SECOND);

@@ -50,6 +50,8 @@ impl<'a> Names<'a> {
         // A unit's code means that unit alone.
         let call_sign = latest.filter(|&node| tree.is_device(node)).map(|radio| replica.name(radio));
         all.extend(replica.namesakes(call_sign.as_deref().unwrap_or(name)).into_iter().chain(latest));
+        // A line has a radio's code if this node lacks its enrolment.
+        all.extend(tree.find_code(name).filter(|&node| all.is_empty() && tree.is_device(node)));
         let Some(&any) = all.last() else { return Err(self.view.unknown_name(name)) };
         all.retain(|&node| tree.is_unit(node) == are_units);
         if all.is_empty() {

@@ -119,3 +119,14 @@ fn the_gap_of_an_archive_is_shown_for_the_time_of_each_line_in_it() {
     let second = write_and_archive(&[(5, 100), (10, 1)], json!({"to": "2027-08-20", "from": "2027-08-30"}));
     assert_eq!([first, second], [[false, true, false]; 2]);
 }
+
+/// Bug 2454. A division that lacks a radio's enrolment has only its code.
+#[test]
+fn a_radios_code_finds_its_lines() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    let radio = enrol(&mut cluster, newcomer("Engine 9", "d2-s1-c1")).node;
+    let code = cluster.incident().tree.code(radio);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(whats(&read(&mut cluster, "d1", json!({"device": code}))), [Gap]);
+    assert_eq!(whats(&read(&mut cluster, "d2", json!({"device": code}))), [Gap, Enrolled]);
+}
