@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2456: A reply changes and its `next` does not
 
@@ -12,7 +12,7 @@ In most of 19 storms, a roll call's or a mayday list's `partial` went from `out_
 `next` is a hash of a postcard encoding, which has no field names. `Partial` leaves empty fields out, for the sake of its JSON, so the two had the same bytes. And the hash had all who are off shift, while the reply names only those whose cards the node keeps current.
 
 ## Fix
-A roll call hashes all the fields of `Partial`, and the radios that it names. The list of maydays needs the same call of `Partial::fields`.
+Both hash all the fields of `Partial`, and a roll call hashes the off-shift radios that it names.
 
 ## What failed
 Nothing.
@@ -21,4 +21,4 @@ Nothing.
 Nothing.
 
 ## Test
-`api_waking::a_unit_that_comes_back_into_reach_changes_the_cursor_of_a_roll_call` fails without the fix. `off_shift` has no test.
+`api_waking::a_unit_that_comes_back_into_reach_changes_the_cursor_of_a_roll_call` fails without the fix. `off_shift` and the list of maydays have none of their own.

@@ -112,7 +112,14 @@ impl View<'_> {
             )
         }));
         let cleared_ids = Vec::from_iter(cleared.iter().map(|mayday| &mayday.id));
-        let next = digest(fingerprint(&(shown, stale, &unheard, &partial, cleared_ids, is_cleared)));
+        let next = digest(fingerprint(&(
+            shown,
+            stale,
+            &unheard,
+            partial.as_ref().map(|it| it.fields()),
+            cleared_ids,
+            is_cleared,
+        )));
         if may_wait && query.after.as_ref() == Some(&next) {
             return Ok(None);
         }
