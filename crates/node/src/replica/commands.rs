@@ -184,6 +184,7 @@ impl Replica {
         let is_new = !self.commands.contains_key(&id);
         let joined = self.commands.entry(id).or_insert_with(|| entry.clone());
         let was_due = joined.expires_at().is_some_and(|at| self.expiries.remove(&(at, id)));
+        let target = joined.header.target;
         let mut changed = is_new | joined.absorb(entry);
         // Only a lie can have aged it by this much.
         if joined.expired && joined.issued.known().is_some() && joined.expires_at() > Some(now + IssuedAt::ERROR_MAX) {
@@ -198,6 +199,12 @@ impl Replica {
         self.outsiders.orders.extend(joined.area().map(|_| id));
         if joined.cancel.is_some() {
             self.cancelled.entry(id).or_insert(now);
+        }
+        // A captured issuer can sign one id for two targets.
+        if joined.header.target != target
+            && let Some(Some(unit)) = self.standing.remove(&(target, id))
+        {
+            self.rollup.get_mut().add_command(&self.incident.tree, unit, fingerprint(&id).wrapping_neg());
         }
         self.recount_command(id);
         changed
