@@ -1,0 +1,26 @@
+Status: fixed
+
+# 2345: The list of maydays keeps turning partial while a moved crew's caller is silent
+
+## Found by
+A model that tested the fix of [2271](2271-silent-caller-holds-its-crews-move.md) on real processes.
+
+## How it showed
+With every unit in contact, a third or more of `ic`'s reads said that the caller's old division was behind, for as long as the tester looked.
+
+## Cause
+The old chain offers the mayday upward every 10 s, to learn of its clearing. A frame is marked while any old mayday is owed on its link, so each offer passed for one that an outage had held back.
+
+## Fix
+A mayday that the unit at the other end has had in this session marks no frame. That also covers a mayday that goes again to ask for its confirmation.
+
+The tester's other symptoms, a mayday that stayed on the old division's list or came back to it, are [2385](2385-old-division-never-hears-of-a-caller.md).
+
+## What failed
+Nothing else was tried.
+
+## Cost
+None.
+
+## Test
+`maydays::moved_crews::asking_after_a_silent_caller_is_not_taken_for_a_mayday_that_is_held_back`, which failed without the fix.
