@@ -63,6 +63,27 @@ One waste is left. For up to 3 s after a long fade, a sound link still counts as
 **A level link can starve too.** In 66224 a division sent 188 maydays 520 times, and a critical event waited 56 s for its first copy. So a link is now also sparing while more than 16 critical events have yet to go.
 In six draws, the slowest event took 37 to 67 s before, and 36 to 47 s after.
 
+## A third look
+
+81305 was by then late in 6 of 40 redraws. Its round trip is 1.6 s, so the upper end was exempt from sparing, and filled its half of the air with copies: in one draw it sent 11 callers' positions 213 times on one link.
+A crew's first probe meanwhile took 17 s to cross, behind 19 old maydays. These are the seconds until the restarted team was current, in 20 redraws. The standard error of a mean is about 0.8 s.
+
+| | mean, worst | late |
+| --- | --- | ---: |
+| before | 41.9, 52 | 3 |
+| two copies of a record at a time while the peer is busy, none of a caller's position, and no ranges filled in | 38.3, 47 | 0 |
+| that with no copies at all | 39.6, 45 | 0 |
+| and on level links too | 40.2, 48 | 4 |
+| the second row, with four copies of a question or an answer, and the second of those or of a card not spared | 37.9, 49 | 0 |
+| and questions take turns with old maydays and critical events | 37.3, 43 | 1 |
+| and they and their second copies go ahead of those | 36.8, 42 | 1 |
+| and readings don't fill up other frames | 36.6, 41 | 0 |
+| **and two copies of an old mayday** | **36.1, 43** | **0** |
+
+Only the second row's gain is beyond chance by itself. With old maydays taking turns with questions, so that no comparison can starve them, 1 of 60 redraws of the two scenarios was late. **None of this is in yet,** as some directed tests failed under its new draws. The two late draws near the end were [2344](bugs/2344-capabilities-pass-for-a-move.md).
+
+Giving held-back critical events one frame in four gained nothing, and nor did sparing the copies of notices on a level link. 8529's mean fell only from 38.5 to 37 s: in its worst draws, fades take about a third of the minute.
+
 ## What is left
 
 Just before those two changes, 60 redraws of each had 33312 late in none, 8529 in 3 and 81305 in 3. The aim is 1 in 100, so the last two still have too little slack.

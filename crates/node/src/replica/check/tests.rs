@@ -96,3 +96,14 @@ fn a_new_tree_gives_the_totals_of_a_replica_that_began_with_it() {
         }
     }
 }
+
+/// Bug 2348.
+#[test]
+fn one_id_that_is_signed_for_two_targets_is_counted_once() {
+    let mut replica = replica("d1", incident().tree);
+    let mut other = replica.commands()[&order(1)].clone();
+    other.header.target = id("d1-s2");
+    replica.join_entry(order(1), &other, 0);
+    assert_eq!(replica.commands()[&order(1)].header, other.header);
+    assert!(replica.check().is_ok());
+}

@@ -36,6 +36,18 @@ fn a_crew_that_has_never_heard_it_gets_its_address_from_the_crew_that_it_left() 
 }
 
 #[test]
+#[should_panic(expected = "bug 1003")]
+fn open_a_crew_that_is_added_after_all_the_others_have_burnt_gets_the_addresses_from_its_team() {
+    let text = "shape = '1x1x2x2'\nduration_s = 150\nload = { moves_per_h = 0 }\nstep = [
+        { at_s = 20, do = 'kill', nodes = ['d1-s1-c1', 'd1-s1-c2'] },
+        { at_s = 30, do = 'kill', nodes = 'd1-s1', for_s = 1 },
+        { at_s = 40, do = 'add_unit', nodes = 'd1-s1', shape = '1' },
+        { at_s = 100, do = 'command', nodes = 'ic', label = 'everyone' }]";
+    let report = echelon_sim::run(&text.parse().unwrap(), &Options::default()).unwrap();
+    assert!(report.ok && report.orders["everyone"].applied_ms.n == 5, "bug 1003: {report}");
+}
+
+#[test]
 fn on_a_net_it_asks_the_head_that_it_hears_for_its_key() {
     let text = "shape = '1x1x1x2'\nduration_s = 150\nload = { moves_per_h = 0 }\nnet = { tiers = ['crew'] }\nstep = [
         { at_s = 1, do = 'add_unit', nodes = 'd1', shape = '1x1' },
