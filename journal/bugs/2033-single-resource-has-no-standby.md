@@ -17,6 +17,7 @@ The dozer [learns of that](2026-lost-child-hears-of-no-other-way.md) from the sa
 
 Such an addition has no name, key or device, and only four ids for each tier, which follow from the host's. A post's addition of the same id takes its place. So a captured relay gains nothing by it, and it need not be voided after a theft.
 A berth is retired with its host, even by a post that had not heard of it. The deputy's berth has a division under `ic`, whose standby is in its own process.
+That fix caused [2349](2349-dozer-stays-in-a-dead-end.md) and [2350](2350-deputys-berth-blocks-roll-calls.md).
 
 ## What failed
 The first fix let only `ic` add a crew, at a hail. It left a dozer that reached only the deputy, a team or another division, and a hail could be forged. It is gone.
@@ -31,7 +32,7 @@ These were weighed, and not built.
 | the unit forwards the radio's packets to a crew | each hop loses 30%, with no repeats in between, and there may be no crew in reach |
 
 ## Cost
-From then on the host runs one to three more nodes, each with a store. While that host is out of reach, roll calls above it are `partial`, as for any host of a crew. Any radio that is not shut out can bring that about, at each unit that it reaches.
+From then on the host runs one to three more nodes, each with a store. Unless it is the deputy, while that host is out of reach, roll calls above it are `partial`, as for any host of a crew. Any radio that is not shut out can bring that about, at each unit that it reaches.
 
 ## Test
 In `units::hosted`: `a_dozer_whose_relay_has_died_is_served_by_any_unit_that_it_reaches`, whose first case was an expected failure, and `a_unit_needs_no_other_to_serve_a_stranded_dozer_even_on_an_empty_disk`.

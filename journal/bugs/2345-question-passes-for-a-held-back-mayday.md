@@ -1,4 +1,4 @@
-Status: fixed
+Status: open
 
 # 2345: The list of maydays keeps turning partial while a moved crew's caller is silent
 
@@ -12,7 +12,7 @@ With every unit in contact, a third or more of `ic`'s reads said that the caller
 The old chain offers the mayday upward every 10 s, to learn of its clearing. A frame is marked while any old mayday is owed on its link, so each offer passed for one that an outage had held back.
 
 ## Fix
-A mayday that the unit at the other end has had in this session marks no frame. That also covers a mayday that goes again to ask for its confirmation.
+One was built, and is not in, as the pinned scenario 6280 was then late, which has not been traced. A mayday that the unit at the other end has had in this session marks no frame. That also covers a mayday that goes again to ask for its confirmation.
 
 The tester's other symptoms, a mayday that stayed on the old division's list or came back to it, are [2385](2385-old-division-never-hears-of-a-caller.md).
 
@@ -23,4 +23,4 @@ Nothing else was tried.
 None.
 
 ## Test
-`maydays::moved_crews::asking_after_a_silent_caller_is_not_taken_for_a_mayday_that_is_held_back`, which failed without the fix.
+None yet. A test that reads the list at `ic` for a minute after `moved_without_the_caller` failed without the fix.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: open
 
 # N9: An evacuation waits behind notices for others
 
@@ -8,21 +8,18 @@ The scenario `long-notices`, where it took 34.5 s against a [goal](../../docs/pe
 ## How it showed
 `ic` gives a hundred notices of 1,000 random characters to one radio, and then evacuates another team of that division. The evacuation came after 71 to 75 s in three simulated runs. Without the notices it took 0.3 to 0.4 s.
 
-It was only late. The promises extend the deadline for such a backlog, so the checker passed it.
+It is only late. The promises extend the deadline for such a backlog, so the checker passes it.
 
 ## Cause
-A link carries one issuer's commands in their order. The notices concern the division, so [no gap](../gaps.md) stands for them on its uplink.
+It was not traced again. A link carries one issuer's commands in their order, and the notices must cross the division's uplink too.
 
 ## Fix
-If over 2 kB of bodies wait ahead of an evacuation, and are not for all of its targets there, their headers go first and the evacuation follows (`frames/overtaking.rs`). A header tells each radio whether it must wait, so the order of applying is unchanged.
+None. In the draft `f04bd884`, the evacuation goes first and the headers of the earlier commands follow it. That was never compiled.
 
-In one run each, that evacuation took 1.7 s. One of everyone took 6.6 s to reach the crew-mate of the notices' radio, as the hundred headers then cross three links.
+The same design has since been built, for over 2 kB of bodies ahead of an evacuation. In one run each, this evacuation took 1.7 s, and one of everyone took 6.6 s to reach the crew-mate of the notices' radio.
+It is not in: together with the fix for [2345](2345-question-passes-for-a-held-back-mayday.md) the pinned scenario 6280 was late, which has not been traced.
 
-## What failed
-A gap that goes with the evacuation would not grow with the count of notices. It was only weighed: with notices to one radio in each team, it would convince no team.
-
-## Cost
-One more header for each command that is passed. A link that loses most frames goes by deadlines, and does not do this.
+The same table has two more slow evacuations, which were not measured again and have only their scenarios: `old-shift` and `uplink-fails`.
 
 ## Test
-The two of `passing_orders`. The first was an expected failure.
+`open_deadlines::bad_days::open_an_evacuation_passes_long_notices_for_another_team`. It first requires the evacuation to come in time without the notices.

@@ -23,7 +23,7 @@ impl Topology {
         self.hosted_by(host).into_iter().rfind(|&unit| self.is_crew(unit))
     }
 
-    fn berth_ids(&self, above: NodeId) -> impl Iterator<Item = NodeId> {
+    pub(super) fn berth_ids(&self, above: NodeId) -> impl Iterator<Item = NodeId> {
         let tier = self.tier(above).below().filter(|&tier| tier <= Tier::Crew);
         tier.into_iter().flat_map(move |tier| self.hosted_ids(above, tier).take(CHOICES))
     }

@@ -60,7 +60,9 @@ impl Topology {
 
     /// The units that a node's process runs beside its own, from the top down.
     pub fn hosted_by(&self, host: NodeId) -> Vec<NodeId> {
-        let children = self.children(host).filter(|&child| self.hosted_under(child) == Some(host));
+        let below =
+            if self.is_deputy(host) { Vec::from_iter(self.berth_ids(host)) } else { self.children(host).collect() };
+        let children = below.into_iter().filter(|&child| self.hosted_under(child) == Some(host));
         children.flat_map(|child| [vec![child], self.hosted_by(child)].concat()).collect()
     }
 

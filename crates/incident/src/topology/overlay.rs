@@ -126,6 +126,11 @@ impl Overlay {
         }
         held.iter().for_each(|it| overlay.hold_back_crews(it, &held, &told));
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
+        // The deputy's berth is no one's child either. No device can be in that, so nothing waits for it when the deputy is dead.
+        let is_deputys = |it: &Held| it.change.by == deputy && it.change.adds_to_berth();
+        overlay
+            .children
+            .retain(|&(parent, unit)| parent != NodeId::IC || !held[of_unit(&held, unit)].iter().any(is_deputys));
         overlay.children.sort_unstable();
         overlay.also_under.sort_unstable();
         overlay.also_under.dedup();

@@ -103,7 +103,7 @@ impl Lookup<'_> {
             return Err(bad_request(format!("{name} is not a crew; the roster has the name of each device's crew")));
         }
         let unit = tree.place(self.find_serving_unit(name)?);
-        [unit].into_iter().chain(tree.hosted_by(unit)).rfind(|&crew| tree.is_crew(crew)).ok_or_else(|| {
+        [unit].into_iter().chain(tree.hosted_by(tree.place(unit))).rfind(|&crew| tree.is_crew(crew)).ok_or_else(|| {
             let advice = "name a crew, or have a command post that has caught up reassign the device";
             bad_request(format!("{name} is not a crew, and no device has worked directly for it yet; {advice}"))
         })

@@ -1,7 +1,7 @@
 //! A radio may be in range of a crew that its card does not name, and that has never heard it. So one whose crews have long
 //! failed to lead to some unit above it hails all the others. A crew answers if it leads further, and only then is it dialled.
 //!
-//! A single resource may have no crew near. So once none has answered, it also hails the higher units, and asks one to host a crew.
+//! A single resource may have no crew near. So while none leads to a post, it also hails the higher units, and asks one to host a crew.
 
 use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
@@ -155,9 +155,11 @@ impl Routing<'_> {
     }
 
     fn needs_berth(&self) -> bool {
+        let (tree, own) = (&self.incident.tree, self.replica.crew_of(self.me));
         self.is_searching()
-            && self.incident.tree.is_hosted(self.replica.crew_of(self.me))
-            && self.present_root() == self.me
+            && tree.is_hosted(own)
+            && self.peers.get(&own).is_none_or(|peer| !peer.is_alive || self.is_faint(own))
+            && !tree.is_post(self.present_root())
             && self.now - self.route.hosts.search.since >= SEARCH_AFTER.at(self.replica.path_period) + BERTH_AFTER
     }
 
@@ -189,10 +191,8 @@ impl Routing<'_> {
             is_higher(root, theirs.root) || (root != theirs.root && theirs.gaps.iter().any(|&gap| may_reach(root, gap)))
         };
         let was_of_use = || self.has_root_settled() && self.route.hosts.search.root.is_some_and(is_of_use);
-        match tree.is_crew(self.me) {
-            true => !tree.is_unit(theirs.root) || (was_of_use() && is_of_use(self.present_root())),
-            false => !(tree.is_unit(theirs.root) || self.is_device || tree.is_hosted(self.me)),
-        }
+        let may_serve = tree.is_crew(self.me) || !(self.is_device || tree.is_hosted(self.me));
+        may_serve && (!tree.is_unit(theirs.root) || (was_of_use() && is_of_use(self.present_root())))
     }
 
     pub fn follow_invitation(&mut self, crew: NodeId) {

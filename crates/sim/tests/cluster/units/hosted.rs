@@ -191,6 +191,46 @@ fn a_unit_needs_no_other_to_serve_a_stranded_dozer_even_on_an_empty_disk() {
     }
 }
 
+/// Bug 2349.
+#[test]
+fn a_dozer_leaves_a_berth_that_leads_to_no_post() {
+    let mut cluster = with_a_dozer("1x1x1x2", "d1");
+    cluster.bring_in_range(DEVICE, STRIKE);
+    cluster.kill("d1");
+    let mayday = cluster.at(DEVICE).emit(critical("mayday", "Rolled over"));
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.run_for(MINUTE);
+    assert!(cluster.at(DEVICE).status().links.iter().any(|link| link.peer == STRIKE && link.up));
+    cluster.bring_in_range(DEVICE, "ic");
+    cluster.expect("ic serves it", |cluster| {
+        cluster.at("ic").has_critical(&mayday) && !cluster.at(DEVICE).entries_for(&order).is_empty()
+    });
+}
+
+/// Bug 2350.
+#[test]
+fn a_roll_call_is_whole_without_a_deputy_that_once_served_a_dozer() {
+    let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
+    employ(&mut cluster, "ic", DEVICE, "d1");
+    cluster.expect_service(DEVICE);
+    cluster.bring_in_range(DEVICE, "ic2");
+    cluster.kill("d1");
+    let first = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &first);
+    cluster.start("d1", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    cluster.kill("ic2");
+    for _ in 0..2 {
+        cluster.run_for(MINUTE);
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.expect("the roll call is whole", |cluster| {
+            let roll = cluster.at("ic").roll_call(&order);
+            roll.pending.is_empty() && roll.partial.is_none() && !roll.stale
+        });
+        cluster.restart("ic", StartDisk::Kept);
+    }
+}
+
 /// Bug 2286.
 #[test]
 fn the_reply_to_a_first_direct_move_names_the_host() {
