@@ -23,4 +23,4 @@ Nothing else was tried.
 None.
 
 ## Test
-None yet. A test that reads the list at `ic` for a minute after `moved_without_the_caller` failed without the fix.
+`maydays::moved_crews::open_asking_after_a_silent_caller_is_not_taken_for_a_mayday_that_is_held_back` is expected to fail. It passed with that fix.
