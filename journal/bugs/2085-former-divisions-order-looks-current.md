@@ -15,7 +15,7 @@ The page looked only at the order's target, which was still in the chain.
 `formerUnit` in `chain.js` also asks whether the issuer is still above the node, with both posts counting. A unit's page uses the same function, and keeps such an evacuation in amber until it is dismissed.
 
 ## Cost
-None. A unit's node no longer lists the order, so only a tab that was open before the move has the amber banner. It outlasts a reload.
+None. A unit's node no longer lists the order, so until [2437](2437-former-evacuation-only-in-open-tab.md) only a tab that was open before the move had the amber banner.
 
 ## Test
 In `crates/console/tests/moves.test.js`: "the old division's evacuation of a moved team by name is marked as the former unit's". It failed on the released build. It also checks that the deputy's order stays red.

@@ -103,7 +103,11 @@ pub struct Tallies {
     /// 200 at most: standing evacuations, standing reassignments, then all others, each newest first. One issuer's are in its own order.
     /// If they don't all fit, each kind and state keeps its newest.
     pub tallies: Vec<Tally>,
-    /// How many there are without that limit.
+    /// On a unit that has been moved, the evacuations of its former chains that it holds as standing, and no longer lists. It
+    /// may never hear of their ends.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former: Vec<Command>,
+    /// How many `tallies` there are without their limit.
     pub total: u64,
     /// How many of those stand.
     #[serde(default)]

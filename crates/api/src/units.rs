@@ -98,6 +98,10 @@ pub struct Unit {
 pub struct Units {
     /// From the top down. Those that are retired are left out.
     pub units: Vec<Unit>,
+    /// For each retired crew that may still be on the ground, the radios that are awaited. The key names that crew alone,
+    /// even if its name has been given again.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub lingering: std::collections::BTreeMap<String, Vec<String>>,
     /// Whether this node may lack changes that were made before it started.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale: bool,

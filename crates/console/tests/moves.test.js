@@ -115,6 +115,7 @@ test("the old division's evacuation of a moved team by name is marked as the for
   await see(banner, "Your former unit's: Evacuate Ridge");
   await ridge.reload();
   await see(banner, "Your former unit's: Evacuate Ridge");
+  await see((await open("Ridge")).locator(".banner", { hasText: "Go north" }), "Your former unit's");
   await assertAccessible(ridge);
   await button(banner, "Dismiss").click();
   await banner.waitFor({ state: "detached" });
@@ -163,4 +164,18 @@ test("a retired crew's silent radio has its last position in the roll call, and 
   await button(ic, "Its radios are all off").click();
   await until(() => json("orders", id).pending.length === 0);
   await see(ic, "1 retired or revoked radio never confirmed it");
+});
+
+test("the wait for a retired crew can be ended after its name has been given again", async () => {
+  signal("Frank", "SIGSTOP");
+  rig.run("unit", "retire", "Fallers");
+  rig.run("unit", "add", "Fallers", "--under", "Mesa", "--address", "127.0.0.1:9", "--out", "spare");
+  const { id } = json("order", "evacuate", "Mesa", "Down the east side");
+  const ic = await open("ic");
+  await button(ic, /Down the east side/).click();
+  await button(ic, "Stop waiting for").click();
+  await see(ic.getByRole("dialog"), "Frank");
+  await button(ic, "Its radios are all off").click();
+  await until(() => json("orders", id).pending.length === 0);
+  assert.match(rig.run("units"), /Fallers/);
 });

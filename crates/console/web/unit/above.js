@@ -10,7 +10,7 @@ import { inTab } from "../storage.js";
 import { addressee, count } from "../words.js";
 
 /** @import { Story } from "../news.js" */
-/** @import { Doubt, Status, Tally } from "../types.js" */
+/** @import { Command, Doubt, Status, Tally } from "../types.js" */
 /** @import { Desk } from "./desk.js" */
 
 export const BANNERS_MAX = 3;
@@ -62,9 +62,9 @@ export function evacuationsFromAbove(desk) {
 
 /** A unit that is moved stops listing its former superiors' evacuations, though it may still be on their ground. */
 export class FormerEvacuations {
-  /** @type {Map<string, {order: Tally, misses: number, isForPart?: boolean}>} Those that have bound this unit or a part of it, and were not seen to end. */
+  /** @type {Map<string, {order: Command, misses: number, isForPart?: boolean, isDismissed?: boolean}>} Those that have bound this unit or a part of it, and were not seen to end. */
   #bound;
-  /** @type {Tally[]} */
+  /** @type {Command[]} */
   #left = [];
   #turn = 0;
   #slot;
@@ -78,10 +78,11 @@ export class FormerEvacuations {
   /**
    * @param {Tally[]} orders All that are listed now.
    * @param {Status} status
+   * @param {Command[]} former Those that the node holds from before a move, which this page may never have seen.
    */
-  note(orders, status) {
+  note(orders, status, former = []) {
     const above = superiors(status);
-    const isLeft = (/** @type {{order: Tally, isForPart?: boolean}} */ { order, isForPart }) =>
+    const isLeft = (/** @type {{order: Command, isForPart?: boolean}} */ { order, isForPart }) =>
       isForPart ? !above.includes(order.issuer) : formerUnit(order, status);
     for (const [id, held] of this.#bound) {
       if (!isLeft(held) && ++held.misses > MISSES_MAX) this.#bound.delete(id);
@@ -93,6 +94,7 @@ export class FormerEvacuations {
       if (order.state !== "standing") this.#bound.delete(order.id);
       else if (order.kind === "evacuate" && !isLeft(held)) this.#bound.set(order.id, held);
     }
+    for (const order of former) if (!this.#bound.has(order.id)) this.#bound.set(order.id, { order, misses: 0 });
     this.#left = [...this.#bound.values()].filter(isLeft).map(({ order }) => order);
     inTab.keep(this.#slot, JSON.stringify([...this.#bound]));
   }
@@ -105,13 +107,13 @@ export class FormerEvacuations {
   }
 
   view() {
-    const banner = (/** @type {Tally} */ order) =>
+    const banner = (/** @type {Command} */ order) =>
       keyedBanner(`former ${order.id}`, "warn", `Your former unit's: Evacuate ${addressee(order)}`, [
         ...["From ", quoted(order.issuer), order.text && ": ", quoted(order.text)],
         " · It stood when this unit was moved, and this node may not hear of its end. If you are still there, ask by voice. ",
-        button("small", "Dismiss", () => this.#bound.delete(order.id)),
+        button("small", "Dismiss", () => Object.assign(this.#bound.get(order.id) ?? {}, { isDismissed: true })),
       ]);
-    return this.#left.filter(({ id }) => this.#bound.has(id)).map(banner);
+    return this.#left.filter(({ id }) => this.#bound.has(id) && !this.#bound.get(id)?.isDismissed).map(banner);
   }
 }
 

@@ -20,7 +20,7 @@ import { identify, needsSightings } from "./sought.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Story } from "../news.js" */
-/** @import { Mayday, Maydays, RollCall, Status, Summary, Tallies, Tally } from "../types.js" */
+/** @import { Command, Mayday, Maydays, RollCall, Status, Summary, Tallies, Tally } from "../types.js" */
 /** @import { Part } from "./roll-call.js" */
 
 /** The tree starts with a second tier on show, if that has no more units than this. */
@@ -90,6 +90,11 @@ export class Desk {
   offRoster = { all: /** @type {ReturnType<typeof identify>["offRoster"]} */ (new Map()), at: new Moment() };
   /** @type {ReturnType<typeof identify>["keys"]} Likewise, by list, the keys of those whom it names, if their names won't do. */
   sought = {};
+  /** @type {Feed<Record<string, string[]>>} On a post, the radios of each retired crew that is still awaited. */
+  lingering = new Feed(
+    async () => (this.me === "ic" && this.offRoster.all.size > 0 ? (await get("/v1/units")).lingering : undefined),
+    () => 2000,
+  );
   /** @type {Feed<RollCall>} */
   #rollCall = new Feed(
     () => this.#readRollCall(),
@@ -286,7 +291,7 @@ export class Desk {
 
   /** All orders, or if there are too many to list, those of the chosen unit. */
   async #readOrders() {
-    /** @type {(unit: string) => Promise<Tallies & {unit: string}>} */
+    /** @type {(unit: string) => Promise<Tallies & {unit: string, former?: Command[]}>} */
     const read = async (unit) => ({ ...(await get("/v1/tallies", { unit, state: "all", ...EVEN_IF_STALE })), unit });
     const all = await read(this.me);
     this.lapsed.note(all.tallies);
@@ -297,7 +302,7 @@ export class Desk {
       chain: [...own.chain, ...this.#otherChains],
     }));
     this.#otherChains = status.chain.slice(own.chain.length);
-    this.formerEvacuations.note(all.tallies, status);
+    this.formerEvacuations.note(all.tallies, status, all.former);
     this.formerEvacuations.askOfOne();
     const above = superiors(status);
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));

@@ -14,19 +14,16 @@ export const leaving = ({ doubts }) => new Set(doubts?.find(({ code }) => code =
  * @param {import("./desk.js").Desk} desk
  */
 export function retiredCrews(desk) {
-  if (desk.me !== "ic") return [];
-  const retired = leaving(desk.contact.status);
-  /** @type {Map<string, string[]>} */
-  const crews = new Map();
-  for (const [name, { crew }] of desk.offRoster.all) {
-    if (retired.has(name) && desk.lacks(crew)) crews.set(crew, [...(crews.get(crew) ?? []), name]);
-  }
-  return [...crews].map(([crew, radios]) =>
-    h(
-      "p.doubt",
-      { key: `retired ${crew}` },
-      [quoted(crew), " is retired, but not all of its radios have confirmed that. "],
-      button("", ["Stop waiting for ", quoted(crew), "…"], () => askToStopWaiting(crew, radios)),
-    ),
-  );
+  const crews = Object.entries(desk.lingering.value ?? {});
+  const awaited = crews.map(([crew, all]) => ({ crew, radios: all.filter((name) => desk.offRoster.all.has(name)) }));
+  return awaited
+    .filter(({ crew, radios }) => radios.length > 0 && desk.lacks(crew))
+    .map(({ crew, radios }) =>
+      h(
+        "p.doubt",
+        { key: `retired ${crew}` },
+        [quoted(crew), " is retired, but not all of its radios have confirmed that. "],
+        button("", ["Stop waiting for ", quoted(crew), "…"], () => askToStopWaiting(crew, radios)),
+      ),
+    );
 }

@@ -87,7 +87,13 @@ impl Lookup<'_> {
         };
         let mut units = Vec::from_iter(all.iter().map(NodeId).filter(|&unit| !tree.is_hosted(unit)));
         units.sort_by_key(|&unit| tree.rank(unit));
+        let mut lingering = BTreeMap::<_, Vec<_>>::new();
+        for radio in self.replica.leaving().intersection(&self.replica.placed_in(self.me)).iter().map(NodeId) {
+            lingering.entry(tree.host_of(self.replica.crew_of(radio))).or_default().push(self.name(radio));
+        }
+        lingering.retain(|&crew, _| tree.is_retired(crew));
         Units {
+            lingering: lingering.into_iter().map(|(crew, radios)| (self.sole_name(crew), radios)).collect(),
             units: units.into_iter().map(row).collect(),
             stale: !last_parents.is_empty()
                 || self.staleness(self.me).0

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::{
-    CommandKind, CommandsQuery, DeviceColumns, Position, Reply, StateFilter, Summaries, Tallies, Tally, UnitQuery,
-    UnitRow, Whereabouts,
+    Command, CommandKind, CommandsQuery, DeviceColumns, Position, Reply, StateFilter, Summaries, Tallies, Tally,
+    UnitQuery, UnitRow, Whereabouts,
 };
 use echelon_crdt::{Action, Body, CommandId, Entry};
 use echelon_incident::NodeId;
@@ -116,10 +116,31 @@ impl View<'_> {
         commands.retain(|(id, ..)| kept.contains(id));
     }
 
+    /// Those that were for this unit in a chain that it has left, and are not among the `listed`.
+    fn former_evacuations(&self, listed: &[(CommandId, &Entry, &Body)]) -> Vec<Command> {
+        let tree = &self.incident.tree;
+        let (mut ever, mut next) = (BTreeSet::new(), Vec::from_iter((!self.is_device).then_some(self.me)));
+        while let Some(unit) = next.pop() {
+            if ever.insert(unit) {
+                next.extend(tree.parents_ever(unit));
+            }
+        }
+        let is_left = |unit: NodeId| ever.contains(&unit) && !tree.contains(unit, self.me);
+        let is_former = |&(id, entry, _): &(CommandId, &Entry, &Body)| {
+            let was_for_it =
+                |to| is_left(to) || (is_left(id.issuer()) && tree.contains(self.me, self.replica.unit_of(to)));
+            entry.is_evacuation()
+                && self.replica.targets_of(entry).any(was_for_it)
+                && listed.iter().all(|(other, ..)| *other != id)
+        };
+        let standing = self.replica.standing().filter_map(|id| self.in_full(id));
+        standing.filter(is_former).map(|command| self.show_command(command)).collect()
+    }
+
     pub(super) fn tallies(&self, query: &CommandsQuery) -> Outcome<Tallies> {
         self.require_ready(query.stale)?;
         let mut commands = if self.is_device { self.commands_entered(query) } else { self.commands_listed(query)? };
-        let total = commands.len() as u64;
+        let (total, former) = (commands.len() as u64, self.former_evacuations(&commands));
         let standing = commands.iter().filter(|(_, entry, _)| !entry.is_dead()).count() as u64;
         let unordered = self.sort_newest_first(&mut commands);
         self.keep_a_share_of_each(&mut commands);
@@ -157,6 +178,7 @@ impl View<'_> {
         let tallies = commands.iter().map(tally).collect();
         Ok(Tallies {
             tallies,
+            former: if node == self.me { former } else { Vec::new() },
             total,
             standing,
             stale,
