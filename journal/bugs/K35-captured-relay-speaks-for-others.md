@@ -1,4 +1,4 @@
-Status: fixed, but for four limits
+Status: partly fixed
 
 # K35: A captured relay can confirm and clear for others
 
@@ -40,7 +40,7 @@ tag must cross by itself: 8 kB for each order on a link that carries 1,750 B/s. 
 `pending`. So the roll call is as true as the relays on its way.
 
 ## What failed
-All of these were judged on paper, and none was built. A link carries 105 kB in a minute, and a deadline grows only for what the promises count.
+All of these were first judged on paper. The next section measures two. A link carries 105 kB in a minute, and a deadline grows only for what the promises count.
 
 | proof | on a division's uplink | verdict |
 | --- | --- | --- |
@@ -61,6 +61,22 @@ We took a device's signature to cost 160 B, and so to be too dear for a season's
 
 At first a unit signed the seal and not the id, so that its clearing held for every try of a call, and a caller's proof needed no crew's word. Reading that again showed that any captured radio could then fill
 every disk, with one true clearing under endless ids or with made-up proofs. A copy for another try now says which id was signed, and counts against the caller's limit. From another radio it is taken only for an open mayday.
+
+## What proved receipts would cost
+We built only the part that takes air. In a trial build, each node sent so many bytes up for each new receipt, once, in messages that were repeated until acknowledged. No keys were sent and nothing was checked, so a whole fix would cost more.
+This is one run each of `scenarios/division.toml`, in which `ic` orders 2,000 devices out every 5 s.
+
+| bytes for each receipt | confirmed, p50 | p99 | age of positions, p99 | promises |
+| --- | ---: | ---: | ---: | --- |
+| none | 0.8 s | 1.2 s | 15 s | all held |
+| 1, in the receipts' class | 1.9 s | 10.4 s | 28 s | all held |
+| 4, in the receipts' class | 45 s | 103 s | 208 s | 352 of 476 critical events had not come by the check |
+| 4, behind the roster, with receipts counted before their tags | 0.8 s | 1.3 s | 73 s | 114 violations of `critical` |
+
+So a tag for each device breaks the promise on critical events, even if it is sent later, and a receipt that is counted before its tag can still be false.
+
+One byte is about what one summed tag for each crew would take, and that fits. The objection to sums above does not hold if relays keep each crew's sum apart. So that design is left to try, and false receipts are no proved limit.
+It needs a key that each radio shares with each issuer, which the released key files lack. It would make the confirmation of an evacuation about eight times slower at p99.
 
 ## Cost
 By count, a mayday is 8 B longer on the air and 12 B on disk, and a clearing, with its notice or its event, 8 or 9 B each.
