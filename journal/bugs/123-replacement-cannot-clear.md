@@ -28,3 +28,5 @@ Such a mayday also crosses the links down to the new radio. No format changed.
 So did `a_new_radio_in_another_team_clears_the_mayday_of_the_one_that_it_replaces`.
 
 On real processes a replacement in another division got 404 before the fix, and cleared the mayday after it.
+
+A later storm flagged that such a mayday stayed with the old team when the new radio moved. That is the choice above: the old team, the units over it and the new radio all listed it.

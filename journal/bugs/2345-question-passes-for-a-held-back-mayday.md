@@ -24,3 +24,6 @@ None.
 
 ## Test
 `maydays::moved_crews::open_asking_after_a_silent_caller_is_not_taken_for_a_mayday_that_is_held_back` is expected to fail. It passed with that fix.
+
+## What is left after 2385
+A replay of the storm's 276 writes on real processes, with no faults, had 21 of 25 reads partial at `10142a9f`, and none at `793291b5`. But the review of strays offers each one upward every ten minutes, which has the same effect. In 18 of 20 random histories of calls and moves with no faults, `ic`'s list turned partial at that review, and not in the three minutes before it.
