@@ -14,12 +14,11 @@ from audit.record import Record
 
 PLANS = ("links", "links-tree", "nets", "nets-tree")
 STORMS = 2
-RUN_S = 900
-"""Only a run that hangs takes this long. It leaves room for quiet minutes that start afresh."""
+RUN_S = 560
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
 
 
-def check(path: Path, short: bool, examples: int) -> tuple[bool, list[str]]:
+def check(path: Path, examples: int) -> tuple[bool, list[str]]:
     with path.open() as file:
         record = Record.parse(file)
     if "air" not in record.notes:
@@ -28,7 +27,7 @@ def check(path: Path, short: bool, examples: int) -> tuple[bool, list[str]]:
     changes = sum(call.method == "CLI" and call.ok for call in record.calls)
     late = air["ticks over 10 ms late"] / air["ticks"]
     head = f"{len(record.calls):,} calls, {len(record.faults)} faults and {changes} changes"
-    return not (verdict.has_lasting_failure() if short else verdict.failures), [
+    return not verdict.failures, [
         f"{head}; the air was over 10 ms late {late:.1%} of the time",
         *verdict.lines(examples),
     ]
@@ -55,7 +54,7 @@ def run(binary: Path, out: Path, seed: int, short: bool, examples: int, plan: st
         return False, [f"the run did not end in {RUN_S} s"]
     except subprocess.CalledProcessError as error:
         return False, ["the run broke off", error.stderr]
-    return check(root / "record.jsonl", short, examples)
+    return check(root / "record.jsonl", examples)
 
 
 def main() -> int:
@@ -65,14 +64,14 @@ def main() -> int:
     source.add_argument("--check", type=Path, metavar="RECORD", help="judge a saved record again")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--plans", nargs="+", choices=PLANS, default=PLANS)
-    parser.add_argument("--short", action="store_true", help="one storm, and what is only late passes")
+    parser.add_argument("--short", action="store_true", help="stop after one storm")
     parser.add_argument("--examples", type=int, default=3, help="how many failures of each rule to print")
     parser.add_argument("--keep", action="store_true", help="keep the records and logs even if all passes")
     args = parser.parse_args()
     if not (given := args.binary or args.check).is_file():
         parser.error(f"{given} is not a file")
     if args.check:
-        results = {str(args.check): check(args.check, args.short, args.examples)}
+        results = {str(args.check): check(args.check, args.examples)}
     else:
         out, plans = Path(tempfile.mkdtemp(prefix="echelon-field-")), sorted(set(args.plans))
         print(f"Seed {args.seed}. The records and logs are in {out}.", flush=True)

@@ -26,7 +26,6 @@ KEY_UP_S = 0.01
 SENSE_S = 0.002
 """How long a carrier is on the air before another modem senses it."""
 MODEM_S = 0.01
-STALL_S = 2
 FRAMING_BYTES = 4
 PORT = 17000
 MODEM_PORTS = {"parent": 8001, "own": 8002, "standby": 8003}
@@ -164,7 +163,7 @@ class Air:
             lag = self.loop.time() - before - 0.05
             self.tally["ticks"] += 1
             self.tally["ticks over 10 ms late"] += lag > 0.01
-            if lag > STALL_S:
+            if lag > 2:
                 stalls.append((before, self.loop.time()))
         self._control.send((dict(self.tally), stalls))
 

@@ -32,16 +32,6 @@ async def _watch(incident: Incident, clients: Clients) -> None:
             await asyncio.sleep(0.2)
 
 
-async def _quiet(incident: Incident) -> None:
-    """Waits for a quiet minute. No link is counted on while the machine stalls, so that starts it afresh."""
-    began = looked = incident.now()
-    while looked < began + QUIET_S:
-        await asyncio.sleep(min(0.1, began + QUIET_S - looked))
-        before, looked = looked, incident.now()
-        if looked - before > air.STALL_S:
-            began = looked
-
-
 async def _storm(incident: Incident, clients: Clients, plan: str, seed: int, number: int) -> None:
     def rng(part: str) -> random.Random:
         return random.Random(f"{plan} {seed} {number} {part}")
@@ -56,7 +46,7 @@ async def _storm(incident: Incident, clients: Clients, plan: str, seed: int, num
         incident.calm.set()
     await asyncio.gather(*(clients.report(device, rng(device.name)) for device in incident.serving("device")))
     incident.recorder.note(f"healed {number}")
-    await _quiet(incident)
+    await asyncio.sleep(QUIET_S)
     # A reassignment that a fault held up moves its device after the heal, and the quiet starts then.
     await asyncio.sleep(min(30, incident.last_move + QUIET_S - incident.now()))
 
@@ -72,7 +62,7 @@ async def _play(incident: Incident, plan: str, seed: int, storms: int) -> None:
             await _storm(incident, clients, plan, seed, number)
             await asyncio.gather(*(clients.read_all(node, "quiet") for node in incident.serving()))
             await asyncio.sleep(LOOK_AGAIN_S)
-        await _quiet(incident)
+        await asyncio.sleep(QUIET_S)
         await asyncio.gather(*(clients.read_all(node, "last") for node in incident.serving()))
         watching.cancel()
 

@@ -222,16 +222,6 @@ class FieldJudge(unittest.TestCase):
             list(judge(replace(RECORD, calls=calls)).failures), [("late", "a settled node answers")]
         )
 
-    def test_the_short_form_fails_on_what_is_unsafe_or_never_comes(self) -> None:
-        def fails(*purposes: str) -> bool:
-            lies = told("commands/", put(partial={"behind": ["d1"]})).calls
-            calls = [lie if c.purpose in purposes else c for c, lie in zip(RECORD.calls, lies, strict=True)]
-            return judge(replace(RECORD, calls=calls)).has_lasting_failure()
-
-        self.assertEqual([fails("quiet"), fails("last"), fails("quiet", "last")], [False, False, True])
-        self.assertTrue(judge(told("inbox", doubled("entries"))).has_lasting_failure())
-        self.assertTrue(judge(told("record/lines", without("lines", "what", "shown"))).has_lasting_failure())
-
     def test_a_move_just_after_a_settled_read_blames_no_true_reply(self) -> None:
         """Bug 2114. The device's next status has its new crew, so it may have been in either."""
         mover, end = DEVICES[0], max(call.end for call in RECORD.calls)

@@ -102,18 +102,17 @@ impl Replay<'_> {
             || format!("{} had only a part of the roll call", self.what(roll)),
         );
         let mut awaited = truth.facts.setup.unseen(roll.partial.as_ref());
-        awaited.retain(|&unit| !self.was_kept_from(unit));
+        awaited.retain(|&unit| !self.was_kept_from(unit, roll));
         wholeness::judge_awaited(truth, &awaited, || self.what(roll), findings);
     }
 
     /// What a thief has signed or cancelled spreads no further. A crew that lacks it at the check can't answer it.
-    fn was_kept_from(&self, unit: NodeId) -> bool {
+    fn was_kept_from(&self, unit: NodeId, roll: &Roll) -> bool {
         let (truth, order) = (self.truth, self.order);
         let is_there = |node| truth.tree.is_crew(node) && truth.tree.contains(unit, node);
         let mut lists = truth.facts.commands.lists.iter().filter(|list| list.read.is_final && is_there(list.read.node));
-        let as_here = self.last.map(|roll| (order.id, roll.state));
         (order.call.is_stolen || order.is_falsely_cancelled)
-            && lists.any(|list| list.commands.iter().all(|&listed| Some(listed) != as_here))
+            && lists.any(|list| !list.commands.contains(&(order.id, roll.state)))
     }
 
     /// A unit above the issuer may be late with a receipt, but must then say so.
