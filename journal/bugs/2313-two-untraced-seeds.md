@@ -1,0 +1,19 @@
+Status: open
+
+# 2313: A message stayed pending, and a list of maydays stays stale
+
+## Found by
+The swarm.
+
+## How they show
+
+| seed | what happened | what was tried |
+| --- | --- | --- |
+| 440064, with `--audiences --extras` | A message was pending for good, on a build between `e809ad2a` and `c94cbeba`. We don't have that run's record | At `10142a9f` the seed is right, and so are 60 redraws and 24 other seeds of its scenario |
+| 95100069, with `--nets` | `ic` retired a division's only team while the cut-off deputy moved a caller's crew out of it. That division's list of maydays is still `stale` at the check | The fix of [2387](2387-gone-caller-keeps-a-list-stale.md) does not end it |
+
+## Cause
+Neither is traced.
+
+## Test
+None.
