@@ -13,7 +13,7 @@ A post takes each enrolment of its own that does not name the revocation for an 
 
 ## Fix
 An enrolment and an open revocation now have the time by their post's wall clock. If the revocation is an earlier start's and the enrolment is dated later, the radio works on with the doubt `maybe_revoked`.
-The clock only turns a shut-out into a doubt, so a wrong one does no harm that was not there before.
+The clock only turns a shut-out into a doubt.
 
 Nothing else can tell. Take two copies of one disk, and run a cut-off post on each in turn. One revokes the name, and the other gives it a radio. Whichever ran first, both disks and the key have the same bytes, but for the clock.
 So if the clock went back with the disk, the later radio is still shut out. It says `revoked`, and can be replaced.
@@ -24,6 +24,9 @@ The two histories differ only in which of the post's starts came first. An enrol
 
 ## Cost
 An enrolment is 6 B longer, by count. Enrolments of earlier releases have no time, and count as earlier.
+
+We took a wrong clock for harmless, and a tester showed that it is not. If the post loses its disk, comes back on a slow clock, revokes a name and restarts, a forgotten radio of that name now works, where it was shut out before.
+That history has the same bytes as this bug's. We keep the doubt as the safe side, since it is an alarm that one more `revoke` ends, and a radio that is wrongly shut out has no mayday.
 
 ## Test
 `enrol::two_posts::a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile` failed without the fix.

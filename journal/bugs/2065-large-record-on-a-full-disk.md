@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2065: A salvage on a full disk left out a record that did not fit
 
@@ -14,6 +14,10 @@ A salvage is a copy, and its only room was the reserve.
 ## Fix
 The vital rows are copied first, as before, and the damaged store becomes `data/draining`. Before the node next opens its store, the record is moved over, and each page of the damaged file becomes a hole once its rows are saved (`store/src/salvage/record.rs`).
 Old versions of pages go first, then the pages of other rows, and then those of the record. So a move that is cut short goes on with whatever pages are left. If the disk fills all the same, the rest is deleted to make room for maydays, and the log says so.
+
+## What is left
+If even the vital rows don't fit, the salvage falls to its last resort, and the record is not moved. A tester lost about 965 of 1,102 lines of orders that way. The gap and the log say so, and the damaged store keeps them.
+To move it then would destroy the only copy of the rows that were left out, so those should be moved too. This has no test.
 
 ## What failed
 We first planned to make holes during the salvage's own copy. But that copy is tried up to four times with fewer rows, and must leave the damaged store whole until the node has been seen to start. Our first build kept half the reserve during the move, and moved whole pages. A page of long rows did not fit in the other half.

@@ -19,7 +19,7 @@ A critical event that a unit has shown no longer vanishes when its radio becomes
 To leave the copies out of the log would have changed every place that counts unsaved events, so it was not built.
 
 ## Cost
-A witness keeps about 40 B for each radio that has been a ward, by count.
+A witness keeps about 40 B for each radio that has been a ward, by count. A disk of an unreleased build that had witnesses has no such spans, and so shows the copies that it held.
 
 ## Test
 `units::hosted::a_division_s_reader_and_record_get_the_mayday_of_a_ward_that_joins_it`.
