@@ -21,3 +21,4 @@ In such an incident, a move that overtakes its unit's addition takes effect only
 
 ## Test
 `new_relays::after_a_thief::a_thiefs_crew_that_the_deputy_has_retired_or_moved_leaves_no_ghost`.
+A tester then found that the fix gave the doubt `change_lost` for such a move of a team. `an_honest_move_of_a_thiefs_team_is_not_said_to_have_lost` was written with the mend.

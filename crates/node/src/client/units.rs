@@ -109,7 +109,11 @@ impl Lookup<'_> {
             return Vec::new();
         }
         let is_ours = |&unit: &NodeId| tree.contains(self.me, unit) || tree.contains(unit, own);
-        let lost = tree.losers().filter(|lost| is_ours(&lost.unit)).filter_map(|lost| self.doubt_of_loser(lost));
+        let exists = |unit| !tree.is_added(unit) || tree.is_placed(unit);
+        let lost = tree
+            .losers()
+            .filter(|lost| is_ours(&lost.unit) && exists(lost.unit))
+            .filter_map(|lost| self.doubt_of_loser(lost));
         let ours = self.replica.placed_in(self.me);
         let staying = self.replica.staying_on().intersection(&ours);
         let untold = self.replica.leaving().intersection(&ours).minus(&staying).minus(&IdSet::of(self.me.0));

@@ -62,3 +62,15 @@ fn a_relay_that_the_deputy_called_stolen_stays_so_when_the_same_word_of_a_thief_
     carrier.expect(&mut cluster, "d1 dials", |carrier, cluster| carrier.peers.contains(&cluster.id("d1")));
     assert_refused(&mut cluster, &mut carrier, "d1", "signatures_refused", order);
 }
+
+/// Bug 2366.
+#[test]
+fn an_honest_move_of_a_thiefs_team_is_not_said_to_have_lost() {
+    let mut cluster = Cluster::changing("2x1x1x1", true, &[], 1);
+    cluster.call("ic", addition("Ghosts", "d1")).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.call("ic2", transfer("Ghosts", "d2")).unwrap();
+    let list = deeds(&mut cluster, "ic2", "ic", 0);
+    revoke_post(&mut cluster, "ic2", &list, |_| false);
+    assert!(cluster.at("ic2").status().doubts.iter().all(|doubt| doubt.code != "change_lost"));
+}
