@@ -45,4 +45,9 @@ impl Replica {
         let namesakes = entry.targets().map(|target| self.members_of_rivals(target));
         IdSet::union(namesakes.chain([self.bound_by(id, entry), self.leaving_under(id, entry)]))
     }
+
+    /// No one can move out of the incident, so `ic` needs no list for the main order, nor for one to a device. It lists only the revoked.
+    pub fn needs_list(&self, id: CommandId, entry: &Entry) -> bool {
+        !self.tree().is_post(id.issuer()) || self.units_named_by(entry).any(|unit| !self.tree().is_top(unit))
+    }
 }

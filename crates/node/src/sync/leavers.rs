@@ -3,7 +3,6 @@
 use echelon_crdt::{CommandId, IdSet, Time, Visit};
 use echelon_incident::NodeId;
 
-use super::listed::needs_list;
 use crate::replica::Replica;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +44,7 @@ impl Leavers<'_> {
         let (replica, moved) = (self.replica, self.replica.last_move(device));
         let (entry, ended_by) = (&replica.commands()[&id], replica.stay_ended_by(device, visit));
         let was_bound =
-            entry.body.is_some() && needs_list(replica, id, entry) && replica.binds_in(id, entry, device, visit.crew);
+            entry.body.is_some() && replica.needs_list(id, entry) && replica.binds_in(id, entry, device, visit.crew);
         // What an earlier start issued is older than this one.
         let at_latest = if id.issuer() == self.me { self.started_at } else { self.now };
         if !was_bound || id.earliest(replica.commands(), self.now) > Some(ended_by) {
@@ -63,7 +62,7 @@ impl Leavers<'_> {
     pub fn all(&self, id: CommandId, departure: Departure) -> IdSet {
         let replica = self.replica;
         let may_list = id.issuer() == self.me || replica.tree().is_post(self.me);
-        if !may_list || !needs_list(replica, id, &replica.commands()[&id]) {
+        if !may_list || !replica.needs_list(id, &replica.commands()[&id]) {
             return IdSet::default();
         }
         let earliest = id.earliest(replica.commands(), self.now);

@@ -113,7 +113,7 @@ impl Replicating<'_> {
             } else if self.incident.tree.has_moved(self.replica.crew_of(device)) {
                 // Its card was not held here until its crew came, so it has been named, and a cancellation must follow it.
                 self.merge_receipts(id, Receipts::MAYBE, &IdSet::of(device.0), None);
-            } else if needs_list(self.replica, id, &self.replica.commands()[&id]) {
+            } else if self.replica.needs_list(id, &self.replica.commands()[&id]) {
                 self.merge_receipts(id, Receipts::POSSIBLE, &IdSet::of(device.0), None);
             }
         }
@@ -239,7 +239,7 @@ impl Replicating<'_> {
     /// These radios have shown a command, and may have been replaced before anyone could list them.
     fn list_heirs_of(&mut self, id: CommandId, radios: &IdSet) {
         let replica = &*self.replica;
-        if self.speaks_for_heirs(id) && replica.commands().get(&id).is_none_or(|entry| needs_list(replica, id, entry)) {
+        if self.speaks_for_heirs(id) && replica.commands().get(&id).is_none_or(|entry| replica.needs_list(id, entry)) {
             self.merge_receipts(id, Receipts::LISTED, &replica.amendments.successors_of(radios), None);
         }
     }
@@ -294,16 +294,11 @@ impl Replicating<'_> {
     }
 }
 
-/// No one can move out of the incident, so `ic` needs no list for the main order, nor for one to a device. It lists only the revoked.
-pub fn needs_list(replica: &Replica, id: CommandId, entry: &Entry) -> bool {
-    !replica.tree().is_post(id.issuer()) || replica.units_named_by(entry).any(|unit| !replica.tree().is_top(unit))
-}
-
 /// Those of `placed`, whose crews are known, that a command binds. One to a device lists whichever radio has that name,
 /// wherever it is, as its roll call does.
 pub fn to_list(replica: &Replica, id: CommandId, entry: &Entry, placed: &IdSet) -> IdSet {
     let target = replica.amendments.current_radio(entry.header.target);
-    match needs_list(replica, id, entry) {
+    match replica.needs_list(id, entry) {
         false => IdSet::default(),
         true if replica.tree().is_unit(target) => {
             IdSet::union([replica.bound_by(id, entry).intersection(placed), replica.devices_named_by(entry)])

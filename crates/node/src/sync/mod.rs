@@ -63,7 +63,7 @@ pub use gaps::GapsOwed;
 pub use handover::Handover;
 pub use hearsay::Hearsay;
 pub use leavers::{Departure, Leavers};
-pub use listed::{needs_list, to_list, to_list_on_release};
+pub use listed::{to_list, to_list_on_release};
 pub use mates::mates_item;
 pub use mayday_ages::mayday_ages_item;
 pub use memos::{memo_item, memo_receipts_item};

@@ -8,7 +8,6 @@ use super::facts::{Fact, GapCause, Wording};
 use crate::change::Change;
 use crate::disk::{Effect, InboxLine, LineKind, OwnWrites, Saver, Saving};
 use crate::replica::Replica;
-use crate::sync::needs_list;
 use crate::{DiskError, Write};
 
 type Facts = Vec<(Fact, IdSet)>;
@@ -46,7 +45,7 @@ impl Recorder {
         let (named, mut facts) = (|| after.targets().map(|target| target.0).collect(), Facts::new());
         let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
         // One that comes after its end was not for today's members, if anyone can have moved into its target.
-        let is_left_to_list = after.expired && needs_list(replica, id, after);
+        let is_left_to_list = after.expired && replica.needs_list(id, after);
         let bound = || if is_left_to_list { IdSet::default() } else { bound_here(replica, id, after) };
         if before.is_none_or(|before| before.body.is_none())
             && let Some(order) = Wording::of(id, after)
