@@ -40,8 +40,6 @@ pub enum Edit {
     Ban(Box<Ban>),
     /// A revocation that a person asked for, with the name that they gave. They meant every radio that had it by then.
     RevokeName(NodeId, String),
-    /// Either kind of enrolment, with the seconds since 1970 by its post's clock, which may be wrong.
-    Dated(Box<Newcomer>, Option<Box<Heritage>>, u32),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +67,6 @@ layouts! { Signed:
     enum Edit {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> }, 4 = RevokeName { 0: NodeId, 1: String },
-        5 = Dated { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: u32 },
     }
 }
 
@@ -101,7 +98,7 @@ impl Amendment {
 
     pub fn id(&self) -> AmendmentId {
         let device = match &self.change {
-            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::Dated(newcomer, ..) => newcomer.device,
+            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) => newcomer.device,
             Edit::Revoke(device) | Edit::RevokeName(device, _) => *device,
             Edit::Ban(ban) => ban.by,
         };
@@ -110,23 +107,11 @@ impl Amendment {
     }
 
     pub fn newcomer(&self) -> Option<&Newcomer> {
-        if let Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::Dated(newcomer, ..) = &self.change {
-            Some(newcomer)
-        } else {
-            None
-        }
+        if let Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) = &self.change { Some(newcomer) } else { None }
     }
 
     pub fn heritage(&self) -> Option<&Heritage> {
-        if let Edit::Replace(_, heritage) | Edit::Dated(_, Some(heritage), _) = &self.change {
-            Some(heritage)
-        } else {
-            None
-        }
-    }
-
-    pub fn clock_s(&self) -> Option<u32> {
-        if let Edit::Dated(.., clock_s) = self.change { Some(clock_s) } else { None }
+        if let Edit::Replace(_, heritage) = &self.change { Some(heritage) } else { None }
     }
 
     pub fn revoked_name(&self) -> Option<&str> {
@@ -140,7 +125,7 @@ impl Amendment {
     /// The devices whose keys it kills.
     pub fn retires(&self) -> &[NodeId] {
         match &self.change {
-            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::Dated(newcomer, ..) => &newcomer.replaces,
+            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) => &newcomer.replaces,
             Edit::Revoke(device) | Edit::RevokeName(device, _) => std::slice::from_ref(device),
             Edit::Ban(_) => &[],
         }

@@ -1,7 +1,7 @@
 //! The row of a revocation that `ic` has made. It also shuts out any earlier radio of that name that turns up.
 
 use echelon_incident::NodeId;
-use echelon_incident::layout::{Tail, layouts};
+use echelon_incident::layout::layouts;
 
 use super::layouts::Stored;
 
@@ -9,10 +9,8 @@ pub struct OpenRevocation {
     pub radio: NodeId,
     /// That of its amendment.
     pub tag: [u8; 4],
-    /// The seconds since 1970 by this post's clock. Earlier releases kept none.
-    pub clock_s: Tail<Option<u32>>,
 }
 
 layouts! { Stored:
-    struct OpenRevocation { radio: NodeId, tag: [u8; 4], clock_s: Tail<Option<u32>> }
+    struct OpenRevocation { radio: NodeId, tag: [u8; 4] }
 }

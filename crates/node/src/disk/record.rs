@@ -178,11 +178,6 @@ impl Recorder {
         self.wall_at_start.unwrap_or(0).saturating_add_unsigned(ms)
     }
 
-    /// The seconds since 1970.
-    pub fn clock_s(&self, now: Time) -> u32 {
-        (self.wall(self.ms(now)) / 1_000).clamp(0, u32::MAX.into()) as u32
-    }
-
     /// The driver calls this after each input, so it also dates what that input has brought.
     pub fn set_wall_clock(&mut self, now: Time, unix_us: i64) {
         let at_start = unix_us.saturating_sub(now - self.started_at).div_euclid(MILLISECOND);

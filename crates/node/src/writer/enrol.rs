@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked, UnitAdded};
 use echelon_crdt::{IdSet, Receipts, fingerprint};
-use echelon_incident::layout::Tail;
 use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newcomer, NodeId, Tier, name};
 
 use super::Draft;
@@ -180,8 +179,10 @@ impl Drafting<'_> {
             moves,
             replaces,
         };
-        let heritage = (heritage != Heritage::default()).then(|| Box::new(heritage));
-        let change = Edit::Dated(Box::new(newcomer), heritage, self.clock_s());
+        let change = match heritage == Heritage::default() {
+            true => Edit::Enrol(Box::new(newcomer)),
+            false => Edit::Replace(Box::new(newcomer), Box::new(heritage)),
+        };
         let tree = self.draft_berth(draft, &berth);
         let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
         let key = self.credentials.for_newcomer(enrolment).to_start_in(&tree).to_text();
@@ -240,8 +241,7 @@ impl Drafting<'_> {
         let mark =
             if draft.mark.is_empty() { self.incarnation.into_iter().chain(time).collect() } else { draft.mark.clone() };
         let revocation = self.draft_amendment(draft, Edit::RevokeName(last, name.clone()), &mark);
-        let open =
-            OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes(), clock_s: Tail(Some(self.clock_s())) };
+        let open = OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes() };
         draft.own.writes.push(put(open_revocation(last), &open));
         Ok(Revoked { device: name, only_here: false })
     }
@@ -257,10 +257,6 @@ impl Drafting<'_> {
         Some(device)
     }
 
-    fn clock_s(&self) -> u32 {
-        self.saver.recorder.as_ref().map_or(0, |recorder| recorder.clock_s(self.now))
-    }
-
     fn open_revocations(&self) -> Result<Vec<OpenRevocation>, DiskError> {
         let mut radios = Vec::new();
         self.saver.scan(Table::OpenRevocations, 0, u64::MAX, |radio| {
@@ -272,23 +268,15 @@ impl Drafting<'_> {
 
     /// An enrolment names the revocations of its call sign that its signer knew of. So a radio of this post's that turns up under the
     /// name of an open revocation, and does not name that, is from before it, and was meant. The other post's needs its age.
-    ///
-    /// Since an earlier start's revocation, this post may have run on another disk. Only the wall clock can tell of that, so it can
-    /// turn a shut-out into a doubt, and never the reverse.
     pub(super) fn review_open_revocations(&mut self, draft: &mut Draft) {
         let Ok(open) = self.open_revocations() else { return };
-        for OpenRevocation { radio, tag, clock_s: Tail(clock_s) } in open {
+        for OpenRevocation { radio, tag } in open {
             let amendments = &self.replica.amendments;
             let revoked_at = amendments.revoked_at.get(&AmendmentId { device: radio, tag: u32::from_be_bytes(tag) });
             let is_dated_earlier =
                 |heir| amendments.enrolled_there_by.get(&heir).is_some_and(|by| Some(by) < revoked_at);
-            let is_later_by_clock =
-                |heir| revoked_at.is_none() && amendments.of(heir).any(|enrolment| enrolment.clock_s() > clock_s);
-            let may_be_later = |heir| {
-                amendments.came_after(heir, tag)
-                    || is_later_by_clock(heir)
-                    || (self.is_other_posts(heir) && !is_dated_earlier(heir))
-            };
+            let may_be_later =
+                |heir| amendments.came_after(heir, tag) || (self.is_other_posts(heir) && !is_dated_earlier(heir));
             let heirs = self.replica.amendments.named(&self.name(radio));
             for heir in heirs.filter(|&heir| self.replica.is_on_roster(heir) && !may_be_later(heir)) {
                 self.draft_amendment(draft, Edit::Revoke(heir), &[]);
