@@ -142,3 +142,6 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A test bench for a tree that changes](changing-tree-bench.md)
 - [Each excuse of the judges needs a cause](excuses-need-causes.md)
 - [Slack for the scenarios that pass by a hair](slack.md)
+- [A newcomer's first turns](net-openings.md)
+- [The promises that were weakened, and whether they can hold again](weakened-promises.md)
+- [Four promises about keys that were weakened](weakened-promises-on-keys.md)

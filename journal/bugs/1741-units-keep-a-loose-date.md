@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 1741: Units keep the loose date of a cancelled order, so radios doubt it needlessly
 

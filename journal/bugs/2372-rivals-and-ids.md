@@ -1,4 +1,4 @@
-Status: fixed
+Status: limit
 
 # 2372: A thief shuts out a second relay, and two units get one id
 

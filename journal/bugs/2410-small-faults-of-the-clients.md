@@ -1,0 +1,18 @@
+Status: open
+
+# 2410: Four small faults of the clients
+
+## Found by
+A model testing from outside, and one that read the gateway. Only the first was seen, once.
+
+## How it showed
+- `nearest --to NAME` picks one of two radios of that name in silence.
+- A TAK answer that has waited can replace the reason of a later one with the same reply.
+- An `on shift` that has waited overrules a later `duty off`. That is the safe side.
+- A unit's gateway that first starts after a move says nothing of the former chain's evacuation.
+
+## Fix
+None yet.
+
+## Test
+None.
