@@ -266,3 +266,34 @@ Another model, which wrote none of them, read the first reader's own changes and
 
 This reader narrowed `4ac2fe01`, with that history as its test, and mended [bug 2117](bugs/2117-checker-and-a-stolen-notice.md). A third model read both changes, and accepted them.
 With them, every promise held in 78 pinned and drawn scenarios that move, replace or retire a unit.
+
+## Changes to existing tests after `10142a9f`
+
+A model that wrote none of them read these in the log, up to `b6474850`. It ran nothing. No existing scenario's seed or workload changed, and no baseline.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `a450b451` | the field check accepts an area order after a refused fix (2380) | Sound. The manual says so, and it needs that start's own refusal. It does not yet know that a fix stalled for 6 s binds too, so a pause could make it blame a true reply |
+| `a450b451` | a stall of 2 s starts the field check's quiet minute afresh | **Rejected**, and undone in `40a96bf6`. A stall of the clients alone gave the nodes up to a minute more |
+| `4076bc02` | the short field check passes what is right after either quiet minute | **Rejected**, and undone in `40a96bf6`. It passed a mayday that vanished in the second minute. The short check now fails on any rule. CI does not run it, as bug 1835 would fail it by chance |
+| `c0e90f04` | a roll call may await a crew that lacks a thief's order (2381) | **Rejected**, and mended in `40a96bf6`. It took the state from the read before, so a node first read at the check was excused even if every crew had the order. No history pins the mend |
+| `c0e90f04` | an evacuation may cross a move that its issuer still awaits (2381) | Sound. It leans on the issuer's own reply, but errs to the safe side, and ends once the radio has had a minute's path to its unit |
+| `c0e90f04` | a message need not survive on a mate's radio alone (2381) | Sound, as promise 13 names only commands and critical events. The manual should say so |
+| `c0e90f04` | a sender may await retired radios for good (2381) | Sound for those who left unheard. For one last known in a serving crew it is the safe side, but the manual says that only of evacuations, and no history covers it |
+| `22d26c1d` | a unit may go twice to one parent, and any post's retirement counts (2388) | Sound. A post must have asked for each, and the rule on which move wins is unchanged |
+| `a498b652` | a name may count twice after a post's lost disk (1583) | **Too wide, and not mended.** It holds even if the post had long since got the enrolment back, and the bench then replaces the radio. So it can hide a replacement that fails to revoke. One such radio also doubles its whole unit's bound on capabilities. The rules at the check are unchanged |
+| `c0e90f04` | no doubt of one node's own, no walk for an emptied radio, whole lists of maydays, and 24 more seeds | Stricter |
+| `df1ad818` | the guard against hangs leaves out the wait for a core | Sound. The cases run in virtual time, and a loop or a deadlock still fails. No one saw the message of the failure that it is meant to end |
+| `df1ad818`, `a450b451` | a test of real processes leaves the simulations, which now run at once | Sound. The file is only renamed, and any target's failure fails the stage |
+| `7bae229f` | a false move must not stick | Stricter. The old test required the bug |
+| `a0bb8b83` | unquoted words that begin with a name are refused | Sound. The case that it accepted could leave a crew with no order. Scripts need an upgrade step |
+| `02f3f70e` | a console test waits for its page's orders | Sound. No assertion changed |
+| several | the expected failures of 1583, 1703, 2015, 2033, 2035, 2037, 2040, 2043, 2065, 2075, 2217, 2245 and 2456 are plain tests | As strict or stricter. That of 2033 now has a deputy in every case, and that of 2075 needs a true clock on the machine |
+| several | new fields, and more assertions | No check is lost |
+
+The manual changed in two ways that promise less, both for [2037](bugs/2037-restored-revocation-kills-a-later-radio.md).
+
+- A revocation no longer always shuts out an earlier radio of that name. After a restart on a slow clock, that radio works on with a doubt. The rest of the bug is called a limit, though its file names a design that would settle some cases, so it is only partly fixed.
+- Promise 11 lets one more thing go by a wall clock. It should also name the age of a GPS fix, which has leaned on the machine's clock since `b864feed`.
+
+[2372](bugs/2372-rivals-and-ids.md) is a limit, as nothing was fixed.
