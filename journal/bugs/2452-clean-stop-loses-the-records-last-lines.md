@@ -22,3 +22,6 @@ One more fsync at each stop.
 
 ## Test
 `a_clean_stop_saves_each_line_that_the_record_has_shown` in `whole_incident.rs` fails without the fix.
+
+## A lead
+On a stalled disk, a tester saw `ic` still answer `ready` 20 s after SIGTERM, with nothing in its log. Before this fix it waited too, but stopped answering.
