@@ -80,7 +80,7 @@ A crew's first probe meanwhile took 17 s to cross, behind 19 old maydays. These 
 | and readings don't fill up other frames | 36.6, 41 | 0 |
 | **and two copies of an old mayday** | **36.1, 43** | **0** |
 
-Only the second row's gain is beyond chance by itself. With old maydays taking turns with questions, so that no comparison can starve them, 1 of 60 redraws of the two scenarios was late. **None of this is in yet,** as some directed tests failed under its new draws. The two late draws near the end were [2344](bugs/2344-capabilities-pass-for-a-move.md).
+Only the second row's gain is beyond chance by itself. With old maydays taking turns with questions, so that no comparison can starve them, 1 of 60 redraws of the two scenarios was late. The two late draws near the end were [2344](bugs/2344-capabilities-pass-for-a-move.md).
 
 Giving held-back critical events one frame in four gained nothing, and nor did sparing the copies of notices on a level link. 8529's mean fell only from 38.5 to 37 s: in its worst draws, fades take about a third of the minute.
 

@@ -123,16 +123,3 @@ Four traces have the same hashes before and after, and the other two memory test
 To drop a dead link's queue, or to split the batch, would save more. Both were only weighed, as they change what is sent or when.
 
 Node 7, a device, is still the thinnest, with 44,564 and 48,697 B, or 9.3%. Nothing here was aimed at it.
-
-## Work on links that is not in
-
-[links-slack.patch](links-slack.patch) applies to `40a96bf6`. It has [fewer copies](copies-while-catching-up.md#a-third-look), and the fixes for N9, 2344, 2345 and the rest of 1003. On an earlier base it passed the pinned scenarios, and the rest of the swarm did not finish.
-Of about 770 cluster tests that ran, these three failed.
-
-| test | why |
-| --- | --- |
-| `a_backlog_crosses_a_long_lossy_link_without_waiting_for_answers` | its sixth seed drew [2347](bugs/2347-lossy-link-stays-at-its-slowest-pace.md) |
-| `watching_nine_mates_all_the_time_takes_under_a_seventh_of_a_devices_air` | not traced |
-| the patch's own `an_evacuation_passes_long_notices_for_another_team_or_a_crew_mate` | not traced. It passes under other draws |
-
-The patch also changes two tests, which no second reader has seen. One in `catalogues.rs` took the mayday for the first of two critical events. One in `deputy.rs` had a post see the other at a moment when that can take a second more, as in 5 of 180 returns.

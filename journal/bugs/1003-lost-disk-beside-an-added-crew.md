@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 1003: A radio with an empty disk can't find an added crew
 
@@ -38,9 +38,9 @@ A second reader, a model, accepted the proof only for a radio whose address no n
 In the pinned test the radio walks off and tells no one, so no node knows which crew would need its address.
 It also found the bench too lenient. A holder whose radio refuses an added crew for 30 s walks to a founding one, even if the added crew had heard that radio. So the swarm would miss a relapse of the case that is fixed. The directed tests would not.
 
-## Open: every crew that knew the address has burnt
+## When every crew that knew the address has burnt
 Seed 91002762 needs no lost disk. All of a team's crews die, and `ic` adds a new one. The radios are in its range, but reach no one who could tell them of it, and only the dead crews had their addresses.
-The proof above holds there only because we let the addresses die with those crews. `open_a_crew_that_is_added_after_all_the_others_have_burnt_gets_the_addresses_from_its_team` shows it.
+The proof above held there only because we let the addresses die with those crews. `a_crew_that_is_added_after_all_the_others_have_burnt_gets_the_addresses_from_its_team` shows it.
 
-A fix was built, and passed that test. Each crew leaves its radios' addresses with the nearest unit above it on another machine. That unit saves them, and passes them to an added or re-addressed crew of the team, which summons the radios.
-Its messages draw every loss afresh, and two other tests then failed, one of them by [2347](2347-lossy-link-stays-at-its-slowest-pace.md). So it is not in.
+Each crew now leaves its radios' addresses with the nearest unit above it on another machine. That unit saves them, and passes them to an added or re-addressed crew of the team, which summons the radios.
+That costs about 20 B for each radio in each session. It drew every loss afresh, which showed [2347](2347-lossy-link-stays-at-its-slowest-pace.md) and [2531](2531-answer-about-mates-is-repeated.md).

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2344: A radio whose capabilities keep changing shows as absent
 
@@ -14,7 +14,7 @@ Presence waits behind the card of a radio that has ever moved, so that [no one i
 Cards also go in the order of their ids. On a fading link those of the first radios kept changing, and the move of radio 25 of 27 had not crossed after 38 s.
 
 ## Fix
-One was built, and is not in, as it draws every loss afresh. A level link notes which queued cards have only new capabilities. Those hold nothing back, and go after the others.
+A level link notes which queued cards have only new capabilities. Those hold nothing back, and go after the others.
 
 ## What failed
 Nothing else was tried.
@@ -23,4 +23,4 @@ Nothing else was tried.
 One set of ids on each link.
 
 ## Test
-None yet.
+`a_change_of_capabilities_neither_holds_up_a_move_nor_passes_for_one` in `peer/outbox.rs`.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # N9: An evacuation waits behind notices for others
 
@@ -11,15 +11,23 @@ The scenario `long-notices`, where it took 34.5 s against a [goal](../../docs/pe
 It is only late. The promises extend the deadline for such a backlog, so the checker passes it.
 
 ## Cause
-It was not traced again. A link carries one issuer's commands in their order, and the notices must cross the division's uplink too.
+A link carries one issuer's commands in their order, and the notices must cross the division's uplink too.
 
 ## Fix
-None. In the draft `f04bd884`, the evacuation goes first and the headers of the earlier commands follow it. That was never compiled.
+When over 2 kB of bodies for others are ahead of an evacuation, their headers go first, and the evacuation passes the bodies (`frames/overtaking.rs`). A header tells each radio whether it must wait for that command. A header that has yet to go, or is known to be lost, also goes ahead of the pieces of long bodies.
 
-The same design has since been built, for over 2 kB of bodies ahead of an evacuation. In one run each, this evacuation took 1.7 s, and one of everyone took 6.6 s to reach the crew-mate of the notices' radio.
-It is not in: together with the fix for [2345](2345-question-passes-for-a-held-back-mayday.md) the pinned scenario 6280 was late, which has not been traced.
+| evacuation of | seeds | median, worst |
+| --- | ---: | --- |
+| another team | 24 | 1.8 s, 3.6 s |
+| everyone, at a crew-mate of the notices' radio | 40 | 3.6 s, 6.7 s |
 
-The same table has two more slow evacuations, which were not measured again and have only their scenarios: `old-shift` and `uplink-fails`.
+The goal is still missed, as a hundred headers must cross each hop. The same table has two more slow evacuations, which were not measured again and have only their scenarios: `old-shift` and `uplink-fails`.
+
+## What failed
+The first version lacked the last rule, and passed on the one seed that we tried. But a third of 30 seeds took 19 to 43 s. Once the evacuation was acknowledged the bodies went on, and a lost header waited behind sixty of them.
+
+## Cost
+About 7 B for each command that is passed, on each link.
 
 ## Test
-`open_deadlines::bad_days::open_an_evacuation_passes_long_notices_for_another_team`. It first requires the evacuation to come in time without the notices.
+`passing_orders`, on eight seeds.

@@ -62,6 +62,12 @@ impl Crossing {
         Base { took: self.took, air_time: self.frame.air_time }
     }
 
+    /// The longest wait that may be the link's length. The peer's clock may have been judged by a trip that was long only on
+    /// its way back, and then a quarter of each later trip is put down to the wrong way.
+    fn length_max(self) -> Time {
+        LENGTH_MAX + self.way_back.min(LENGTH_MAX - self.way_back).max(0)
+    }
+
     /// The slowest that a link of this length can be, if the radio dropped none of `frames`, which end with this one.
     fn slowest(self, length: Time, frames: &[Departure]) -> f64 {
         let bounds = frames.iter().map(|first| {
@@ -129,12 +135,13 @@ impl Rate {
         // A wait that has grown from another is a queue. One alone may be a longer link, up to a point.
         let is_growing = was_queued >= MARGIN && queued > was_queued + MARGIN;
         let is_draining = queued < was_queued - MARGIN;
+        let length_max = crossing.length_max();
         // A full queue drops frames, and so seems to keep up.
-        let has_kept_up = !is_growing && queued.max(was_queued) < LENGTH_MAX;
+        let has_kept_up = !is_growing && queued.max(was_queued) < length_max;
         let shown = has_kept_up.then(|| crossing.slowest(-crossing.way_back, frames).min(pace));
 
         // What came so soon after a long wait was not behind a full queue. The peer may only have been paused.
-        if is_draining && (was_queued < LENGTH_MAX || arriving < was_queued / 2) {
+        if is_draining && (was_queued < length_max || arriving < was_queued / 2) {
             self.slowdown = self.slowdown.min(pace).max(1.0);
         }
         if queued < MARGIN {
@@ -149,22 +156,22 @@ impl Rate {
         let explains = pace.min(HEADROOM * crossing.slowest(length, frames)).min(self.slowdown_max);
         if was_queued >= MARGIN && !is_growing && !is_draining {
             let has_rested = elapsed - (self.slowdown * air as f64) as Time >= queued.min(LENGTH_MAX) * 3 / 4;
-            if has_rested && (queued < LENGTH_MAX || self.slowdown >= explains) {
+            if has_rested && (queued < length_max || self.slowdown >= explains) {
                 self.base = Some(crossing.as_base());
                 return (None, shown);
             }
-            if elapsed < STEADY_FOR || queued < LENGTH_MAX {
+            if elapsed < STEADY_FOR || queued < length_max {
                 self.anchor = earlier;
                 return ((elapsed >= STEADY_FOR).then_some(queued), shown);
             }
         }
         // One very long wait may be a pause of the peer's, but a lossy link can't wait for another.
-        if is_growing || (queued > LENGTH_MAX && (is_lossy || was_queued >= MARGIN)) {
+        if is_growing || (queued > length_max && (is_lossy || was_queued >= MARGIN)) {
             // So long a queue has likely been full, and the link is then slower than it seems.
             let least = if queued > 2 * LENGTH_MAX { alone.min(self.slowdown_max / 2.0) } else { 1.0 };
             self.slowdown = self.slowdown.max(explains).max(least);
         }
-        ((was_queued >= MARGIN || queued > LENGTH_MAX).then(|| self.queued(crossing).max(0)), shown)
+        ((was_queued >= MARGIN || queued > length_max).then(|| self.queued(crossing).max(0)), shown)
     }
 
     fn lower_base(&mut self, crossing: Crossing) -> Base {
@@ -174,5 +181,28 @@ impl Rate {
             self.base = Some(if is_plausible { crossing.as_base() } else { Base::default() });
         }
         self.base.unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2347.
+    #[test]
+    fn a_long_link_is_not_taken_for_a_slow_one_when_the_peers_clock_is_misjudged() {
+        let slowdown = |took, way_back| {
+            let mut rate = Rate::new(Radio::default());
+            for number in 0..5 {
+                let air_time = 20 * MILLISECOND;
+                let frame = Departure { at: number * 4 * SECOND, air_time, air_so_far: (1 + 10 * number) * air_time };
+                let quick = Crossing { frame, took: 2 * air_time, ..Crossing::default() };
+                let crossing = if number == 0 { quick } else { Crossing { took, way_back, is_timed: true, ..quick } };
+                rate.observe(crossing, &[frame], true);
+            }
+            rate.slowdown
+        };
+        assert_eq!(slowdown(3 * SECOND, SECOND), 1.0);
+        assert!(slowdown(4 * SECOND, 0) > 4.0, "that is a queue");
     }
 }

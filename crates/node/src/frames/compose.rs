@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Time, TrackId};
+use echelon_crdt::{CommandId, IdSet, Time, TrackId};
 use echelon_incident::NodeId;
 use echelon_link::Ask;
 
+use super::overtaking::evacuating_issuers;
 use super::records::Records;
 use super::turn::Turn;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Outbox, Part};
-use crate::replica::Replica;
 use crate::telemetry::encode_samples;
 use crate::wire::Report;
 use crate::wire::{Item, LastItem};
@@ -98,14 +98,6 @@ pub(super) fn has_urgent_cards(outbox: &Outbox) -> bool {
 
 fn command(key: Key) -> Option<(CommandId, Part)> {
     if let Key::Command(id, part) = key { Some((id, part)) } else { None }
-}
-
-pub(super) fn evacuating_issuers(replica: &Replica, outbox: &Outbox) -> BTreeSet<NodeId> {
-    let is_evacuation = |&(id, part): &(CommandId, Part)| {
-        let body = replica.commands().get(&id).and_then(Entry::standing);
-        part == Part::Body && body.is_some_and(|body| body.action.is_evacuation())
-    };
-    outbox.queued(Class::Orders).filter_map(command).filter(is_evacuation).map(|(id, _)| id.issuer()).collect()
 }
 
 impl<'a> Composer<'a> {
@@ -253,20 +245,20 @@ impl<'a> Composer<'a> {
             Some(Class::Maydays) => {
                 self.add_first_receipts();
                 self.add_past_flood();
-                self.add_eagerly(Class::Maydays, |_| true);
+                self.add_eagerly(Class::Maydays, is_lossy, |_| true);
                 // A crowd calls so often that lean frames would age everyone's position.
                 if is_crowded && !is_lossy {
                     self.add_by_shares(lead);
                 }
             }
             Some(Class::Urgent) if self.exchange.outbox.has_any(Class::Urgent, is_for_roll_call) => {
-                self.add_eagerly(Class::Urgent, is_for_roll_call);
+                self.add_eagerly(Class::Urgent, is_lossy, is_for_roll_call);
             }
             _ => {
                 if let Some(class @ (Class::Urgent | Class::Roster | Class::Repair | Class::Archive)) =
                     lead.filter(|&class| !self.exchange.outbox.has_waiting(class))
                 {
-                    self.add_eagerly(class, |key| !(is_lossy && key.is_periodic()));
+                    self.add_eagerly(class, is_lossy, |key| !(is_lossy && key.is_periodic()));
                 }
                 self.add_by_shares(lead);
             }
@@ -275,7 +267,9 @@ impl<'a> Composer<'a> {
 
     /// What has not gone yet of the leading class, and then of the others.
     fn add_by_shares(&mut self, lead: Option<Class>) {
-        let riders = self.exchange.scheduler.shares.order().into_iter().filter(|&class| Some(class) != lead);
+        let is_lean = self.exchange.scheduler.spares_telemetry && lead.is_some_and(|lead| lead < Class::Readings);
+        let rides = |&class: &Class| Some(class) != lead && !(is_lean && class >= Class::Readings);
+        let riders = self.exchange.scheduler.shares.order().into_iter().filter(rides);
         for class in lead.into_iter().chain(riders) {
             self.add_waiting(class);
             match class {
@@ -330,20 +324,25 @@ impl<'a> Composer<'a> {
     /// A command is of no use until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
     /// time: those with an evacuation waiting, or else the highest.
     fn add_orders(&mut self) {
+        self.exchange.let_evacuations_pass(self.records.replica);
         let outbox = &self.exchange.outbox;
         let mut issuers = self.evacuating_issuers();
         if issuers.is_empty() {
             issuers.extend(outbox.queued(Class::Orders).find_map(command).map(|(id, _)| id.issuer()));
         }
-        let is_next = |key: &Key| command(*key).is_none_or(|(id, _)| issuers.contains(&id.issuer()));
+        let is_next = |key: &Key| {
+            command(*key).is_none_or(|(id, _)| issuers.contains(&id.issuer())) && !self.exchange.is_overtaken(*key)
+        };
         let mut waiting: Vec<Key> = outbox.waiting(Class::Orders).filter(is_next).take(KEYS_MAX).collect();
         if waiting.is_empty() && !self.may_repeat {
-            waiting.extend(outbox.waiting(Class::Orders).take(KEYS_MAX));
+            waiting
+                .extend(outbox.waiting(Class::Orders).filter(|&key| !self.exchange.is_overtaken(key)).take(KEYS_MAX));
         }
         let in_flight: Vec<Key> = outbox.in_flight(Class::Orders).into_iter().filter(is_next).collect();
 
         // Padding a backlog with repeats would keep the radio busy when the next of it comes.
-        let repeats_all = self.may_repeat && (waiting.is_empty() || in_flight.len() == 1);
+        let is_passing = !self.exchange.scheduler.overtaken.is_empty() && self.exchange.on_net.is_none();
+        let repeats_all = (self.may_repeat || is_passing) && (waiting.is_empty() || in_flight.len() == 1);
         // But the rest of it is of no use without its head, so at first nothing passes what is unacknowledged.
         let repeats_head =
             self.exchange.scheduler.is_at_head(self.records.now) && in_flight.iter().all(|&key| command(key).is_some());
@@ -352,6 +351,12 @@ impl<'a> Composer<'a> {
         }
         if repeats_head {
             waiting.sort_unstable();
+        }
+        // An order that has crossed may wait for a header of a few bytes, and long bodies can follow each other for minutes.
+        if waiting.iter().any(|key| matches!(key, Key::Message(_))) {
+            let is_new_header =
+                |key| matches!(key, Key::Command(_, Part::Header)) && outbox.is_waiting(Class::Orders, key);
+            waiting.sort_by_key(|&key| !is_new_header(key));
         }
         // Sweeps follow the head of a backlog, so that the peer drops what is over before it takes in the rest.
         let is_sweep = |key: &Key| matches!(key, Key::Sweep(_)) && waiting.len() >= BACKLOG_MIN;
@@ -410,10 +415,11 @@ impl<'a> Composer<'a> {
     }
 
     /// What has not gone yet, and with it again what is still unacknowledged.
-    fn add_eagerly(&mut self, class: Class, repeats: impl Fn(Key) -> bool) {
+    fn add_eagerly(&mut self, class: Class, is_lossy: bool, repeats: impl Fn(Key) -> bool) {
         let mut in_flight = self.exchange.outbox.in_flight(class);
         in_flight.retain(|&key| !self.sent.iter().any(|sent| matches!(sent, Sent::Key(_, gone) if *gone == key)));
         in_flight.retain(|&key| !self.exchange.outbox.is_one_of_many(key));
+        in_flight.retain(|&key| is_lossy || self.exchange.is_worth_a_copy(class, key));
         self.add_waiting(class);
         if self.may_repeat && !self.exchange.outbox.has_waiting(class) {
             for key in in_flight.into_iter().filter(|&key| repeats(key)) {

@@ -7,7 +7,8 @@ use echelon_incident::NodeId;
 use echelon_link::{Ask, Grant};
 
 use super::Framing;
-use super::compose::{Composer, Sent, evacuating_issuers};
+use super::compose::{Composer, Sent};
+use super::overtaking::evacuating_issuers;
 use super::records::Records;
 use super::turn::{Carries, Role, Turn};
 use crate::peer::{Class, Exchange, Key, Part, Peer};
@@ -23,10 +24,11 @@ const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
 const NOTICE_AWAITED_FOR: Time = 10 * SECOND;
 /// After this, a mayday that has yet to cross is part of a backlog.
 const MAYDAY_NEW_FOR: Time = 5 * SECOND;
+const UNMARKING_PERIOD: Time = 300 * MILLISECOND;
 
 impl Exchange {
     /// Whether the lower end of the link has yet to be level with the upper.
-    pub(super) fn is_catching_up(&self, is_upstream: bool) -> bool {
+    pub fn is_catching_up(&self, is_upstream: bool) -> bool {
         if is_upstream { !self.resync.is_current() } else { self.resync.is_answering() || self.awaits_word() }
     }
 
@@ -127,6 +129,21 @@ impl<'a> Framing<'a> {
         item.map_or(0, |item| postcard::to_stdvec(&item).expect("an item serialises").len())
     }
 
+    /// A store that can't be read may have a mayday that has yet to leave.
+    fn holds_back_from(&self, id: NodeId) -> bool {
+        self.saver.unread.is_some() || self.peers.holds_back_from(id, self.replica, self.me, self.now)
+    }
+
+    /// The peer's lists stay partial until a frame says that no maydays are held back any more, so that waits for no ride.
+    fn vigilance(&self, id: NodeId, peer: &Peer) -> Option<(Time, Time)> {
+        let session = self.endpoint.session(id)?;
+        let is_marked = |with: &Exchange| with.on_net.is_none() && with.scheduler.marked_at >= session.confirmed_at();
+        if peer.is_alive && peer.exchange.as_deref().is_some_and(is_marked) && !self.holds_back_from(id) {
+            return Some((0, UNMARKING_PERIOD));
+        }
+        peer.vigilance(self.now - session.heard_at())
+    }
+
     pub(super) fn role(&self, id: NodeId) -> Option<Role> {
         let (now, is_device) = (self.now, self.is_device);
         // A link that is only watched takes no maydays, so it gets no news of presence that could overtake them.
@@ -135,13 +152,13 @@ impl<'a> Framing<'a> {
                 .peers
                 .live_upstreams()
                 .any(|(up, _)| up != id && self.peers.holds_back_from(up, self.replica, self.me, now));
-        let peer = self.peers.get(&id)?;
+        let peer = self.peers.get(&id).filter(|_| self.endpoint.session(id).is_some())?;
         Some(Role {
             is_upstream: peer.is_upstream,
             is_in_tree: peer.is_upstream || peer.is_attached() || (peer.advert().is_none() && !peer.is_dialled),
             tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || tells_watched),
             is_alive: peer.is_alive,
-            vigilance: peer.vigilance(now - self.endpoint.session(id)?.heard_at()),
+            vigilance: self.vigilance(id, peer),
             // Three are back to back on a short link. A device's battery counts for more, and its frames are short.
             copies: if is_device { 2 } else { 3 },
             is_order_awaited: peer.exchange.as_ref().is_some_and(|with| with.is_order_awaited(self.replica, now)),
@@ -157,14 +174,16 @@ impl<'a> Framing<'a> {
     /// Fills a frame of at most `room_bytes` from the present state. `None` if what was due is no longer worth sending.
     pub(super) fn compose(&mut self, id: NodeId, turn: Turn, room_bytes: usize) -> Option<Filled> {
         let now = self.now;
-        // A store that can't be read may have a mayday that has yet to leave.
-        let holds_back = self.saver.unread.is_some() || self.peers.holds_back_from(id, self.replica, self.me, now);
+        let holds_back = self.holds_back_from(id);
         let mark = holds_back.then_some(Item::HeldBack);
         let mark = mark.map(|item| postcard::to_stdvec(&item).expect("an item serialises")).unwrap_or_default();
         let records = self.records(self.peers.get(&id)?.is_upstream, room_bytes - mark.len());
         let (peer, number) = (self.peers.get_mut(&id)?, self.endpoint.session(id)?.next_number());
         let (leads_up, is_alive) = (!peer.is_attached(), peer.is_alive);
         let exchange = peer.exchange.as_deref_mut()?;
+        if holds_back {
+            exchange.scheduler.marked_at = now;
+        }
         let audience = if leads_up { Audience::Above } else { Audience::Below };
         let report =
             turn.has_presence.then(|| self.presence.report(self.replica, now, exchange, audience, turn.is_lossy));

@@ -2,10 +2,12 @@
 
 mod behind_cards;
 mod compose;
+mod copies;
 mod deadlines;
 mod fill;
 mod introductions;
 mod nets;
+mod overtaking;
 mod receive;
 mod records;
 mod send;

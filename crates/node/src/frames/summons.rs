@@ -10,7 +10,6 @@ use echelon_incident::{NodeId, Role, TreeChange};
 use echelon_link::{Address, RadioId};
 
 use super::Framing;
-use crate::disk::Row;
 use crate::peer::{Class, Net};
 use crate::period::{Period, Timer};
 use crate::wire::Message;
@@ -34,8 +33,9 @@ impl Framing<'_> {
         }
         if tree.is_crew(me) {
             self.tell_crews_of_guests();
-            let members = self.own_particulars().next().map(|_| self.replica.members(me)).unwrap_or_default();
-            return members.iter().filter(has_turn).for_each(|device| _ = self.summon_from_disk(NodeId(device)));
+            let lost = self.own_particulars().next().map(|_| self.replica.dependants_of(me)).unwrap_or_default();
+            let due = lost.into_iter().filter(|radio| has_turn(&radio.0));
+            return due.for_each(|radio| _ = self.summon_where_last_heard(radio));
         }
         let deputy = tree.deputy().filter(|_| tree.is_top(me)).map(|deputy| deputy.0);
         for child in tree.child_set(me).iter().chain(deputy).filter(has_turn).map(NodeId) {
@@ -55,8 +55,7 @@ impl Framing<'_> {
     /// Where a radio was last heard, if it could not dial that crew from its folder alone.
     pub(crate) fn address_for(&self, crew: NodeId, radio: NodeId) -> Option<String> {
         let tree = &self.incident.tree;
-        let mut changes = tree.up_to_host(crew).flat_map(|unit| tree.changes_of(unit));
-        let may_be_lost = tree.is_device(radio) && changes.any(|change| !change.is_move());
+        let may_be_lost = tree.is_device(radio) && self.replica.may_be_unknown(crew);
         Some(self.endpoint.address_of(radio).filter(|address| may_be_lost && address.station().is_none())?.to_string())
     }
 
@@ -118,11 +117,11 @@ impl Framing<'_> {
     }
 
     /// One that this start has had a session with is summoned when it resets that. But a hosted crew's resets go to its host.
-    fn summon_from_disk(&mut self, device: NodeId) -> Option<()> {
+    fn summon_where_last_heard(&mut self, device: NodeId) -> Option<()> {
         let is_silent =
             self.incident.tree.is_hosted(self.me) && self.peers.get(&device).is_none_or(|peer| !peer.is_alive);
         (is_silent || self.endpoint.session(device).is_none()).then_some(())?;
-        let (_, address): (NodeId, String) = self.saver.get(&Row::HeardAt(device).key()).ok()??;
+        let address = self.replica.last_heard_at(self.saver, device)?;
         let address = Address::udp(RadioId::FIRST, address.parse().ok()?);
         for news in Vec::from_iter(self.proofs().flat_map(postcard::to_stdvec)) {
             self.transmit(self.endpoint.summon_at(device, address, &news));

@@ -8,7 +8,9 @@ use echelon_link::{Ask, Grant};
 use super::Sent;
 use super::behind_cards::BehindCards;
 use super::compose::{has_urgent_cards, is_for_roll_call};
+use super::copies::is_question_or_answer;
 use super::deadlines::{Deadlines, Due};
+use super::overtaking::Overtaken;
 use super::shares::Shares;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Part};
@@ -83,21 +85,32 @@ pub struct Scheduler {
     orders_since: Option<Time>,
     /// When the roster class goes next, or again, without waiting for a ride or a timeout.
     pub repeat_at: Option<Time>,
+    /// While the peer needs the air to catch up, the highest class that sends few copies for its sake.
+    pub(super) yields_from: Option<Class>,
+    /// Whether readings and the classes below them ride on no higher one's frames, and no range is filled in.
+    pub spares_telemetry: bool,
+    /// When a frame last said that maydays are held back.
+    pub(super) marked_at: Time,
     pub shares: Shares,
     pub deadlines: Deadlines,
     pub(super) behind_cards: BehindCards,
+    pub(super) overtaken: Overtaken,
 }
 
 impl Default for Scheduler {
     fn default() -> Self {
         Self {
             behind_cards: BehindCards::default(),
+            overtaken: Overtaken::new(),
             asked_at: LONG_AGO,
+            marked_at: LONG_AGO,
             heard_at: LONG_AGO,
             sent_at: [LONG_AGO; _],
             lazy_since: None,
             orders_since: None,
             repeat_at: None,
+            yields_from: None,
+            spares_telemetry: false,
             shares: Shares::default(),
             deadlines: Deadlines::default(),
         }
@@ -190,6 +203,8 @@ impl Turn {
         }
 
         let is_silent = is_silent && !(is_lossy && role.is_in_tree);
+        let is_catching_up = !is_lossy && exchange.is_catching_up(role.is_upstream);
+        exchange.scheduler.spares_telemetry = is_catching_up && !exchange.telemetry.is_crowded();
         let fresh = exchange.fresh_work(now, role);
         // Until a trip has been timed, it may be as long as the session is old.
         let trip = session.estimate().round_trip().unwrap_or(now - session.confirmed_at());
@@ -201,12 +216,14 @@ impl Turn {
         let repeats: ByClass<_> = std::array::from_fn(|class| repeats[class].map(|at| at.max(not_before[class])));
         let has_first_copies = fresh[..=Class::Repair as usize].iter().flatten().any(|&at| at <= now);
         // On a long link, a lost answer would cost the peer more than its copies do.
-        let is_air_wanted =
-            has_first_copies || (trip < LONG_TRIP && grant.others_busy_at > now - SPARING_PERIOD - trip);
-        let is_sparing = is_air_wanted
-            && !is_lossy
-            && (exchange.is_catching_up(role.is_upstream) || exchange.is_behind_on_criticals());
+        let is_peer_busy = grant.others_busy_at > now - SPARING_PERIOD - trip;
+        let is_air_wanted = has_first_copies || (trip < LONG_TRIP && is_peer_busy);
+        let is_sparing = is_air_wanted && (is_catching_up || (!is_lossy && exchange.is_behind_on_criticals()));
         let repeats = if is_sparing { exchange.spare(role, trip, repeats) } else { repeats };
+        let yields_from = if role.has_new_mayday { Class::Urgent } else { Class::Maydays };
+        exchange.scheduler.yields_from = (is_catching_up && is_peer_busy).then_some(yields_from);
+        let has_copies = |class| is_lossy || exchange.outbox.has_any(class, |key| exchange.is_worth_a_copy(class, key));
+        let repeats = Class::ALL.map(|class| repeats[class as usize].filter(|_| has_copies(class)));
         let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
         // While an order waits behind one that is on its way, each frame is a copy of that.
         let orders = Class::Orders as usize;
@@ -253,8 +270,7 @@ impl Turn {
         // Copies take turns with roster records that have yet to go at all, as a comparison waits for each of those. Critical
         // events take turns with its questions and answers, or a flood would hold up the picture.
         let sent_at = exchange.scheduler.sent_at;
-        let is_comparing =
-            exchange.outbox.waiting(Class::Roster).any(|key| matches!(key, Key::Advert | Key::Message(_)));
+        let is_comparing = exchange.outbox.waiting(Class::Roster).any(is_question_or_answer);
         let is_mustering = has_urgent_cards(&exchange.outbox);
         let gives_way = |class: Class| {
             class < Class::Roster
@@ -264,14 +280,24 @@ impl Turn {
                 && has_come(fresh[Class::Roster as usize])
                 && sent_at[class as usize] > sent_at[Class::Roster as usize]
         };
-        let lead = exchange.scheduler.shares.choose_lead(|class| has_come(agenda[class as usize]) && !gives_way(class));
-        let is_bulk = fresh[Class::Roster as usize] == Some(now) || exchange.scheduler.repeat_at.is_some();
+        // A comparison's round trips can pass while a backlog crosses, if its few questions go first.
+        let owes_copy = has_come(repeats[Class::Roster as usize]) && exchange.owes_second_copy(is_question_or_answer);
+        let asks_first = is_sparing && !is_pressing && (is_comparing || owes_copy);
+        let is_backlog = |class| match class {
+            Class::Maydays => !role.has_new_mayday && sent_at[class as usize] >= sent_at[Class::Roster as usize],
+            Class::Urgent => !is_mustering,
+            _ => class == Class::Repair,
+        };
+        let may_lead = |class| !(gives_way(class) || (asks_first && is_backlog(class)));
+        let lead = exchange.scheduler.shares.choose_lead(|class| has_come(agenda[class as usize]) && may_lead(class));
+        let is_due_at_once = fresh[Class::Roster as usize] == Some(now) && !exchange.owes_only_mates();
+        let is_bulk = is_due_at_once || exchange.scheduler.repeat_at.is_some();
         if is_bulk {
             let trip = session.estimate().round_trip().unwrap_or(2 * REPEAT_PERIOD);
             // On a long link, a summary each second would put off the copies for good.
             let has_copies = lead == Some(Class::Roster) && fresh[Class::Roster as usize].is_none();
-            let is_awaited = |key| matches!(key, Key::Advert | Key::Message(_));
-            let stands = trip >= LONG_TRIP && !has_copies && exchange.outbox.has_any(Class::Roster, is_awaited);
+            let stands =
+                trip >= LONG_TRIP && !has_copies && exchange.outbox.has_any(Class::Roster, is_question_or_answer);
             let repeat_at = &mut exchange.scheduler.repeat_at;
             *repeat_at = repeat_at.filter(|_| stands).or(Some(now + REPEAT_PERIOD.max(trip / 3)));
         }
@@ -405,6 +431,11 @@ impl Exchange {
             Some(match class {
                 Class::Orders if role.is_evacuating => at,
                 Class::Maydays if role.has_new_mayday => at,
+                Class::Roster
+                    if self.owes_second_copy(|key| is_question_or_answer(key) || matches!(key, Key::Card(_))) =>
+                {
+                    at
+                }
                 _ => at.max(self.scheduler.sent_at[class as usize] + SPARING_PERIOD.max(trip)),
             })
         })

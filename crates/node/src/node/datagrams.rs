@@ -106,6 +106,7 @@ impl Node {
 
     fn note_address(&mut self, id: NodeId) {
         let me = self.me;
+        self.replicator().tell_address_again(id);
         if let Some(address) = self.framer().address_for(me, id) {
             self.replicator().save_heard_at(id, address);
         }

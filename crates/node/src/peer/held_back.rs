@@ -15,8 +15,10 @@ const LOOKED_AT_MAX: usize = 32;
 
 impl Exchange {
     fn owes_old_mayday(&self, replica: &Replica, now: Time) -> bool {
+        // One that a unit has had goes to it again only to ask what has become of it.
+        let may_lack = |&id: &_| self.interest.is_device() || !self.outbox.has_held_mayday(id);
         let is_old = |key: Key| {
-            let call = key.event().and_then(|id| replica.maydays.open().get(&id));
+            let call = key.event().filter(may_lack).and_then(|id| replica.maydays.open().get(&id));
             call.is_some_and(|call| call.at.is_none_or(|at| now - at > DEAD_AFTER.at(Period::NONE)))
         };
         self.outbox.owed(Class::Maydays).enumerate().any(|(place, key)| place == LOOKED_AT_MAX || is_old(key))

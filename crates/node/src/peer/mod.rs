@@ -106,6 +106,8 @@ pub struct Exchange {
     pub summaries_sent: BTreeMap<NodeId, (Time, u64)>,
     /// For a radio of another crew: the crew that has been told its address.
     pub address_told_to: Option<NodeId>,
+    /// The radios whose addresses have gone this way, for each unit that they were for.
+    pub addresses_told: BTreeMap<NodeId, IdSet>,
     pub scheduler: Scheduler,
     pub on_net: Option<Box<nets::OnNet>>,
 }
@@ -129,7 +131,8 @@ impl Exchange {
 
     /// On a half-duplex link, backfill would take the air from the records that a comparison is bringing.
     pub fn may_backfill(&self, is_upstream: bool) -> bool {
-        if is_upstream { self.resync.is_level() } else { !self.resync.is_answering() }
+        !self.scheduler.spares_telemetry
+            && if is_upstream { self.resync.is_level() } else { !self.resync.is_answering() }
     }
 
     pub fn is_pending(&self, key: Key) -> bool {

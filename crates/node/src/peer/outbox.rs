@@ -11,8 +11,8 @@ use super::{Class, Key, Part};
 use crate::replica::repack::repack;
 use crate::wire::{Age, Item, Message};
 
-/// The first and the latest frame to carry a key's present value.
-type Carried = (u64, u64);
+/// The first and the latest frame to carry a key's present value, and how many have.
+type Carried = (u64, u64, u8);
 
 const GATHERED_FOR_TICKS: u8 = 3;
 /// Enough to keep a link busy.
@@ -36,6 +36,8 @@ pub struct Outbox {
     held_maydays: BTreeMap<TrackId, IdSet>,
     /// The devices of which it has acknowledged a mayday, and so a card, since records were last dropped.
     known_callers: IdSet,
+    /// Of the devices whose cards are queued, those of which only the capabilities have changed.
+    unmoved: IdSet,
     /// The records that are on their way in pieces, each with the serials of those.
     cut: Vec<(Class, Key, Range<u32>)>,
     /// What the disk failed to give, until the next tick.
@@ -64,9 +66,30 @@ impl Outbox {
     pub fn mark(&mut self, class: Class, key: Key) {
         debug_assert!(key.classes().contains(&class), "{key:?} would never leave {class:?}");
         self.counts[class as usize] += u32::from(self.keys.insert((class, key), None).is_none());
+        self.end_unmoved(class, key);
+    }
+
+    /// For a card that says nothing new of where its device is.
+    pub fn mark_capabilities(&mut self, device: NodeId) {
+        let is_unmoved = self.unmoved.contains(device.0) || !self.is_pending(Key::Card(device));
+        self.mark(Class::Roster, Key::Card(device));
+        if is_unmoved {
+            self.unmoved.insert(device.0);
+        }
+    }
+
+    fn end_unmoved(&mut self, class: Class, key: Key) {
+        if let (Class::Roster, Key::Card(device)) = (class, key) {
+            self.unmoved.remove(device.0);
+        }
+    }
+
+    fn is_unmoved(&self, key: Key) -> bool {
+        matches!(key, Key::Card(device) if self.unmoved.contains(device.0))
     }
 
     fn unmark(&mut self, class: Class, key: Key) {
+        self.end_unmoved(class, key);
         let count = &mut self.counts[class as usize];
         *count -= u32::from(*count > 0 && self.keys.remove(&(class, key)).is_some());
     }
@@ -153,7 +176,7 @@ impl Outbox {
         self.backlogs.clear();
         self.unread.clear();
         self.held.clear();
-        self.known_callers = IdSet::default();
+        (self.known_callers, self.unmoved) = Default::default();
     }
 
     fn of_class(&self, class: Class) -> impl Iterator<Item = (Key, Option<Carried>)> + '_ {
@@ -208,6 +231,11 @@ impl Outbox {
         keys.into_iter().map(|(_, key)| key).collect()
     }
 
+    /// How many copies of it are on their way.
+    pub fn copies(&self, class: Class, key: Key) -> u8 {
+        self.keys.get(&(class, key)).and_then(Option::as_deref).map_or(0, |carried| carried.2)
+    }
+
     pub fn first_sent_before(&self, class: Class, frame: u64) -> impl Iterator<Item = Key> + '_ {
         self.of_class(class).filter_map(move |(key, carried)| (carried?.0 < frame).then_some(key))
     }
@@ -239,8 +267,12 @@ impl Outbox {
     }
 
     pub fn next_waiting(&mut self, class: Class) -> Option<Key> {
-        let waiting = self.waiting(class).next();
-        waiting.or_else(|| self.next_critical(class))
+        let first = self.waiting(class).next();
+        // Capabilities may change so often that the cards of the last devices would never have their turn.
+        let passing = first.filter(|&key| class == Class::Roster && self.is_unmoved(key)).and_then(|_| {
+            self.waiting(class).take_while(|key| matches!(key, Key::Card(_))).find(|&key| !self.is_unmoved(key))
+        });
+        passing.or(first).or_else(|| self.next_critical(class))
     }
 
     /// Makes a key of one more critical event.
@@ -305,9 +337,10 @@ impl Outbox {
         self.held.shrink_to_fit();
     }
 
-    /// The devices whose cards the peer has yet to acknowledge.
+    /// The devices whose cards the peer has yet to acknowledge, and may need in order to place them.
     pub fn owed_cards(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.owed(Class::Roster).filter_map(|key| if let Key::Card(device) = key { Some(device) } else { None })
+        let placing = self.owed(Class::Roster).filter(|&key| !self.is_unmoved(key));
+        placing.filter_map(|key| if let Key::Card(device) = key { Some(device) } else { None })
     }
 
     /// Returns how many there were.
@@ -326,7 +359,8 @@ impl Outbox {
 
     pub fn carried(&mut self, class: Class, key: Key, frame: u64) {
         if let Some(carried) = self.keys.get_mut(&(class, key)) {
-            carried.get_or_insert_with(|| Box::new((frame, frame))).1 = frame;
+            let (_, latest, copies) = &mut **carried.get_or_insert_with(|| Box::new((frame, frame, 0)));
+            (*latest, *copies) = (frame, copies.saturating_add(1));
         }
     }
 
@@ -336,7 +370,7 @@ impl Outbox {
         match self.keys.get(&(class, key)).and_then(Option::as_deref) {
             // That was an extra copy. The card may have changed since, and been queued in its usual class.
             Some(_) if delivered && class == Class::Urgent && matches!(key, Key::Card(_)) => self.unmark(class, key),
-            Some(&(first, _)) if delivered && first <= frame => {
+            Some(&(first, ..)) if delivered && first <= frame => {
                 self.forget(key);
                 key.event().into_iter().for_each(|id| self.withdraw_critical(id));
                 if let Key::Mayday(id) = key {
@@ -346,7 +380,7 @@ impl Outbox {
                     self.held_maydays.entry(id.track).and_modify(|numbers| numbers.remove(id.number));
                 }
             }
-            Some(&(_, latest)) if !delivered && latest == frame => self.mark(class, key),
+            Some(&(_, latest, _)) if !delivered && latest == frame => _ = self.keys.insert((class, key), None),
             _ => {}
         }
     }
@@ -548,5 +582,24 @@ impl Outbox {
     /// Long events are cut into pieces a few at a time, and none before its turn.
     pub fn has_room_for_backfill(&self) -> bool {
         self.counts[Class::Backfill as usize] < BACKFILL_PIECES_MAX && !self.has_waiting(Class::Backfill)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2344.
+    #[test]
+    fn a_change_of_capabilities_neither_holds_up_a_move_nor_passes_for_one() {
+        let (mut outbox, [busy, mover]) = (Outbox::default(), [7, 9].map(NodeId));
+        outbox.mark(Class::Roster, Key::Card(mover));
+        [busy, mover].into_iter().for_each(|device| outbox.mark_capabilities(device));
+        outbox.carried(Class::Roster, Key::Card(busy), 0);
+        outbox.settle(Class::Roster, Key::Card(busy), 0, false);
+        assert_eq!(outbox.next_waiting(Class::Roster), Some(Key::Card(mover)));
+        assert_eq!(Vec::from_iter(outbox.owed_cards()), [mover]);
+        outbox.mark(Class::Roster, Key::Card(busy));
+        assert_eq!(Vec::from_iter(outbox.owed_cards()), [busy, mover]);
     }
 }

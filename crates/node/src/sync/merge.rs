@@ -36,6 +36,7 @@ impl Replicating<'_> {
         if is_later {
             self.replica.note_move(device, moved);
         }
+        let was_known = self.replica.cards().get(&device).is_some();
         let changed = self.replica.join_card(device, card);
         let may_answer = !self.is_device || device == self.me;
         let is_ours_newer = self.replica.card(device) != *card;
@@ -66,7 +67,11 @@ impl Replicating<'_> {
         }
         let heir = self.replica.amendments.current_radio(device);
         let about: Vec<NodeId> = left.chain([self.replica.crew_of(device), from, device, heir]).collect();
-        self.spread_card(device, &about, source);
+        let is_unmoved = was_known
+            && !is_later
+            && card.past.duty <= held.past.duty
+            && card.past.later_tries <= held.past.later_tries;
+        self.spread_card(device, &about, is_unmoved, source);
         if moves {
             self.send_amendments_after(device, from);
             self.send_maydays_after(device, from);

@@ -87,6 +87,7 @@ impl Replicating<'_> {
             self.fill_in_bypassed_units();
             self.summarise_bypassed_units();
             self.publish_watermark();
+            self.share_addresses();
         }
         self.send_summaries(true);
     }

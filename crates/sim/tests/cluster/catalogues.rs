@@ -159,7 +159,8 @@ fn a_mayday_and_capabilities_that_were_saved_under_a_wrong_catalogue_reach_ic() 
     cluster.kill(DEVICE);
     let mut mended = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), radio.image(), 0).unwrap();
     mended.run_for(&mut cluster, MINUTE);
-    assert_eq!(cluster.at("ic").criticals()[0].readings, reading("wind_kph", 80.0).readings);
+    let mayday = cluster.at("ic").criticals().into_iter().find(|event| event.kind.as_deref() == Some("mayday"));
+    assert_eq!(mayday.unwrap().readings, reading("wind_kph", 80.0).readings);
     assert_eq!(cluster.at("ic").member(DEVICE).capabilities, [("medic".to_owned(), 1)].into());
 }
 

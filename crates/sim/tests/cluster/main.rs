@@ -55,6 +55,8 @@ mod old_reassignments;
 mod open_bounds;
 mod open_deadlines;
 mod others_orders;
+mod passing_marks;
+mod passing_orders;
 mod planted;
 mod presence;
 mod presence_outages;

@@ -8,7 +8,7 @@ use echelon_turns::Need;
 
 use super::broadcasts::{is_news, owes_many_cards};
 use crate::frames::Framing;
-use crate::frames::compose::evacuating_issuers;
+use crate::frames::overtaking::evacuating_issuers;
 use crate::peer::{Class, Exchange, Key, Net, Part};
 use crate::replica::Replica;
 

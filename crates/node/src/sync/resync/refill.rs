@@ -72,7 +72,7 @@ impl Replicating<'_> {
     }
 
     /// Passes on a card that has changed, to those who hold the roster of any of the nodes that it is `about`.
-    pub(crate) fn spread_card(&mut self, device: NodeId, about: &[NodeId], source: Source) {
+    pub(crate) fn spread_card(&mut self, device: NodeId, about: &[NodeId], is_unmoved: bool, source: Source) {
         let (now, may_wait) = (self.now, has_never_moved(self.replica, device));
         let is_refilling = may_wait && self.is_refilling();
         // A unit that has a roster and is still comparing it brings what the rest of the incident has long had.
@@ -100,7 +100,9 @@ impl Replicating<'_> {
                 }
                 Way::Spare => false,
             };
-            if goes {
+            if goes && is_unmoved && !to.is_catching_up(way == Way::Up) {
+                to.outbox.mark_capabilities(device);
+            } else if goes {
                 to.outbox.mark(Class::Roster, Key::Card(device));
             }
             goes

@@ -95,8 +95,7 @@ fn the_old_division_learns_that_a_silent_caller_has_joined_another_crew_elsewher
 }
 
 #[test]
-#[should_panic(expected = "bug 2345")]
-fn open_asking_after_a_silent_caller_is_not_taken_for_a_mayday_that_is_held_back() {
+fn asking_after_a_silent_caller_is_not_taken_for_a_mayday_that_is_held_back() {
     let (mut cluster, _) = moved_without_the_caller(CREW, "d2-s1", None);
     let is_behind = |cluster: &mut Cluster| list(cluster, "ic").partial.is_some_and(|it| !it.behind.is_empty());
     assert!(!cluster.run_until(MINUTE, is_behind), "bug 2345");

@@ -1,10 +1,8 @@
 //! What is still late behind a backlog, a long history or a long detour. Each test is expected to fail.
 
-use echelon_api::NewCommand;
 use echelon_scenario::{CutDirection, Scenario};
-use echelon_sim::{Cluster, Options, SECOND, StartDisk, run};
+use echelon_sim::{Cluster, Options, StartDisk, run};
 
-use crate::long_items::long_text;
 use crate::support::*;
 
 #[test]
@@ -25,22 +23,6 @@ fn open_an_emptied_post_is_ready_in_a_minute_after_many_teams_have_gone_home() {
     });
     assert!(after_few);
     assert!(after_many, "bug 2100");
-}
-
-/// The goal is 1.5 s. The rest is room for a run of losses.
-#[test]
-#[should_panic(expected = "bug N9")]
-fn open_an_evacuation_passes_long_notices_for_another_team() {
-    let [alone, behind] = [0, 100].map(|notices| {
-        let mut cluster = Cluster::ready("1x2x1x1", 1);
-        for number in 0..notices {
-            cluster.at("ic").issue(NewCommand { text: long_text(number, 1_000), ..notice(DEVICE) });
-        }
-        let id = cluster.at("ic").evacuate("d1-s2");
-        cluster.run_until(10 * SECOND, |cluster| !cluster.at("d1-s2-c1-u1").entries_for(&id).is_empty())
-    });
-    assert!(alone);
-    assert!(behind, "bug N9");
 }
 
 /// Only the first team has its uplink, and one of its neighbours is cut off. So the ring can be gone round only one way.

@@ -36,8 +36,7 @@ fn a_crew_that_has_never_heard_it_gets_its_address_from_the_crew_that_it_left() 
 }
 
 #[test]
-#[should_panic(expected = "bug 1003")]
-fn open_a_crew_that_is_added_after_all_the_others_have_burnt_gets_the_addresses_from_its_team() {
+fn a_crew_that_is_added_after_all_the_others_have_burnt_gets_the_addresses_from_its_team() {
     let text = "shape = '1x1x2x2'\nduration_s = 150\nload = { moves_per_h = 0 }\nstep = [
         { at_s = 20, do = 'kill', nodes = ['d1-s1-c1', 'd1-s1-c2'] },
         { at_s = 30, do = 'kill', nodes = 'd1-s1', for_s = 1 },
