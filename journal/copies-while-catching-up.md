@@ -82,6 +82,8 @@ A crew's first probe meanwhile took 17 s to cross, behind 19 old maydays. These 
 
 Only the second row's gain is beyond chance by itself. With old maydays taking turns with questions, so that no comparison can starve them, 1 of 60 redraws of the two scenarios was late. The two late draws near the end were [2344](bugs/2344-capabilities-pass-for-a-move.md).
 
+A command's age counts as an answer too. In one draw of 81305 a crew had a notice from a radio, with no age, and the age then had only four tries to reach another radio in the 2.5 s that were left of its wait. That made a [needless repeat](bugs/K32-needless-repeats.md). With this rule, none of 24 redraws was late.
+
 Giving held-back critical events one frame in four gained nothing, and nor did sparing the copies of notices on a level link. 8529's mean fell only from 38.5 to 37 s: in its worst draws, fades take about a third of the minute.
 
 ## What is left
