@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2037: A disk that is put back shuts out a radio that its post gave out meanwhile
 
@@ -12,9 +12,11 @@ A cut-off `ic` revokes a name. It then runs on an older disk, and gives that nam
 A post takes each enrolment of its own that does not name the revocation for an earlier one. After a restart it can't tell that from this.
 
 ## Fix
-None now. An enrolment could name the epoch of its post's start. That tells the two histories apart wherever the units have heard both starts, and has not been built.
+An enrolment names the start of its post that made it, and the row of an open revocation names its own. One start ends before the next begins, so a unit that has heard both knows their order. Each unit saves when it heard each start of a post, by its own running time.
+Before a post shuts out a radio for a revocation of an earlier start, it asks the units in reach (`sync/post_starts.rs`). If one heard the enrolment's start later, the post saves that, and the radio works on with `maybe_revoked`.
+The doubt stays because a relay's answer is not signed. A captured relay can thus turn a shut-out into an alarm, where it could already keep the enrolment from the post with none.
 
-Where no unit has, only a clock can tell. Take two copies of one disk, and run a cut-off post on each in turn. One revokes the name, and the other gives it a radio. Whichever ran first, both disks and the key have the same bytes.
+If no unit in reach has heard both starts, the radio is shut out as before, and says so. Take two copies of one disk, and run a cut-off post on each in turn. One revokes the name, and the other gives it a radio. Whichever ran first, both disks and the key have the same bytes.
 
 ## What failed
 We dated each enrolment and open revocation by its post's wall clock, and let a radio that was dated later work on with the doubt `maybe_revoked`. That passed this bug's test, and we took a wrong clock for harmless.
@@ -22,7 +24,13 @@ A tester showed that it is not. If the post loses its disk, comes back on a slow
 
 Its 6 B in each enrolment had also redrawn the gate's seed 39, which was then late. The undoing gives that seed its old draw back, and no slack: it is late in about one redraw of ten either way ([K25](K25-slow-catching-up.md#swarm-seed-39)).
 
+We next planned an epoch for each start, one above the highest that it had heard of. But a higher epoch proves nothing: a cut-off start on an empty disk has the lowest, and is the latest. That is the slow clock again.
+An enrolment could instead name every start that it knows to be earlier, which needs no relay's word. That list grows with each crash, and a cap would only move the bug.
+
 To doubt every such radio once the post has restarted would let a forgotten radio work after any restart, which 793's tests forbid.
 
+## Cost
+By count, an enrolment is 5 B longer, and a post's neighbour keeps a row of about 12 B for each start of that post. A forgotten radio of a revoked name works for a round trip and up to three ticks longer.
+
 ## Test
-`open_a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile`.
+`enrol::two_posts::a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile` was an expected failure. `a_revocation_shuts_out_the_radio_of_an_earlier_start_that_the_units_have_heard` guards the other order.

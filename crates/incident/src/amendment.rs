@@ -40,6 +40,8 @@ pub enum Edit {
     Ban(Box<Ban>),
     /// A revocation that a person asked for, with the name that they gave. They meant every radio that had it by then.
     RevokeName(NodeId, String),
+    /// Either kind of enrolment, with the start of its post that made it.
+    InStart(Box<Newcomer>, Option<Box<Heritage>>, [u8; 4]),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +69,7 @@ layouts! { Signed:
     enum Edit {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> }, 4 = RevokeName { 0: NodeId, 1: String },
+        5 = InStart { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: [u8; 4] },
     }
 }
 
@@ -98,7 +101,7 @@ impl Amendment {
 
     pub fn id(&self) -> AmendmentId {
         let device = match &self.change {
-            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) => newcomer.device,
+            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::InStart(newcomer, ..) => newcomer.device,
             Edit::Revoke(device) | Edit::RevokeName(device, _) => *device,
             Edit::Ban(ban) => ban.by,
         };
@@ -107,11 +110,23 @@ impl Amendment {
     }
 
     pub fn newcomer(&self) -> Option<&Newcomer> {
-        if let Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) = &self.change { Some(newcomer) } else { None }
+        if let Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::InStart(newcomer, ..) = &self.change {
+            Some(newcomer)
+        } else {
+            None
+        }
     }
 
     pub fn heritage(&self) -> Option<&Heritage> {
-        if let Edit::Replace(_, heritage) = &self.change { Some(heritage) } else { None }
+        if let Edit::Replace(_, heritage) | Edit::InStart(_, Some(heritage), _) = &self.change {
+            Some(heritage)
+        } else {
+            None
+        }
+    }
+
+    pub fn start(&self) -> Option<[u8; 4]> {
+        if let Edit::InStart(.., start) = self.change { Some(start) } else { None }
     }
 
     pub fn revoked_name(&self) -> Option<&str> {
@@ -125,7 +140,7 @@ impl Amendment {
     /// The devices whose keys it kills.
     pub fn retires(&self) -> &[NodeId] {
         match &self.change {
-            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) => &newcomer.replaces,
+            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::InStart(newcomer, ..) => &newcomer.replaces,
             Edit::Revoke(device) | Edit::RevokeName(device, _) => std::slice::from_ref(device),
             Edit::Ban(_) => &[],
         }

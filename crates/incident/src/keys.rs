@@ -91,6 +91,7 @@ layouts! { EnrolledKey:
     enum Edit {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> }, 4 = RevokeName { 0: NodeId, 1: String },
+        5 = InStart { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: [u8; 4] },
     }
 }
 

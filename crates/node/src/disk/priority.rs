@@ -40,6 +40,7 @@ impl Write {
                 Meta,
                 Catalogue,
                 Starts,
+                PostStarts,
                 ReplyOrder,
                 Record,
                 RecordIndex,

@@ -88,6 +88,10 @@ pub fn mend_salvaged(
     mending.writes.extend(mark_plain_events(disk, format)?);
     // Readers' cursors are places in the old numbering. With their starts unknown, they read from the oldest again.
     mending.keep(Table::Starts, |_, (): ()| false)?;
+    mending.keep(Table::PostStarts, |_, at: Time| {
+        meta.clock = if sound::time(at) { meta.clock.max(at) } else { meta.clock };
+        sound::time(at)
+    })?;
     mending.writes.extend(super::record::mend_salvaged(disk, mending.ledger.counts.inbox)?);
 
     meta.ledger = mending.ledger;

@@ -188,6 +188,9 @@ impl Saving<'_> {
             Row::Silences => Some(put(key, &replica.silences)),
             Row::Retirement(id) => replica.notes.newest_at_retirement.get(&id).map(|newest| put(key, &(id, newest))),
             Row::Unconfirmed(id) => replica.notes.unconfirmed.get(&id).map(|count| put(key, &(id, count))),
+            Row::PostStart(start) => {
+                replica.notes.post_starts.iter().find(|it| it.0 == start).map(|(_, at)| put(key, at))
+            }
             Row::HeardAt(id) => replica.notes.heard_at.get(&id).map(|address| put(key, &(id, address))),
             Row::Memo(id, row) => super::memos::write_memo(&replica.memos, id, row),
             Row::MaydaysAdopted => Some(put(key, &true)),

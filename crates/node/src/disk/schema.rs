@@ -34,6 +34,8 @@ pub enum Table {
     Amendments = b'A',
     /// The radios that `ic` revoked before it had heard every unit. A lost disk may have replaced them.
     OpenRevocations = b'V',
+    /// On a unit, by start of a post: a time at which it heard that.
+    PostStarts = b'b',
     Cards = b'C',
     /// One row, while a device asks its holder about another disk's crew or capabilities.
     Questions = b'Q',
@@ -207,6 +209,7 @@ pub enum Row {
     Retirement(NodeId),
     Unconfirmed(NodeId),
     HeardAt(NodeId),
+    PostStart(Incarnation),
     /// Its value has no id.
     TreeChange(TreeChangeId),
 }
@@ -242,6 +245,7 @@ impl Row {
             Self::HiddenPlaces => Table::HiddenPlaces.key(&[]),
             Self::Silences => Table::Silences.key(&[]),
             Self::Retirement(radio) => Table::Retirements.key(&radio.0.to_be_bytes()),
+            Self::PostStart(start) => Table::PostStarts.key(&start),
             Self::HeardAt(radio) => Table::HeardAt.key(&radio.0.to_be_bytes()),
             Self::Unconfirmed(radio) => Table::Unconfirmed.key(&radio.0.to_be_bytes()),
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, IdSet, Receipts, Time};
+use echelon_crdt::{CommandId, IdSet, Incarnation, Receipts, Time};
 use echelon_incident::NodeId;
 
 use super::{HiddenSpan, Replica};
@@ -18,6 +18,8 @@ pub struct IssuerNotes {
     /// When each of this unit's cancellations was made, or last found to be outstanding. The hour until its sweep counts from then.
     pub settled_at: BTreeMap<CommandId, Time>,
     pub hidden_places: Vec<HiddenSpan>,
+    /// The present start of each post that it hears, and any that is yet to be saved, each with when it was heard.
+    pub post_starts: Vec<(Incarnation, Time)>,
 }
 
 impl Replica {

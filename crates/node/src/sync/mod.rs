@@ -40,6 +40,7 @@ mod outages;
 mod outstanding;
 mod own_writes;
 mod parked;
+mod post_starts;
 pub mod probe;
 mod publish;
 mod receive;

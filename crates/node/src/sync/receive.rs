@@ -277,6 +277,8 @@ impl Replicating<'_> {
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::EnrolledAgo(radio, age) => self.date_enrolment(radio, origin.built_by - age.span(), origin.peer),
+            Message::AskStartOrder(starts) => self.tell_start_order(starts, origin.peer),
+            Message::StartOrder(starts, is_so) => self.state.post_starts.note_answer(starts, is_so, origin.peer),
             Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
             Message::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
             Message::Forgery(forgery) => self.report_forgery(*forgery, Some(origin.peer)),

@@ -37,6 +37,7 @@ use echelon_crdt::TrackId;
 
 pub struct Replicator {
     pub forgeries: super::thefts::Forgeries,
+    pub post_starts: super::post_starts::Inquiries,
     /// Whether the clearings that it holds have been checked against every theft that it knows of.
     pub(super) has_weighed_thefts: bool,
     // Commands.
@@ -90,6 +91,7 @@ impl Replicator {
             words_asked: Default::default(),
             arrival: None,
             forgeries: Default::default(),
+            post_starts: Default::default(),
             has_weighed_thefts: false,
             hearsay: Hearsay::of_disk(replica, now),
             outstanding: Outstanding::default(),

@@ -251,6 +251,9 @@ pub enum Message {
     },
     /// From one post to the other: it enrolled this radio at least so long ago.
     EnrolledAgo(NodeId, Age),
+    /// A post asks whether the receiver has heard these two of its starts, in this order.
+    AskStartOrder([Incarnation; 2]),
+    StartOrder([Incarnation; 2], bool),
 }
 
 /// Who says that a command stands.

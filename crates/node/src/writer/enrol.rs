@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked, UnitAdded};
 use echelon_crdt::{IdSet, Receipts, fingerprint};
+use echelon_incident::layout::Tail;
 use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newcomer, NodeId, Tier, name};
 
 use super::Draft;
@@ -179,10 +180,8 @@ impl Drafting<'_> {
             moves,
             replaces,
         };
-        let change = match heritage == Heritage::default() {
-            true => Edit::Enrol(Box::new(newcomer)),
-            false => Edit::Replace(Box::new(newcomer), Box::new(heritage)),
-        };
+        let heritage = (heritage != Heritage::default()).then(|| Box::new(heritage));
+        let change = Edit::InStart(Box::new(newcomer), heritage, self.incarnation);
         let tree = self.draft_berth(draft, &berth);
         let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
         let key = self.credentials.for_newcomer(enrolment).to_start_in(&tree).to_text();
@@ -241,7 +240,8 @@ impl Drafting<'_> {
         let mark =
             if draft.mark.is_empty() { self.incarnation.into_iter().chain(time).collect() } else { draft.mark.clone() };
         let revocation = self.draft_amendment(draft, Edit::RevokeName(last, name.clone()), &mark);
-        let open = OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes() };
+        let starts = Tail(Some((self.incarnation, Vec::new())));
+        let open = OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes(), starts };
         draft.own.writes.push(put(open_revocation(last), &open));
         Ok(Revoked { device: name, only_here: false })
     }
@@ -267,10 +267,12 @@ impl Drafting<'_> {
     }
 
     /// An enrolment names the revocations of its call sign that its signer knew of. So a radio of this post's that turns up under the
-    /// name of an open revocation, and does not name that, is from before it, and was meant. The other post's needs its age.
+    /// name of an open revocation, and does not name that, was meant, unless a unit has heard that its start came later. The other
+    /// post's needs its age.
     pub(super) fn review_open_revocations(&mut self, draft: &mut Draft) {
-        let Ok(open) = self.open_revocations() else { return };
-        for OpenRevocation { radio, tag } in open {
+        let Ok(all) = self.open_revocations() else { return };
+        self.own.starts_to_order.clear();
+        for mut open @ OpenRevocation { radio, tag, .. } in all {
             let amendments = &self.replica.amendments;
             let revoked_at = amendments.revoked_at.get(&AmendmentId { device: radio, tag: u32::from_be_bytes(tag) });
             let is_dated_earlier =
@@ -278,8 +280,8 @@ impl Drafting<'_> {
             let may_be_later =
                 |heir| amendments.came_after(heir, tag) || (self.is_other_posts(heir) && !is_dated_earlier(heir));
             let heirs = self.replica.amendments.named(&self.name(radio));
-            for heir in heirs.filter(|&heir| self.replica.is_on_roster(heir) && !may_be_later(heir)) {
-                self.draft_amendment(draft, Edit::Revoke(heir), &[]);
+            for heir in Vec::from_iter(heirs.filter(|&heir| self.replica.is_on_roster(heir) && !may_be_later(heir))) {
+                self.shut_out_unless_of_later_start(draft, &mut open, heir);
             }
         }
         // What it has drafted may be refused, so only a review that finds nothing counts.
@@ -288,6 +290,23 @@ impl Drafting<'_> {
         }
         // Clients' writes need not wait for these, as no enrolment is among them.
         draft.amends = false;
+    }
+
+    fn shut_out_unless_of_later_start(&mut self, draft: &mut Draft, open: &mut OpenRevocation, heir: NodeId) {
+        let enrolled_in = self.replica.amendments.of(heir).find_map(|enrolment| enrolment.start());
+        let earlier_start = open.starts.0.as_mut().filter(|(revoked_in, _)| *revoked_in != self.incarnation);
+        if let Some(((revoked_in, later), enrolled_in)) = earlier_start.zip(enrolled_in) {
+            match self.replicator.post_starts.are_in_order([*revoked_in, enrolled_in]) {
+                _ if later.contains(&enrolled_in) => return,
+                None => return self.own.starts_to_order.push([*revoked_in, enrolled_in]),
+                Some(true) => {
+                    later.push(enrolled_in);
+                    return draft.own.writes.push(put(open_revocation(open.radio), open));
+                }
+                Some(false) => {}
+            }
+        }
+        self.draft_amendment(draft, Edit::Revoke(heir), &[]);
     }
 
     fn is_other_posts(&self, radio: NodeId) -> bool {

@@ -128,10 +128,13 @@ impl Writing<'_> {
         self.seek_proof();
         self.review_stays();
         self.sync.tell_ages_of_doubted_enrolments();
+        self.sync.review_post_starts(&self.own.starts_to_order);
         let amendments = &self.sync.replica.amendments;
         let is_any_dated = amendments.enrolled_there_by.keys().any(|&radio| self.sync.replica.is_on_roster(radio));
         self.own.reviews_revocations = self.sync.incident.tree.is_post(self.sync.me)
-            && (self.own.amendments_reviewed != amendments.records().len() || is_any_dated);
+            && (self.own.amendments_reviewed != amendments.records().len()
+                || is_any_dated
+                || !self.own.starts_to_order.is_empty());
     }
 
     /// Every arm that does not return has the inbox looked at again, and the empty ones do no more than that.

@@ -46,6 +46,8 @@ pub struct Own {
     /// On `ic`: how many amendments it held at its last look at the open revocations, and whether another is due.
     pub(super) amendments_reviewed: usize,
     pub(super) reviews_revocations: bool,
+    /// The pairs of its starts whose order that look has left open.
+    pub(super) starts_to_order: Vec<[echelon_crdt::Incarnation; 2]>,
 
     pub card: OwnCard,
 }

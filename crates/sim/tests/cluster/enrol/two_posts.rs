@@ -94,23 +94,61 @@ fn an_honest_radio_in_a_crew_that_the_thief_added_is_not_dropped_in_silence() {
     }
 }
 
+/// Bug 2037.
 #[test]
-#[should_panic(expected = "bug 2037")]
-fn open_a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile() {
-    let mut cluster = Cluster::ready("1x1x1x2", 1);
+fn a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile() {
+    for all_restart in [false, true] {
+        let mut cluster = Cluster::ready("1x1x1x2", 1);
+        let copy = cluster.snapshot("ic");
+        let restart = |cluster: &mut Cluster, node| {
+            if all_restart {
+                cluster.restart(node, StartDisk::Kept);
+                cluster.run_for(20 * SECOND);
+            }
+        };
+        restart(&mut cluster, "ic");
+        cluster.cut("d1");
+        revoke(&mut cluster, DEVICE);
+        let first_disk = cluster.snapshot("ic");
+        cluster.restart("ic", copy);
+        restart(&mut cluster, "d1");
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        let key = key_from(&mut cluster, "ic", enrolment(replacement(DEVICE)));
+        cluster.start_new(DEVICE, &key);
+        cluster.expect_service(DEVICE);
+        cluster.restart("ic", first_disk);
+        cluster.run_for(MINUTE);
+        assert!(!cluster.at(DEVICE).status().revoked, "bug 2037");
+
+        cluster.restart("d1", StartDisk::Empty);
+        cluster.restart("ic", StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        assert!(!cluster.at(DEVICE).status().revoked, "the post has saved the answer");
+        revoke(&mut cluster, DEVICE);
+        cluster.expect("a new revocation holds", |cluster| cluster.at(DEVICE).status().revoked);
+    }
+}
+
+/// The same two disks, in the other order.
+#[test]
+fn a_revocation_shuts_out_the_radio_of_an_earlier_start_that_the_units_have_heard() {
+    let mut cluster = Cluster::ready("2x1x1x2", 1);
     let copy = cluster.snapshot("ic");
-    cluster.cut("d1");
-    revoke(&mut cluster, DEVICE);
-    let first_disk = cluster.snapshot("ic");
-    cluster.restart("ic", copy);
-    cluster.heal();
+    cluster.restart("ic", StartDisk::Kept);
     cluster.run_for(MINUTE);
+    cluster.cut("d2");
     let key = key_from(&mut cluster, "ic", enrolment(replacement(DEVICE)));
     cluster.start_new(DEVICE, &key);
     cluster.expect_service(DEVICE);
-    cluster.restart("ic", first_disk);
+    cluster.heal();
+    cluster.cut("d1");
+    cluster.restart("ic", copy);
     cluster.run_for(MINUTE);
-    assert!(!cluster.at(DEVICE).status().revoked, "bug 2037");
+    revoke(&mut cluster, DEVICE);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.heal();
+    cluster.expect("it is shut out", |cluster| cluster.at(DEVICE).status().revoked);
 }
 
 /// Bug 2035.
