@@ -136,8 +136,15 @@ pub struct Body {
     pub text: String,
     /// If its client gave a key.
     pub token: Option<OrderToken>,
+    /// From a post, the radios that it has just shut out, as a command is faster than that news.
+    pub shuts_out: Box<[NodeId]>,
     /// The issuer's, over the id, the header and the rest of the body.
     pub signature: Signature,
+}
+
+impl Body {
+    /// Each costs every hop of an evacuation three bytes.
+    pub const SHUTS_OUT_MAX: usize = 32;
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

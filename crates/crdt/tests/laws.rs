@@ -210,7 +210,13 @@ fn entry() -> impl Strategy<Value = Entry> {
         Entry {
             expired,
             body: body.map(|n| {
-                Arc::new(Body { action: Action::Notice, text: n.to_string(), token: None, signature: signature(n) })
+                Arc::new(Body {
+                    action: Action::Notice,
+                    text: n.to_string(),
+                    token: None,
+                    shuts_out: [].into(),
+                    signature: signature(n),
+                })
             }),
             cancel: cancel.map(|n| Arc::new(Cancel { by: NodeId(n.into()), signature: signature(n) })),
             ..Entry::new(header, issued)

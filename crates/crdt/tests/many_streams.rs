@@ -13,8 +13,13 @@ const BATCH_WITHIN: Duration = Duration::from_secs(60);
 #[test]
 fn a_batch_is_chosen_in_order_from_thousands_of_streams_whose_ages_say_the_opposite() {
     let first_of = |epoch: u32| StreamId { issuer: NodeId::IC, epoch, incarnation: epoch.to_le_bytes() }.command(1);
-    let body =
-        Body { action: Action::Notice, text: String::new(), token: None, signature: Signature::from_bytes(&[0; 64]) };
+    let body = Body {
+        action: Action::Notice,
+        text: String::new(),
+        token: None,
+        shuts_out: [].into(),
+        signature: Signature::from_bytes(&[0; 64]),
+    };
     let entry_of = |epoch: u32| {
         let after = (epoch > 1).then(|| first_of(epoch - 1)).into_iter().collect();
         let header = Header { target: NodeId::IC, expires_s: None, after };

@@ -20,6 +20,8 @@ pub enum Change {
     Placed(NodeId),
     /// An enrolment or a revocation that is new here.
     Amendment(Arc<Amendment>),
+    /// A post's order has shut this radio out, ahead of the amendment.
+    Barred(NodeId),
     /// What was kept from clients for want of a radio's name may now be shown.
     NameWaitEnded,
     /// Two radios have been found to share an identity, or no longer do.

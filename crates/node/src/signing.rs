@@ -56,11 +56,14 @@ pub enum Statement<'a> {
     Keyed(CommandId, &'a Header, &'a Action, &'a str, OrderToken),
     /// As `Clear`, for a mayday that has this seal.
     ClearSealed(EventId, Seal, &'a str),
+    /// A command that shuts radios out.
+    ShuttingOut(CommandId, &'a Header, &'a Body),
 }
 
 impl<'a> Statement<'a> {
     pub fn of_command(id: CommandId, header: &'a Header, body: &'a Body) -> Self {
         match body.token {
+            _ if !body.shuts_out.is_empty() => Self::ShuttingOut(id, header, body),
             Some(token) => Self::Keyed(id, header, &body.action, &body.text, token),
             None => Self::Command(id, header, &body.action, &body.text),
         }
@@ -80,6 +83,9 @@ impl<'a> Statement<'a> {
             Self::ClearedOwn(id) => numbered(6, id),
             Self::Keyed(id, header, action, text, token) => numbered(7, (id, header, action, text, token)),
             Self::ClearSealed(id, seal, reason) => numbered(8, (id, seal, reason)),
+            Self::ShuttingOut(id, header, Body { action, text, token, shuts_out, signature: _ }) => {
+                numbered(9, (id, header, action, text, (token, shuts_out)))
+            }
         }
     }
 

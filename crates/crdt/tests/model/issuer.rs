@@ -56,7 +56,13 @@ impl Issuer {
             }
             Order::To(_) | Order::Brief => Action::Evacuate,
         };
-        let body = Some(Arc::new(Body { action, text: String::new(), token: None, signature: signature() }));
+        let body = Some(Arc::new(Body {
+            action,
+            text: String::new(),
+            token: None,
+            shuts_out: [].into(),
+            signature: signature(),
+        }));
         let entry = Entry { body, ..Entry::new(header, IssuedAt::Known(now)) };
         self.store.merge(&Delta::Command { id, part: Part::Body, entry, issued_by: Some(now) }, now);
         self.last_issued = Some(id);

@@ -43,6 +43,7 @@ fn ic_after_two_hours(random: &mut ChaCha8Rng) -> Replica {
                 action: Action::Notice,
                 text: String::new(),
                 token: None,
+                shuts_out: [].into(),
                 signature: Signature::from_bytes(&[0; 64]),
             };
             let issued = IssuedAt::Known(Time::from(number) * 60 * SECOND);

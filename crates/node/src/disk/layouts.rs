@@ -96,11 +96,12 @@ layouts! { Stored:
 
 /// What a later version has added to a value that does not end its row. It goes first, behind a byte with which that value
 /// never starts, and takes no bytes while it has its default.
-struct Lead<T>(T);
+struct Lead<T, const LEAD: u8>(T);
 
-const LEAD: u8 = 0x7f;
+const FIRST: u8 = 0x7f;
+const SECOND: u8 = 0x7e;
 
-impl<T: Encode<Stored> + Default + PartialEq> Encode<Stored> for Lead<T> {
+impl<T: Encode<Stored> + Default + PartialEq, const LEAD: u8> Encode<Stored> for Lead<T, LEAD> {
     fn encode(&self, out: &mut Vec<u8>) {
         if self.0 != T::default() {
             Encode::<Stored>::encode(&(LEAD, &self.0), out);
@@ -108,7 +109,7 @@ impl<T: Encode<Stored> + Default + PartialEq> Encode<Stored> for Lead<T> {
     }
 }
 
-impl<T: Decode<Stored> + Default> Decode<Stored> for Lead<T> {
+impl<T: Decode<Stored> + Default, const LEAD: u8> Decode<Stored> for Lead<T, LEAD> {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let Some(rest) = bytes.strip_prefix(&[LEAD]) else { return Ok(Self(T::default())) };
         *bytes = rest;
@@ -118,28 +119,30 @@ impl<T: Decode<Stored> + Default> Decode<Stored> for Lead<T> {
 
 impl Encode<Stored> for Body {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { action, text, token, signature } = self;
-        Encode::<Stored>::encode(&(Lead(*token), action, text, signature), out);
+        let Self { action, text, token, shuts_out, signature } = self;
+        let leads = (Lead::<_, SECOND>(shuts_out.clone()), Lead::<_, FIRST>(*token));
+        Encode::<Stored>::encode(&(leads, action, text, signature), out);
     }
 }
 
 impl Decode<Stored> for Body {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        let (Lead(token), action, text, signature) = Decode::<Stored>::decode(bytes)?;
-        Ok(Self { action, text, token, signature })
+        let (Lead::<_, SECOND>(shuts_out), Lead::<_, FIRST>(token)) = Decode::<Stored>::decode(bytes)?;
+        let (action, text, signature) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { action, text, token, shuts_out, signature })
     }
 }
 
 impl Encode<Stored> for Note {
     fn encode(&self, out: &mut Vec<u8>) {
         let Self { kind, text, stamp } = self;
-        Encode::<Stored>::encode(&(Lead(*stamp), kind, text), out);
+        Encode::<Stored>::encode(&(Lead::<_, FIRST>(*stamp), kind, text), out);
     }
 }
 
 impl Decode<Stored> for Note {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        let (Lead(stamp), kind, text) = Decode::<Stored>::decode(bytes)?;
+        let (Lead::<_, FIRST>(stamp), kind, text) = Decode::<Stored>::decode(bytes)?;
         Ok(Self { kind, text, stamp })
     }
 }

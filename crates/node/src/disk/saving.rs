@@ -185,6 +185,7 @@ impl Saving<'_> {
                 self.saver.accepted.as_ref().map(|part| put_catalogue(&self.incident.settings.catalogue, part))
             }
             Row::HiddenPlaces => Some(put(key, &replica.notes.hidden_places)),
+            Row::JustShutOut => Some(put(key, &replica.notes.just_shut_out)),
             Row::Silences => Some(put(key, &replica.silences)),
             Row::Retirement(id) => replica.notes.newest_at_retirement.get(&id).map(|newest| put(key, &(id, newest))),
             Row::Unconfirmed(id) => replica.notes.unconfirmed.get(&id).map(|count| put(key, &(id, count))),

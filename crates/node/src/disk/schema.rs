@@ -36,6 +36,8 @@ pub enum Table {
     OpenRevocations = b'V',
     /// On a unit, by start of a post: a time at which it heard that.
     PostStarts = b'b',
+    /// One row, on a post: the radios that its orders are to shut out.
+    JustShutOut = b'x',
     Cards = b'C',
     /// One row, while a device asks its holder about another disk's crew or capabilities.
     Questions = b'Q',
@@ -210,6 +212,7 @@ pub enum Row {
     Unconfirmed(NodeId),
     HeardAt(NodeId),
     PostStart(Incarnation),
+    JustShutOut,
     /// Its value has no id.
     TreeChange(TreeChangeId),
 }
@@ -245,6 +248,7 @@ impl Row {
             Self::HiddenPlaces => Table::HiddenPlaces.key(&[]),
             Self::Silences => Table::Silences.key(&[]),
             Self::Retirement(radio) => Table::Retirements.key(&radio.0.to_be_bytes()),
+            Self::JustShutOut => Table::JustShutOut.key(&[]),
             Self::PostStart(start) => Table::PostStarts.key(&start),
             Self::HeardAt(radio) => Table::HeardAt.key(&radio.0.to_be_bytes()),
             Self::Unconfirmed(radio) => Table::Unconfirmed.key(&radio.0.to_be_bytes()),

@@ -113,7 +113,13 @@ impl Dump {
         let header = Header { target: NodeId(6), expires_s: Some(3_600), after: [STREAM.command(1)].into() };
         let dates = [IssuedAt::Known(1), IssuedAt::Before(-2), IssuedAt::Between(3, 4), IssuedAt::Known(5)];
         for (action, issued) in actions().into_iter().zip(dates.into_iter().cycle()) {
-            let body = Some(Arc::new(Body { action, text: "Go".into(), token: None, signature: signature() }));
+            let body = Some(Arc::new(Body {
+                action,
+                text: "Go".into(),
+                token: None,
+                shuts_out: [].into(),
+                signature: signature(),
+            }));
             self.put(Row::Command(COMMAND).key(), (COMMAND, Entry { body, ..Entry::new(header.clone(), issued) }));
         }
         let (cancel, release) = (Cancel { by: NodeId(1), signature: signature() }, Some(signature().into()));
@@ -204,7 +210,13 @@ impl Dump {
 
     fn others_of_records_3(&mut self) {
         let header = Header { target: NodeId(6), expires_s: None, after: [].into() };
-        let body = Body { action: Action::LiteralNotice, text: "Go".into(), token: None, signature: signature() };
+        let body = Body {
+            action: Action::LiteralNotice,
+            text: "Go".into(),
+            token: None,
+            shuts_out: [].into(),
+            signature: signature(),
+        };
         let entry = Entry { body: Some(body.into()), ..Entry::new(header, IssuedAt::Known(1)) };
         let secondhand = CommandRow { id: COMMAND, entry, is_secondhand: true, settled_at: None };
         self.add_with_tail::<CommandRow>(put(Row::Command(COMMAND).key(), &secondhand));
@@ -284,7 +296,13 @@ fn a_row_of_receipts_with_answers_keeps_its_bytes() {
 
 #[test]
 fn a_token_and_a_stamp_lead_their_values() {
-    let body = Body { action: Action::Evacuate, text: "Go".into(), token: Some([9; 4]), signature: signature() };
+    let body = Body {
+        action: Action::Evacuate,
+        text: "Go".into(),
+        token: Some([9; 4]),
+        shuts_out: [].into(),
+        signature: signature(),
+    };
     let bytes = echelon_incident::layout::to_bytes::<Stored>(&body);
     assert_eq!((hex::encode(&bytes[..10]), decode(&bytes)), ("7f01090909090002476f".to_owned(), Ok(body)));
 

@@ -28,6 +28,7 @@ impl Framing<'_> {
     }
 
     /// If the peer whose hello has just come is retired, sends it the amendment that says so in place of a welcome.
+    /// One that only an order has shut out gets neither.
     pub fn dismisses(&mut self, peer: NodeId) -> bool {
         let amendments = &self.replica.amendments;
         let is_retired = amendments.shut_out().contains(peer.0);
@@ -42,7 +43,7 @@ impl Framing<'_> {
             let dismissal = self.endpoint.dismiss(peer, &reason);
             dismissal.into_iter().for_each(|dismissal| self.transmit(dismissal));
         }
-        is_retired
+        is_retired || self.replica.amendments.barred.contains_key(&peer)
     }
 
     /// If a dismissal is from a unit that lacks this radio's enrolment, sends it that. The id was then given out twice, and command

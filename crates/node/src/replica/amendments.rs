@@ -28,6 +28,8 @@ pub struct Amendments {
     retired: IdSet,
     /// Those of them whose keys are dead. A radio that goes home is still heard.
     shut_out: IdSet,
+    /// The radios that a post's order has shut out ahead of their amendment, each with since when.
+    pub barred: BTreeMap<NodeId, Time>,
     contested: IdSet,
     /// The enrolled radios that have had each name, in small letters.
     by_name: BTreeMap<String, IdSet>,

@@ -69,6 +69,7 @@ impl Routing<'_> {
             Change::TreeForgotten => self.retree(),
             Change::Placed(device) => self.follow_move(device),
             Change::OwnMove { from, .. } => self.keep_hosts_after_move(from),
+            Change::Barred(radio) => self.shut_out(radio),
             Change::Amendment(ref amendment) => amendment.retires().iter().for_each(|&radio| self.shut_out(radio)),
             _ => {}
         }

@@ -84,6 +84,7 @@ impl Replicating<'_> {
             self.list_released(&amendment.retires().iter().map(|radio| radio.0).collect(), is_own, source);
         }
         self.note_retirements(amendment.retires());
+        self.name_in_next_orders(amendment.retires(), source);
         if !self.replica.join_amendment(amendment) {
             return;
         }

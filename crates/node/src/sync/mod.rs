@@ -21,6 +21,7 @@ mod gaps;
 mod handover;
 mod heard_at;
 mod hearsay;
+mod just_shut_out;
 mod later_tries;
 mod leavers;
 mod listed;

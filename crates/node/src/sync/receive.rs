@@ -229,6 +229,7 @@ impl Replicating<'_> {
                 self.replica.drop_word_of_expiry(id);
             }
             let is_new = self.replica.commands().get(&id).is_none_or(|known| known.body.is_none());
+            entry.body.iter().filter(|_| is_new).for_each(|body| self.bar_as_ordered(body));
             self.merge_entry(id, &entry, Some(origin.peer));
             self.weigh_copy(id, &signed, origin.peer, is_new);
             if is_new && entry.body.is_some() {

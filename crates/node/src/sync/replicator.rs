@@ -190,6 +190,7 @@ impl Replicating<'_> {
         self.list_lost_newcomers();
         self.publish_summaries();
         self.review_names();
+        self.review_just_shut_out();
         self.review_early_cards();
         self.confirm_tree_changes();
         self.review_possible_targets();

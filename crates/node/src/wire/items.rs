@@ -474,6 +474,7 @@ mod packed_body {
         Notice,
         Other(Action),
         Keyed(OrderToken, Action),
+        ShuttingOut(Box<[NodeId]>, Option<OrderToken>, Action),
     }
 
     #[derive(Serialize, Deserialize)]
@@ -485,8 +486,9 @@ mod packed_body {
     }
 
     pub fn serialize<S: Serializer>(body: &Body, serializer: S) -> Result<S::Ok, S::Error> {
-        let Body { action, text, token, signature } = body.clone();
+        let Body { action, text, token, shuts_out, signature } = body.clone();
         let head = match (token, action) {
+            (token, action) if !shuts_out.is_empty() => Head::ShuttingOut(shuts_out, token, action),
             (None, Action::Evacuate) => Head::Evacuate,
             (None, Action::Notice) => Head::Notice,
             (None, action) => Head::Other(action),
@@ -497,13 +499,14 @@ mod packed_body {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<Body>, D::Error> {
         let Packed { head, text, signature } = Packed::deserialize(deserializer)?;
-        let (token, action) = match head {
-            Head::Evacuate => (None, Action::Evacuate),
-            Head::Notice => (None, Action::Notice),
-            Head::Other(action) => (None, action),
-            Head::Keyed(token, action) => (Some(token), action),
+        let (shuts_out, token, action) = match head {
+            Head::Evacuate => ([].into(), None, Action::Evacuate),
+            Head::Notice => ([].into(), None, Action::Notice),
+            Head::Other(action) => ([].into(), None, action),
+            Head::Keyed(token, action) => ([].into(), Some(token), action),
+            Head::ShuttingOut(radios, token, action) => (radios, token, action),
         };
-        Ok(Arc::new(Body { action, text, token, signature }))
+        Ok(Arc::new(Body { action, text, token, shuts_out, signature }))
     }
 }
 

@@ -54,7 +54,12 @@ impl Item {
             },
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
-                let is_sound = |body: &Body| body.text.len() <= TEXT_BYTES_MAX && body.action.fits(tree);
+                let is_sound = |body: &Body| {
+                    body.text.len() <= TEXT_BYTES_MAX
+                        && body.action.fits(tree)
+                        && body.shuts_out.len() <= Body::SHUTS_OUT_MAX
+                        && body.shuts_out.iter().all(|&radio| tree.is_post(id.issuer()) && tree.is_device(radio))
+                };
                 header.fits(tree, *id) && signed.body().is_none_or(|body| is_sound(body))
             }
             Self::Receipts { id, rung, devices } => tree.is_unit(id.issuer()) && Receipts::fits(tree, *rung, devices),

@@ -59,7 +59,13 @@ fn text_never_crosses_a_link_in_the_clear() {
     let mut cluster = cluster();
     let notice = NewCommand { kind: CommandKind::Notice, ..evacuation(DEVICE) };
     // Inside a frame, text is packed. A body has two tags before it, and the signature after.
-    let body = Body { action: Action::Notice, text: notice.text.clone(), token: None, signature: [0; 64].into() };
+    let body = Body {
+        action: Action::Notice,
+        text: notice.text.clone(),
+        token: None,
+        shuts_out: [].into(),
+        signature: [0; 64].into(),
+    };
     let body = postcard::to_stdvec(&Signed::Body(Arc::new(body))).unwrap();
     let text = &body[2..body.len() - 64];
     let sent = cluster.capture(|cluster| {

@@ -1,5 +1,7 @@
 //! Shutting stolen radios out, and keeping every node's roster true through faults.
 
+mod later_orders;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -436,18 +438,4 @@ fn a_revocation_that_is_lost_with_a_cut_off_disk_had_warned_of_that_and_can_be_m
     assert!(cluster.at("ic").roster("ic").members.iter().any(|member| member.device == DEVICE));
     assert_eq!(cluster.call("ic", revocation(DEVICE)), reply(false));
     cluster.expect("the radio is shut out", |cluster| cluster.at(DEVICE).status().revoked);
-}
-
-#[test]
-#[should_panic(expected = "bug 2370")]
-fn open_no_order_that_follows_a_revocation_overtakes_it() {
-    let outruns = |&seed: &u64| {
-        let mut cluster = Cluster::ready("2x2x2x2", seed);
-        cluster.run_for(20 * SECOND);
-        revoke(&mut cluster, DEVICE);
-        let order = cluster.at("ic").evacuate("ic");
-        cluster.run_for(20 * SECOND);
-        !cluster.at(DEVICE).entries_for(&order).is_empty()
-    };
-    assert_eq!((1..=20).filter(outruns).count(), 0, "bug 2370");
 }

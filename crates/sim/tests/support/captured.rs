@@ -97,7 +97,7 @@ impl Captured {
 
     pub fn body(&self, id: CommandId, header: &Header, action: Action, text: &str) -> Signed {
         let signature = Statement::Command(id, header, &action, text).sign(&self.credentials.signing_key());
-        Signed::Body(Arc::new(Body { action, text: text.to_owned(), token: None, signature }))
+        Signed::Body(Arc::new(Body { action, text: text.to_owned(), token: None, shuts_out: [].into(), signature }))
     }
 
     /// Signed with the captured key, in the name of `by`.

@@ -34,6 +34,7 @@ fn replica(me: &str, tree: Topology) -> Replica {
             action: Action::Evacuate,
             text: String::new(),
             token: None,
+            shuts_out: [].into(),
             signature: Signature::from_bytes(&[0; 64]),
         };
         replica.join_entry(

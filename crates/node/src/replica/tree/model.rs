@@ -162,7 +162,13 @@ impl Search {
         for issuer in believed.lineage(self.crew).chain(tree.lineage(self.crew)) {
             let id = StreamId { issuer, epoch: 1, incarnation: [0; 4] }.command(1);
             let order = |action| Entry {
-                body: Some(Arc::new(Body { action, text: String::new(), token: None, signature: [0; 64].into() })),
+                body: Some(Arc::new(Body {
+                    action,
+                    text: String::new(),
+                    token: None,
+                    shuts_out: [].into(),
+                    signature: [0; 64].into(),
+                })),
                 ..Entry::new(Header { target: issuer, expires_s: None, after: [].into() }, IssuedAt::Known(0))
             };
             let (evacuation, side) = (order(Action::Evacuate), Interest::of_device(device, self.crew));

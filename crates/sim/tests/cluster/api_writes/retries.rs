@@ -279,7 +279,13 @@ fn a_mayday_is_listed_once_and_one_clearing_ends_both_tries_whenever_it_comes() 
 #[test]
 fn a_token_adds_five_bytes_to_an_order_and_its_absence_none() {
     let bytes = |token| {
-        let body = Body { action: Action::Evacuate, text: String::new(), token, signature: [0; 64].into() };
+        let body = Body {
+            action: Action::Evacuate,
+            text: String::new(),
+            token,
+            shuts_out: [].into(),
+            signature: [0; 64].into(),
+        };
         postcard::to_stdvec(&Signed::Body(body.into())).unwrap().len()
     };
     // Its kind, its action, three for its empty text, and its signature.
