@@ -68,6 +68,9 @@ pub struct Deed {
     pub age_ms: Option<u64>,
     /// The least. Two deeds whose ages overlap may have been made in either order.
     pub min_age_ms: u64,
+    /// This post has had it for at least so long. Any more of its age is its signer's word.
+    #[serde(default)]
+    pub held_ms: u64,
     /// For a move, the unit and the parent that it had.
     pub moved: Option<[String; 2]>,
     /// For a move, the deed that it took the place of, if that is listed too.
@@ -87,7 +90,13 @@ pub struct Deed {
 }
 
 impl Deed {
+    /// Even if a thief made this one, and gave it a false age.
     pub fn is_surely_before(&self, other: &Self) -> bool {
+        other.age_ms.is_some_and(|age| self.held_ms > age)
+    }
+
+    /// That is true of an honest one.
+    pub fn is_dated_before(&self, other: &Self) -> bool {
         other.age_ms.is_some_and(|age| self.min_age_ms > age)
     }
 }

@@ -57,6 +57,9 @@ pub struct Ruling {
     /// What to do with every other deed that may have come before or after the last valid one
     #[arg(long, value_name = "FATE")]
     unsure: Option<Fate>,
+    /// What to do with every other deed that is earlier only by its own date, which a thief can fake
+    #[arg(long, value_name = "FATE")]
+    earlier: Option<Fate>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -83,20 +86,34 @@ impl Ruling {
             _ if deed.harmless || keep.contains(&place) || last == Some(place) => Some(Fate::Keep),
             _ if deed.unseen => self.unsure,
             Some(last) if deed.is_surely_before(last) => Some(Fate::Keep),
-            Some(last) if !last.is_surely_before(deed) => self.unsure,
+            Some(last) if deed.is_dated_before(last) => self.earlier.or(self.unsure.filter(|&it| it == Fate::Keep)),
+            Some(last) if !last.is_dated_before(deed) => self.unsure,
             _ => Some(Fate::Void),
         };
-        let unsure = deeds.iter().enumerate().filter(|&it| fate(it).is_none());
-        let unsure = Vec::from_iter(unsure.map(|(_, deed)| format!("{} ({})", deed.id, deed.what)));
+        let unsettled = deeds.iter().enumerate().filter(|&it| fate(it).is_none()).map(|(_, deed)| deed);
+        let is_said_earlier =
+            |deed: &&Deed| !deed.unseen && last.is_some_and(|last| deed.is_dated_before(&deeds[last]));
+        let (earlier, unsure): (Vec<_>, Vec<_>) = unsettled.partition(is_said_earlier);
         ensure!(
             unsure.is_empty(),
             "that post can't tell whether these came before {}, or are another relay's: {}. Nothing was changed. \
              Name each with --keep or --void, or settle the rest with --unsure keep or --unsure void",
             self.after,
-            unsure.join(", ")
+            in_words(&unsure)
+        );
+        ensure!(
+            earlier.is_empty(),
+            "these are dated before {}, but that post did not see them come, and a thief can fake a date: {}. \
+             Nothing was changed. Name any that was not yours with --void, and add --earlier keep",
+            self.after,
+            in_words(&earlier)
         );
         Ok(deeds.iter().enumerate().filter_map(fate).collect())
     }
+}
+
+fn in_words(deeds: &[&Deed]) -> String {
+    Vec::from_iter(deeds.iter().map(|deed| format!("{} ({})", deed.id, deed.what))).join(", ")
 }
 
 #[derive(clap::Args)]
@@ -294,11 +311,11 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
             void.push(deed.clone());
         }
     }
-    let kept = Vec::from_iter(void.iter().filter(|deed| deed.kept).map(|deed| format!("{} ({})", deed.id, deed.what)));
+    let kept = Vec::from_iter(void.iter().filter(|deed| deed.kept));
     ensure!(
         kept.is_empty(),
         "an earlier revocation has kept these, so they stay valid for good: {}. Nothing was changed. Name each with --keep, and undo it by an ordinary verb",
-        kept.join(", ")
+        in_words(&kept)
     );
     // Only a move that is signed before the warrant comes after the thief's, and after all that the thief's took the place of.
     // Until then, a name that the thief has given again finds the thief's unit.
@@ -382,4 +399,29 @@ fn move_back<'a>(session: &Session, moves: Vec<&'a [String; 2]>) -> Result<Vec<&
 
 fn then_move(moves: &[&[String; 2]]) -> String {
     moves.iter().map(|[name, parent]| format!(", and move {name} back under {parent}")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2360.
+    #[test]
+    fn a_deed_that_is_earlier_only_by_its_own_date_is_neither_kept_nor_voided_unasked() {
+        let deed = |id: &str, age, held_ms| Deed {
+            id: id.to_owned(),
+            age_ms: Some(age),
+            min_age_ms: age,
+            held_ms,
+            ..Deed::default()
+        };
+        let deeds = [deed("seen", 9, 9), deed("dated", 8, 1), deed("last", 5, 1), deed("later", 2, 1)];
+        let fates = |unsure, earlier| {
+            Ruling { after: "last".to_owned(), void: vec![], keep: vec![], unsure, earlier }.fates(&deeds)
+        };
+        for unsure in [None, Some(Fate::Void)] {
+            assert!(fates(unsure, None).is_err_and(|error| error.to_string().contains("a date: dated ().")));
+        }
+        assert!(fates(None, Some(Fate::Keep)).unwrap() == [Fate::Keep, Fate::Keep, Fate::Keep, Fate::Void]);
+    }
 }

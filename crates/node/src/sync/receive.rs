@@ -228,7 +228,11 @@ impl Replicating<'_> {
             if matches!(signed, Signed::Body(_) | Signed::Hearsay(_)) {
                 self.replica.drop_word_of_expiry(id);
             }
-            let is_new = self.replica.commands().get(&id).is_none_or(|known| known.body.is_none());
+            let known = self.replica.commands().get(&id).and_then(|known| known.body.as_ref());
+            let is_new = known.is_none();
+            if known.zip(entry.body.as_ref()).is_some_and(|(known, body)| known != body) {
+                self.note_arrival_of(Key::Command(id, crate::peer::Part::Body));
+            }
             entry.body.iter().filter(|_| is_new).for_each(|body| self.bar_as_ordered(body));
             self.merge_entry(id, &entry, Some(origin.peer));
             self.weigh_copy(id, &signed, origin.peer, is_new);

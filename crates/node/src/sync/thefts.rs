@@ -42,7 +42,7 @@ pub struct Forgeries {
     served_since: Option<Time>,
     /// On a post, the orders and cancellations of a relay that it doubts, each with when that was last so.
     withheld: BTreeMap<(CommandId, bool), (Time, Entry)>,
-    /// On one of two posts.
+    /// On a post.
     arrivals: Option<Box<arrivals::Arrivals>>,
 }
 

@@ -37,6 +37,8 @@ fn read_cursor(cursor: &str, prefix: &str) -> Outcome<(u32, Time)> {
 struct Made {
     earliest: Option<Time>,
     latest: Option<Time>,
+    /// When this post saw it come.
+    came_at: Option<Time>,
 }
 
 impl View<'_> {
@@ -72,6 +74,7 @@ impl View<'_> {
         for deed in &mut deeds {
             deed.age_ms = deed.age_ms.map(|age| age.saturating_sub(since_ms));
             deed.min_age_ms = deed.min_age_ms.saturating_sub(since_ms);
+            deed.held_ms = deed.held_ms.saturating_sub(since_ms);
         }
         let ((stale, unheard), next) = (self.staleness_of_deeds(), end.map(|end| format!("{prefix}{end}.{began}")));
         Ok(Deeds { post: self.name(post), serial: *serial, deeds, stale, unheard, next }.sorted())
@@ -102,16 +105,19 @@ impl View<'_> {
     /// The age that a deed is said to have bounds it from both sides only if this post has not seen it come.
     fn made(&self, deed: Record, said_at: Option<Time>) -> Made {
         match self.replicator.forgeries.witnessed(deed) {
-            Some((earliest, came_at)) => {
-                Made { earliest: earliest.max(said_at).min(Some(came_at)), latest: Some(came_at) }
-            }
-            None => Made { earliest: said_at, latest: said_at.map(|at| at + AGE_SLACK) },
+            Some((earliest, came_at)) => Made {
+                earliest: earliest.max(said_at).min(Some(came_at)),
+                latest: Some(came_at),
+                came_at: Some(came_at),
+            },
+            None => Made { earliest: said_at, latest: said_at.map(|at| at + AGE_SLACK), came_at: None },
         }
     }
 
     fn deed(&self, signature: &Signature, what: String, made: Made, record: Deed) -> Row {
         let id = hex::encode(&signature_digest(signature)[..6]);
         let min_age_ms = self.age_ms(made.latest.map(|at| at.min(self.now))).unwrap_or(0);
+        let came_by = made.came_at.or(self.replicator.forgeries.unwitnessed_by()).max(Some(self.started_at));
         let (tree, digest) = (&self.incident.tree, signature_digest(signature));
         let mut warrants = tree.chain_of_command(tree.top()).flat_map(|post| tree.changes_of(post));
         let kept =
@@ -122,6 +128,7 @@ impl View<'_> {
             kept,
             age_ms: self.age_ms(made.earliest),
             min_age_ms,
+            held_ms: self.age_ms(came_by).unwrap_or(0),
             record: record.to_text(),
             ..Row::default()
         }

@@ -15,6 +15,8 @@ pub(super) struct Arrivals {
     /// The earliest that each can have been made, and when it came.
     deeds: BTreeMap<Key, (Option<Time>, Time)>,
     pruned_at: Time,
+    /// Every other deed that this start has got had come by then.
+    others_by: Time,
 }
 
 impl Forgeries {
@@ -22,16 +24,25 @@ impl Forgeries {
     pub fn witnessed(&self, deed: Key) -> Option<(Option<Time>, Time)> {
         self.arrivals.as_ref()?.deeds.get(&deed).copied()
     }
+
+    /// A time by which all the other deeds had come, unless they were all on the disk.
+    pub fn unwitnessed_by(&self) -> Option<Time> {
+        Some(self.arrivals.as_ref()?.others_by)
+    }
 }
 
 impl Replicating<'_> {
     /// Only one that comes to a post whose picture is current is likely to be new.
     pub(in crate::sync) fn note_arrival_of(&mut self, deed: Key) {
         let tree = &self.incident.tree;
-        let Some(other) = tree.other_post(self.me) else { return };
-        if !self.progress.ready || !self.progress.heard.lacking(self.replica).is_empty() {
+        if !tree.is_post(self.me) {
             return;
         }
+        let Arrivals { deeds, pruned_at, others_by } = &mut **self.state.forgeries.arrivals.get_or_insert_default();
+        let is_current = || self.progress.ready && self.progress.heard.lacking(self.replica).is_empty();
+        // A thief can sign another order under an honest one's id.
+        deeds.remove(&deed);
+        let Some(other) = tree.other_post(self.me).filter(|_| is_current()) else { return *others_by = self.now };
         // A new relay can't vouch for all that an earlier one has signed.
         let is_vouched_for = matches!(deed, Key::Amendment(id) if {
             let (relays, amendment) =
@@ -39,11 +50,10 @@ impl Replicating<'_> {
             !relays.iter().skip(1).any(|(_, key)| amendment.is_none_or(|it| it.is_under(key)))
         });
         let (now, earliest) = (self.now, self.replica.watermarks.own_of(other).filter(|_| is_vouched_for));
-        let Arrivals { deeds, pruned_at } = &mut **self.state.forgeries.arrivals.get_or_insert_default();
         if now - *pruned_at > KEPT_FOR / 24 {
             deeds.retain(|_, &mut (_, came_at)| now - came_at < KEPT_FOR);
-            *pruned_at = now;
+            (*pruned_at, *others_by) = (now, (now - KEPT_FOR).max(*others_by));
         }
-        deeds.entry(deed).or_insert((earliest, now));
+        deeds.insert(deed, (earliest, now));
     }
 }

@@ -283,10 +283,12 @@ fn enrolments_that_are_slow_to_cross_do_not_seem_younger_than_they_are() {
     assert_eq!((list.len(), too_young.count()), (1_200, 0));
 }
 
-fn passes_for_earlier(was_off: bool) -> bool {
+fn passes_for_earlier(was_off: bool, reuses_id: bool) -> bool {
     use echelon_node::wire::{Age, Item};
     let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
-    cluster.run_for(10 * MINUTE);
+    cluster.run_for(MINUTE);
+    let old = cluster.at("ic").evacuate(CREW);
+    cluster.run_for(9 * MINUTE);
     if was_off {
         cluster.kill("ic2");
     }
@@ -296,7 +298,14 @@ fn passes_for_earlier(was_off: bool) -> bool {
     let told = if was_off { "d1" } else { "ic2" };
     thief.expect(&mut cluster, "a session", |thief, cluster| thief.peers.contains(&cluster.id(told)));
     let mut order = thief.evacuation(NodeId::IC, cluster.id(CREW));
-    let Item::Command { age, .. } = &mut order else { unreachable!() };
+    let Item::Command { id, header, age, signed, .. } = &mut order else { unreachable!() };
+    if reuses_id {
+        id.stream.epoch = 1;
+        id.stream.incarnation = u32::from_str_radix(old.split('.').nth(2).unwrap(), 16).unwrap().to_be_bytes();
+        // Of two bodies with one id, every node keeps the higher signature.
+        let tries = (0..500).map(|it| thief.body(*id, header, echelon_crdt::Action::Evacuate, &format!("forged {it}")));
+        *signed = tries.max_by_key(|it| it.body().map(|body| body.signature.to_bytes())).unwrap();
+    }
     *age = Age::at_most(8 * MINUTE as i64);
     thief.say(&mut cluster, told, &[order]);
     if was_off {
@@ -311,11 +320,15 @@ fn passes_for_earlier(was_off: bool) -> bool {
 /// Bug 2360.
 #[test]
 fn a_thiefs_order_that_is_said_to_be_old_does_not_pass_for_earlier_than_the_last_honest_one() {
-    assert!(!passes_for_earlier(false));
+    assert!(!passes_for_earlier(false, false));
 }
 
 #[test]
-#[should_panic(expected = "bug 2360")]
-fn open_a_post_that_was_off_does_not_trust_the_age_of_a_thiefs_order() {
-    assert!(!passes_for_earlier(true), "bug 2360");
+fn a_thiefs_order_under_the_id_of_an_old_one_does_not_get_its_age() {
+    assert!(!passes_for_earlier(false, true));
+}
+
+#[test]
+fn a_post_that_was_off_does_not_trust_the_age_of_a_thiefs_order() {
+    assert!(!passes_for_earlier(true, false), "bug 2360");
 }
