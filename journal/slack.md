@@ -123,3 +123,31 @@ Four traces have the same hashes before and after, and the other two memory test
 To drop a dead link's queue, or to split the batch, would save more. Both were only weighed, as they change what is sent or when.
 
 Node 7, a device, is still the thinnest, with 44,564 and 48,697 B, or 9.3%. Nothing here was aimed at it.
+
+## Seed 39: two teams hand up the same strays
+
+The links run at 9.6 kbps, and `d1` starts on an empty disk. Its teams have been on detours, and hold other divisions' commands. In a late draw one team handed up 179 commands and the other 102, of which 86 were the same. The first team's uplink was full for 35 s, and everyone's word waited for it.
+
+These changes are not in. They are in [shared-strays.patch](shared-strays.patch), which applies to `4e814414`.
+
+| | change |
+| --- | --- |
+| a | Until it is ready, a unit remembers what its upstream holds of a stream, and asks nothing about a stray that is among those. |
+| b | No range of telemetry is filled in until the unit has given its word. |
+| c | A backlog of routine orders takes long frames while the link catches up. |
+| d | Strays of the upstream's own chain go as soon as it has caught up on commands. |
+| e | While a backlog of strays crosses, its next streams are asked about again each second, and what the upstream has got meanwhile is dropped. |
+
+| changes | redraws | not settled at the check | the slowest picture: median, worst |
+| --- | ---: | ---: | --- |
+| none | 12 | 1 | 49.9 s, 60.0 s |
+| a, b, c | 12 | 2 | 50.4 s, 58.6 s |
+| a, b, c, d | 12 | 1 | 48.1 s, 56.9 s |
+| a, b, c, e | 16 | 0 | 47.2 s, 53.8 s |
+| **all** | **16** | **0** | **46.0 s, 54.4 s** |
+
+The last two rows are on a later commit. One more draw of the third row had a needless repeat. No change was measured by itself, and so few draws do not show 99 in 100.
+
+`ic` had most of those strays all along. A unit could say so, and its teams need then not wait for them to cross. That was weighed and left out: if `ic` lost its disk just then, it would take the division's word without them.
+
+With the patch, two tests failed, and neither was traced. The pinned 6280 was late, with lists of maydays still partial. In `no_radio_shows_an_order_whose_cancellation_waits_in_its_division_s_backlog`, two radios each showed one cancellation more than the test expects.

@@ -21,4 +21,4 @@ One design was weighed, and not built. Each item would end with one byte over al
 None.
 
 ## Test
-None yet.
+`open_a_summary_that_is_coded_against_another_base_is_refused`, in `telemetry/tests.rs`, is expected to fail. It makes the bases differ by hand, so it shows no way in which nodes could come to that.

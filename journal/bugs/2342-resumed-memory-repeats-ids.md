@@ -21,4 +21,4 @@ A new start at a jump of the wall clock was weighed. That clock may be corrected
 None.
 
 ## Test
-None yet.
+`authentic_relay::open_memory_that_is_resumed_twice_gives_no_two_orders_one_id` is expected to fail. Two runs of one seed stand for the snapshot.

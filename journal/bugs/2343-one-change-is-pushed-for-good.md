@@ -6,13 +6,15 @@ Status: open
 A model that read the journal. It is the rest of [1390](1390-round-never-ends.md).
 
 ## How it showed
-It has not been reproduced. The twelve orderings in that file do not show it.
+`tree-2282` with `quiet_s = 300` showed it in two of six redraws, 3 and 4, just before `447162d5`. A division and the deputy each sent the other a change over 1,250 times in the last 200 s. No promise was broken, but that takes over a third of their link.
 
 ## Cause
-It is not known.
+`receive_tree_change` answers a change that it holds already with the moves and retirements of the same units, unless it came from above. On a spare link neither end is above the other. So one answered a team's move with its retirement, and the other answered that with the move.
+
+The push in each routine round that 1390 describes did not show in those runs, and may have another cause.
 
 ## Fix
-None yet.
+None yet. One end of a spare link should count as the upper, such as that of the higher tier or else the lower id. That has not been tried.
 
 ## What failed
 Nothing more was tried.
@@ -21,4 +23,4 @@ Nothing more was tried.
 None.
 
 ## Test
-None that fails.
+`units::former_issuers::open_the_ends_of_a_spare_link_do_not_both_answer_a_change_with_another` is expected to fail.

@@ -589,6 +589,20 @@ impl Outbox {
 mod tests {
     use super::*;
 
+    #[test]
+    #[should_panic(expected = "bug 2039")]
+    fn open_an_advert_goes_though_every_other_device_is_a_guest() {
+        let goes = |devices: u32| {
+            let guests = [(NodeId(9), (3_000..3_000 + devices).step_by(2).collect())].into();
+            let item = Item::Advert { version: 1, advert: crate::wire::Advert { guests, ..Default::default() } };
+            let mut outbox = Outbox::default();
+            outbox.post_in_pieces(0, Class::Roster, Some(Key::Advert), &postcard::to_stdvec(&item).unwrap(), 186);
+            outbox.is_in_pieces(Key::Advert)
+        };
+        assert!(goes(10_000));
+        assert!(goes(40_000), "bug 2039");
+    }
+
     /// Bug 2344.
     #[test]
     fn a_change_of_capabilities_neither_holds_up_a_move_nor_passes_for_one() {

@@ -52,6 +52,22 @@ fn summary() -> impl Strategy<Value = Published> {
     })
 }
 
+#[test]
+#[should_panic(expected = "bug 2341")]
+fn open_a_summary_that_is_coded_against_another_base_is_refused() {
+    let catalogue = Catalogue::default();
+    let [mut ours, mut theirs] = [(); 2].map(|()| SummaryBase::new(&catalogue));
+    let mut summary = ours.summary.clone();
+    let [_missed, bytes] = [5, 6].map(|events| {
+        summary.totals.events = events;
+        let mut writer = Coder::for_entries(Writer::default(), &catalogue, NOW).unwrap();
+        ours.code(&mut writer, Some(&summary)).unwrap();
+        writer.channel.into_bytes()
+    });
+    let read = theirs.code(&mut Coder::for_entries(Reader::new(&bytes).unwrap(), &catalogue, NOW).unwrap(), None);
+    assert!(read.is_err() || theirs.summary.totals.events == 6, "bug 2341");
+}
+
 proptest! {
     #[test]
     fn summaries_cross_exactly(summaries in proptest::collection::vec(summary(), 1..5)) {

@@ -1,6 +1,8 @@
 //! A cancellation follows a radio, whatever has become of the unit that gave the order.
 
 use echelon_api::{EntryType, Request};
+use echelon_incident::{NodeId, TreeChange};
+use echelon_node::wire::Item;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use super::bring_in;
@@ -70,4 +72,29 @@ fn nodes_at_rest_agree_on_the_history_of_a_team_that_has_gone_home() {
         assert_eq!(repairs[0], repairs[1], "{device} missed {first}..{end}");
         assert_eq!(units_at(&mut cluster, device).units, units_at(&mut cluster, "ic").units);
     }
+}
+
+/// Whether a division answers a move that it holds already with another, when a neighbour in its ring sends it.
+fn answers_a_move_with_a_move(division: &str, neighbour: &str) -> bool {
+    let mut cluster = Cluster::changing("3x2x2x1", false, &[], 1);
+    let (mut tree, post) = (cluster.incident().tree.clone(), cluster.authority().credentials(NodeId::IC));
+    let moves = [("d3-s1-c1", "d3-s2"), ("d3-s2", "d1")].map(|(unit, parent)| {
+        let act = tree.act_to_move(cluster.id(unit), cluster.id(parent));
+        let change = std::sync::Arc::new(TreeChange::sign(&tree, cluster.id(unit), act, &post, &[]));
+        tree = tree.with_changes([change.clone()]);
+        Item::TreeChange { change, age: Some(Default::default()), left: Vec::new() }
+    });
+    let mut sender = Captured::take(&mut cluster, neighbour);
+    sender.link(&mut cluster, division);
+    for item in moves.chunks(1).cycle().take(20) {
+        sender.say(&mut cluster, division, item);
+    }
+    assert_eq!(parent_at(&mut cluster, division, "d3-s2").as_deref(), Some("d1"));
+    sender.heard.iter().any(|(from, item)| *from == cluster.id(division) && matches!(item, Item::TreeChange { .. }))
+}
+
+#[test]
+#[should_panic(expected = "bug 2343")]
+fn open_the_ends_of_a_spare_link_do_not_both_answer_a_change_with_another() {
+    assert!(!(answers_a_move_with_a_move("d1", "d2") && answers_a_move_with_a_move("d2", "d1")), "bug 2343");
 }
