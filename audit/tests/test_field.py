@@ -193,6 +193,25 @@ class FieldJudge(unittest.TestCase):
                 failures = judge(replace(record, calls=[*record.calls, refusal])).failures[rule]
                 self.assertEqual((read, entry) not in failures, is_excused)
 
+    def test_an_area_binds_a_radio_only_while_its_disk_stalls_on_a_fix(self) -> None:
+        """Bug 2620."""
+        record, rule = all_in_the_east(), ("wrong", "an area spares those well outside")
+        read, entry = judge(record).failures[rule][0]
+        issue = next(call for call in record.calls if (call.body or {}).get("text") == entry["text"])
+        fix = next(c for c in record.calls if c.node == read.node and c.ok and "position" in (c.body or {}))
+        other = next(device for device in DEVICES if device != read.node)
+        for node, waited_s, until, is_excused in [
+            (read.node, 6.1, issue.end, True),
+            (read.node, 5.9, issue.end, False),
+            (read.node, 6.1, issue.start - 0.01, False),
+            (read.node, 6.1, read.end + 0.2, False),
+            (other, 6.1, issue.end, False),
+        ]:
+            with self.subTest(node=node, waited_s=waited_s, until=until):
+                stall = replace(fix, node=node, boot=read.boot, start=until - waited_s, end=until)
+                failures = judge(replace(record, calls=[*record.calls, stall])).failures[rule]
+                self.assertEqual((read, entry) not in failures, is_excused)
+
     def test_an_order_is_applied_after_its_expiry(self) -> None:
         calls = [
             replace(c, body=c.body | {"expires_s": 1}) if c.body and c.path == "/v1/commands" else c

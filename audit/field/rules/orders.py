@@ -11,6 +11,9 @@ from audit.record import Call, Json
 NOTICED_S = 80
 """A node takes up to 75 s to notice a lost path, and may call a list whole until then."""
 
+# How long a fix may wait for the disk before its radio no longer trusts the one before.
+FIX_STALLS_S = 6
+
 
 def whole(read: Call) -> bool:
     return not read.stale and "partial" not in read.reply
@@ -108,9 +111,15 @@ def _lacked_a_fix(h: History, order: Write, read: Call) -> bool:
             good_until = max(good_until, fix.start + DEADLINE_S)
     # A fix that its disk refuses spoils the one before, until it saves another.
     since = max((fix.start for fix in saved if fix.end < order.start), default=0)
-    return good_until < read.end or any(
+    was_refused = any(
         fix.boot == read.boot and since < fix.start < read.end for fix in h.refused_reports[read.node]
     )
+    # So does one that has long waited for the disk, for as long as it waits.
+    has_stalled = any(
+        fix.boot == read.boot and max(fix.start + FIX_STALLS_S, order.start) <= min(fix.end, read.end)
+        for fix in h.reports[read.node]
+    )
+    return good_until < read.end or was_refused or has_stalled
 
 
 def _deliveries(h: History, v: Verdict, orders: dict[str, Write], read: Call) -> None:
