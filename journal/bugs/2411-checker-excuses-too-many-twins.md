@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2411: The checker excuses too many second radios of one name
 
@@ -6,13 +6,16 @@ Status: open
 A second reader of the change for 1583.
 
 ## How it showed
-It has not shown. A replacement that failed to revoke would be hidden in a scenario in which the post had ever lost a disk.
+It has not shown. A replacement that failed to revoke would have been hidden in a scenario in which the post had ever lost a disk.
 
 ## Cause
-`Twins` counts a second radio after any lost disk, even if the post had long since got the first enrolment back. One twin also doubles the bound on its whole unit's capabilities.
+`Twins` counted a second radio after any lost disk, even if the post had long since got the first enrolment back. It decided that while the history was still being read, when no paths are known. One twin also doubled the bound on its whole unit's capabilities.
 
 ## Fix
-None yet. Count none if the post had surely heard the first radio again, and add only that device's most to the bound.
+A name that is listed twice is now judged with the whole history in hand. No twin counts if the post had had a steady path to the earlier radio between the loss and the second enrolment. A twin adds only its own device's most to the bound.
+
+## Cost
+None.
 
 ## Test
-None.
+`a_name_may_not_be_listed_twice_if_the_post_had_got_the_lost_enrolment_back`. The narrower bound on capabilities has no test of its own.

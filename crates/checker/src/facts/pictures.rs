@@ -11,7 +11,6 @@ use super::events::{Spot, quantise};
 use super::{Read, Setup};
 use crate::HistoryError;
 use crate::findings::Findings;
-use crate::history::Micros;
 use crate::report::Promise;
 
 /// A set of capabilities, as its place in a list of all that occur. The default is the empty one.
@@ -96,15 +95,12 @@ pub struct Pictures {
     sets: Vec<Capabilities>,
 }
 
-/// Each enrolment by a post that may have lost the one before, so that both may stand.
 #[derive(Default)]
-pub struct Twins(pub Vec<(NodeId, Micros)>);
-
-impl Twins {
-    /// How many more radios than names a read may have for these devices. By the check, a person has left each name one.
-    pub fn among(&self, devices: &[NodeId], read: Read) -> u64 {
-        self.0.iter().filter(|(device, at)| !read.is_final && *at <= read.at && devices.contains(device)).count() as u64
-    }
+pub struct Twins {
+    /// Each enrolment by a post that had lost a disk with the one before.
+    pub enrolments: Vec<(NodeId, super::Call)>,
+    /// Each reply that listed such a name more than once, and how often.
+    pub listings: Vec<(Read, NodeId, u64)>,
 }
 
 pub fn hash_of<T: Hash>(items: impl IntoIterator<Item = T>) -> u64 {
@@ -117,14 +113,20 @@ pub fn hash_of<T: Hash>(items: impl IntoIterator<Item = T>) -> u64 {
 fn each_once<T>(
     setup: &Setup,
     read: Read,
-    twins: &Twins,
+    twins: &mut Twins,
     rows: &mut Vec<T>,
     device: impl Fn(&T) -> NodeId,
     findings: &mut Findings,
 ) {
     rows.sort_by_key(&device);
-    let spare = |row: &T| twins.among(&[device(row)], read) as usize;
-    let twice = rows.chunk_by(|one, next| device(one) == device(next)).find(|same| same.len() > 1 + spare(&same[0]));
+    let mut twice = None;
+    for same in rows.chunk_by(|one, next| device(one) == device(next)).filter(|same| same.len() > 1) {
+        // Only the whole history can tell whether that post had got the earlier enrolment back.
+        match twins.enrolments.iter().any(|it| it.0 == device(&same[0])) {
+            true => twins.listings.push((read, device(&same[0]), same.len() as u64)),
+            false => twice = twice.or(Some(same)),
+        }
+    }
     findings.check(Promise::CountedOnce, twice.is_none(), || {
         let name = twice.map(|same| setup.tree.name(device(&same[0]))).unwrap_or_default();
         format!("{} listed {name} twice in one reply", setup.shown(read))
@@ -184,7 +186,7 @@ impl Pictures {
                     .fail(Promise::CountedOnce, || format!("{} listed a stranger: {member:?}", setup.shown(read))),
             }
         }
-        each_once(setup, read, &self.twins, &mut rows, |row| row.device, findings);
+        each_once(setup, read, &mut self.twins, &mut rows, |row| row.device, findings);
         let unit = setup.scope(&roster.unit)?;
         let last = self.last_rows.entry(unit).or_default();
         if **last != rows {
@@ -221,7 +223,7 @@ impl Pictures {
                 kept.readings.insert(device, readings.into_vec());
             }
         }
-        each_once(setup, read, &self.twins, &mut kept.sightings, |sighting| sighting.device, findings);
+        each_once(setup, read, &mut self.twins, &mut kept.sightings, |sighting| sighting.device, findings);
         self.positions.push(kept);
     }
 

@@ -133,7 +133,7 @@ impl Facts {
                 let last =
                     self.changes.iter().rfind(|it| it.value.device == change.device && it.call.fate != Fate::Refused);
                 let may_be_lost = last.is_some_and(|last| !self.faults.of(call.node).keeps(last.call.sent));
-                self.pictures.twins.0.extend(may_be_lost.then_some((change.device, call.sent)));
+                self.pictures.twins.enrolments.extend(may_be_lost.then_some((change.device, call)));
                 Some((Kind::Change, append(&mut self.changes, call, change)))
             }
             Request::Revoke { revocation, .. } => {

@@ -14,6 +14,7 @@ use crate::truth::members::Members;
 use crate::truth::network::Certainty;
 
 pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: &mut Findings) {
+    judge_twins(truth, findings);
     for roster in &truth.facts.pictures.rosters {
         if roster.read.is_final {
             judge_final(truth, members, roster, findings);
@@ -135,4 +136,12 @@ fn judge_final(truth: &Truth, members: &Members, roster: &Roster, findings: &mut
             [wrong.and_then(|device| row_of(roster, device)), wrong.and_then(true_row)].map(|row| describe(truth, row));
         format!("{} had {shown}, where the truth is {right}", heading(truth, roster))
     });
+}
+
+fn judge_twins(truth: &Truth, findings: &mut Findings) {
+    for &(read, device, times) in &truth.facts.pictures.twins.listings {
+        findings.check(Promise::CountedOnce, times <= 1 + truth.twins_in(device, read), || {
+            format!("{} listed {} twice in one reply", truth.shown(read), truth.name(device))
+        });
+    }
 }

@@ -24,6 +24,7 @@ const SURVEY_EVERY: Micros = 4 * SECOND;
 const DEVICES_PER_THREAD: usize = 250;
 
 /// What bounds the summaries of one unit.
+#[derive(Default)]
 struct Bounds {
     /// Sorted: when each device may first have joined, and when each that began in the unit may first have left.
     joins: Vec<Micros>,
@@ -32,12 +33,13 @@ struct Bounds {
     unsettled: Spans,
     /// The sum of the most that each device ever claimed.
     capabilities: BTreeMap<String, i64>,
+    /// That most, for each device whose name may have had a second radio.
+    of_twins: BTreeMap<(NodeId, String), i64>,
 }
 
 impl Bounds {
     fn new(truth: &Truth, members: &Members, unit: NodeId) -> Self {
-        let mut bounds =
-            Self { joins: Vec::new(), leaves: Vec::new(), unsettled: Spans::default(), capabilities: BTreeMap::new() };
+        let mut bounds = Self::default();
         for &device in truth.placements.visitors(&unit) {
             let (maybe, surely) = (truth.placements.maybe_in(device, unit), truth.placements.surely_in(device, unit));
             let maybe = maybe.or(&truth.seemed_in(device, unit));
@@ -54,7 +56,9 @@ impl Bounds {
                     most.entry(name).and_modify(|most| *most = amount.max(*most)).or_insert(amount.max(0));
                 }
             }
+            let may_have_twin = truth.facts.pictures.twins.enrolments.iter().any(|it| it.0 == device);
             for (name, amount) in most {
+                bounds.of_twins.extend(may_have_twin.then(|| ((device, name.clone()), amount)));
                 let total = bounds.capabilities.entry(name.clone()).or_default();
                 *total = total.saturating_add(amount);
             }
@@ -100,8 +104,8 @@ pub fn heading(truth: &Truth, summary: &Summary) -> String {
 
 fn judge_counts(truth: &Truth, summary: &Summary, bounds: &Bounds, findings: &mut Findings) {
     let (body, at) = (&summary.body, summary.read.at);
-    let twins = truth.twins_in(summary.unit, summary.read);
-    let most = bounds.joins.partition_point(|&joined| joined <= at) as u64 + twins;
+    let twins = truth.twins_among(truth.placements.visitors(&summary.unit), summary.read);
+    let most = bounds.joins.partition_point(|&joined| joined <= at) as u64 + twins.len() as u64;
     let least =
         if body.stale { 0 } else { (bounds.leaves.len() - bounds.leaves.partition_point(|&left| left <= at)) as u64 };
     let may_seem_gone = |&&device: &&NodeId| {
@@ -119,7 +123,8 @@ fn judge_counts(truth: &Truth, summary: &Summary, bounds: &Bounds, findings: &mu
     });
     let counts_fit = body.present <= body.devices && body.readings.values().all(|reading| reading.count <= most);
     let totals_fit = body.capabilities.iter().all(|(name, total)| {
-        *total <= bounds.capabilities.get(name).map_or(0, |most| most.saturating_mul(1 + twins as i64))
+        let of_twins = twins.iter().filter_map(|&twin| bounds.of_twins.get(&(twin, name.clone())));
+        *total <= of_twins.chain(bounds.capabilities.get(name)).copied().fold(0, i64::saturating_add)
     });
     findings.check(Promise::CountedOnce, counts_fit && totals_fit, || {
         format!("{} had more than its devices could add up to: {body:?}", heading(truth, summary))

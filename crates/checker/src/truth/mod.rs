@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 
 use crate::chart::Chart;
 use crate::facts::commands::Id;
-use crate::facts::{Facts, Read};
+use crate::facts::{Call, Facts, Read};
 use crate::history::Micros;
 use crate::report::Direction;
 use crate::spans::{NEVER, Spans};
@@ -96,7 +96,18 @@ impl<'a> Truth<'a> {
 
     /// How many second radios of one name a read may count in a unit, or for a device.
     pub fn twins_in(&self, node: NodeId, read: Read) -> u64 {
-        self.facts.pictures.twins.among(self.placements.visitors(&node), read)
+        self.twins_among(self.placements.visitors(&node), read).len() as u64
+    }
+
+    /// A device for each enrolment whose post may still have lacked the one before. By the check, a person has left each name one radio.
+    pub fn twins_among(&self, devices: &[NodeId], read: Read) -> Vec<NodeId> {
+        let may_stand_twice = |&&(device, call): &&(NodeId, Call)| {
+            let mut losses = self.facts.faults.of(call.node).losses.iter().map(|loss| loss.started);
+            let lost = losses.rfind(|&at| at <= call.sent);
+            (!read.is_final && call.sent <= read.at && devices.contains(&device))
+                && lost.is_some_and(|lost| call.sent < self.heard_by(device, call.node, lost))
+        };
+        self.facts.pictures.twins.enrolments.iter().filter(may_stand_twice).map(|it| it.0).collect()
     }
 
     /// Those that never came, and those that have gone, too.

@@ -83,3 +83,20 @@ fn a_name_may_be_listed_twice_only_after_a_post_has_lost_an_enrolment_and_not_at
     let cases = [(Disk::Empty, s(230)), (Disk::Kept, s(230)), (Disk::Empty, s(220)), (Disk::Empty, CHECK + s(1))];
     assert_eq!(cases.map(|(disk, at)| is_wrong(disk, at)), [false, true, true, true]);
 }
+
+/// Bug 2411.
+#[test]
+fn a_name_may_not_be_listed_twice_if_the_post_had_got_the_lost_enrolment_back() {
+    let is_wrong = |again| {
+        let mut history = History::new();
+        replace(&mut history, 212);
+        history.restart("ic", s(215), s(216), Disk::Empty);
+        replace(&mut history, again);
+        history.read_again("ic", s(285), |reply| matches!(reply, Reply::Roster(_)));
+        alter!(history, "ic", s(285)..s(286), Roster(roster) => {
+            roster.members.extend(roster.members.iter().find(|member| member.device == WITNESS).cloned())
+        });
+        history.report().to_string().contains("twice in one reply")
+    };
+    assert_eq!([270, 280].map(is_wrong), [false, true]);
+}
