@@ -54,7 +54,7 @@ The first whole run, from a fresh checkout on 32 cores that had other work too, 
 ## A short field check
 
 This was tried as below, and taken out of CI again. A second reader found that its rule passed a mayday that was there after one minute and gone after two, and that restarting the quiet minute had loosened the whole check too. `--short` is now one storm under the usual rules.
-It can join CI once two causes of chance failure are gone: [1835](bugs/1835-crew-briefly-out-of-reach.md), and `_lacked_a_fix`, which does not yet know that a fix that waits 6 s for its disk spoils the one before.
+It had two known causes of chance failure. [2620](bugs/2620-field-check-and-a-stalled-fix.md) is fixed, and it can join CI once [1835](bugs/1835-crew-briefly-out-of-reach.md) is.
 
 The `field` stage plays one storm of `links-tree` with seed 1. It starts after the release build, so it is not on the longest chain. Three runs on `10142a9f` passed with no failure of any kind, beside a load average of about 60. So did one on `7bae229f`, beside a load of over 200.
 

@@ -1,6 +1,8 @@
 //! No wrong result in any scenario, and no late one unless a link is bad. Lateness on bad links is partly chance, so
 //! it is judged by its rate. `echelon sim --swarm` searches further.
 
+mod open_seeds;
+
 use std::fs;
 use std::path::Path;
 

@@ -10,7 +10,9 @@ use crate::report::Promise;
 use crate::truth::Truth;
 
 pub fn judge(truth: &Truth, findings: &mut Findings) {
-    let contested = Vec::from_iter(truth.tree.units().filter(|&unit| has_surely_lost_a_move(truth, unit)));
+    let contested = Vec::from_iter(
+        truth.tree.units().filter(|&unit| has_surely_lost_a_move(truth, unit) && !may_be_settled(truth, unit)),
+    );
     for list in &truth.facts.units.0 {
         let what = |fault, unit| format!("{} {fault} {}", truth.shown(list.read), truth.name(unit));
         if list.read.is_final {
@@ -28,6 +30,15 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
             });
         }
     }
+}
+
+/// To retire a unit as gone is to retire it again, which settles each move that the post has heard of by then.
+fn may_be_settled(truth: &Truth, unit: NodeId) -> bool {
+    let write_offs = truth.facts.tree.changes().filter(|it| it.value.change == TreeChange::WriteOff { unit });
+    write_offs.map(|it| it.call).any(|again| {
+        let mut moves = truth.chains().transfers(unit).iter().map(|moved| moved.call);
+        moves.all(|call| truth.has_news(call.node, again.node, call.sent, again.sent))
+    })
 }
 
 fn describe(truth: &Truth, unit: NodeId, row: Option<Option<NodeId>>) -> String {

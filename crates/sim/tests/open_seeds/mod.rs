@@ -1,0 +1,62 @@
+//! Wrong results that the swarm has found, and that are not fixed. Each has a file in `journal/bugs`.
+
+use echelon_scenario::Scenario;
+use echelon_sim::{Options, run};
+
+/// Tries several seeds, so that a change of timing does not hide the bug.
+fn assert_never_shows(symptom: &str, text: &str) {
+    let scenario: Scenario = text.parse().unwrap();
+    for seed in scenario.seed..scenario.seed + 24 {
+        let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
+        let mut examples = report.promises.values().flat_map(|verdict| &verdict.examples);
+        assert_eq!(examples.find(|example| example.contains(symptom)), None, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "still catching up, by its maydays")]
+fn open_2622_lists_of_maydays_settle_after_a_callers_crew_is_moved_and_retired_as_gone() {
+    assert_never_shows("still catching up, by its maydays", include_str!("../../../../journal/bugs/2622-2621406.toml"));
+}
+
+#[test]
+#[should_panic(expected = "having named it before")]
+fn open_2623_a_cut_off_retired_radio_stays_in_the_roll_call_of_a_post_that_swaps_disks() {
+    assert_never_shows("having named it before", include_str!("../../../../journal/bugs/2623-2620200.toml"));
+}
+
+#[test]
+#[should_panic(expected = "0 times as pending its cancellation")]
+fn open_2624_a_cut_off_deputys_cancellation_awaits_the_radios_that_it_added() {
+    assert_never_shows(
+        "0 times as pending its cancellation",
+        include_str!("../../../../journal/bugs/2624-2620358.toml"),
+    );
+}
+
+#[test]
+#[should_panic(expected = "as the roster digest of")]
+fn open_2625_a_newcomer_to_a_retired_crew_has_its_true_summary_after_a_restart() {
+    assert_never_shows("as the roster digest of", include_str!("../../../../journal/bugs/2625-2620487.toml"));
+}
+
+#[test]
+#[should_panic(expected = "had a false receipt for")]
+fn open_2626_a_message_is_not_received_before_its_units_new_relay_has_it() {
+    assert_never_shows("had a false receipt for", include_str!("../../../../journal/bugs/2626-2621254.toml"));
+}
+
+#[test]
+#[should_panic(expected = "for its maydays, was still partial")]
+fn open_2627_lists_of_maydays_are_whole_after_a_flood_on_slow_links() {
+    assert_never_shows(
+        "for its maydays, was still partial",
+        include_str!("../../../../journal/bugs/2627-2621452.toml"),
+    );
+}
+
+#[test]
+#[should_panic(expected = "which did not bind it then")]
+fn open_2628_an_old_chains_evacuation_of_an_area_does_not_bind_a_crew_long_after_its_move() {
+    assert_never_shows("which did not bind it then", include_str!("../../../../journal/bugs/2628-2621030.toml"));
+}

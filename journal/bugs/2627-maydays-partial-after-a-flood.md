@@ -1,0 +1,18 @@
+Status: open
+
+# 2627: Lists of maydays are partial long after a flood on slow links
+
+## Found by
+The [swarm](../swarm-with-every-option.md), with seed 2621452. [This scenario](2627-2621452.toml) is what is left of it after shrinking.
+
+## How it showed
+On links of 9.6 kbps with 200 moves an hour, one radio sent 500 critical events of 200 B, and a division swapped disks. At the check, 1,835 s into the run, lists of maydays in both divisions and on both posts were `partial`.
+
+## Cause
+Not traced.
+
+## Fix
+None has been tried.
+
+## Test
+`open_2627_lists_of_maydays_are_whole_after_a_flood_on_slow_links`, which is expected to fail.
