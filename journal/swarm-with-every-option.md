@@ -5,6 +5,7 @@ The aim is no wrong result in 20,000 fresh seeds. It is not met. These runs were
 | build | seeds | wrong | late |
 | --- | --- | ---: | ---: |
 | `6c00bc3d` | 2620000 to 2621500 | 23 | 21 |
+| `4e814414`, with the fix for 2411 | 2622000 to 2622799 | 11 | 8 |
 
 We shrank each wrong seed of the first run by dropping steps and load while its symptom stayed, and played the result again on `4e814414`. Twelve were still wrong.
 The other eleven passed. Nine of those had kept over 20 steps, so they probably rest on one draw of the losses, and we don't count them as fixed.
@@ -25,6 +26,20 @@ The other eleven passed. Nine of those had kept over 20 steps, so they probably 
 | 2620053, 2621482 | Maydays stay `partial` | right | not traced |
 | 2620866, 2621259 | At `ic`, a team's notice stays `partial` | right | not traced |
 | 2620059 | A division lists a notice that does not bind it | right | not traced |
+
+None of the second run's wrong seeds is shrunk or traced.
+
+| seeds | symptom |
+| --- | --- |
+| 2622046, 2622209 | A cancellation does not await a radio that can't have confirmed it. Neither order has an area |
+| 2622138 | A radio no longer had its own message |
+| 2622445 | A summary at `ic` looked fresher than it was |
+| 2622470, 2622507 | A message has a false receipt |
+| 2622092 | Maydays stay `partial` |
+| 2622109 | A lost move has no alarm |
+| 2622130 | A division lists a reassignment that does not bind it |
+| 2622641 | A radio takes an evacuation of an area that does not bind it |
+| 2622724 | The history ends before the check |
 
 Of the earlier wrong seeds, 2381099, 2381421 and 2381465 are right on `6c00bc3d`, both whole and shrunk.
 The swarm still draws no single resources, new addresses or replaced posts.

@@ -18,4 +18,4 @@ No alarm is owed if that very unit was retired as gone by a post that can have h
 None.
 
 ## Test
-`scenarios/once-failed/tree-2620988.toml`, which was wrong before.
+`scenarios/once-failed/tree-2620988.toml`, which was wrong before. In `a_move_that_loses_is_an_alarm_and_no_other_is`, the alarm is still owed after another unit's second retirement, or one that is made while the posts are apart.

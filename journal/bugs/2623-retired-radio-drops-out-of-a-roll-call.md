@@ -9,7 +9,7 @@ The [swarm](../swarm-with-every-option.md), with seed 2620200. [This scenario](2
 A crew was cut off and then retired. `ic` swapped between two disks every 3 s, and gave an evacuation of an area on each start. A later read of one roll call had one of that crew's radios as neither applied, pending nor left, though an earlier one had named it.
 
 ## Cause
-Not traced. We don't know whether the node or the checker is at fault. It may be a false all-clear, so it should be traced first.
+The node is at fault, though we have not found where. Both radios were `pending` until their crew came back. Within 3 s of that, each left `pending` and entered no list, and the roll call was whole with 22 of 22. The manual keeps such a radio under `released`.
 
 ## Fix
 None has been tried.

@@ -9,7 +9,7 @@ The [swarm](../swarm-with-every-option.md), with seed 2620358. [This scenario](2
 The deputy added a division, evacuated an area, was cut off, and cancelled the order. `ic` retired that division meanwhile. As the partition ended, the deputy did not have one of its radios as pending the cancellation, which that radio can't have confirmed.
 
 ## Cause
-Not traced. If the radio was listed as `released`, the checker may be at fault.
+The node is at fault, though we have not found where. All four radios had been switched off before the posts met. They then went from `pending` to `outside`, and the roll call was whole. [2386](2386-revoked-radio-passes-for-outside.md) was the like for a revoked radio.
 
 ## Fix
 None has been tried.

@@ -15,4 +15,4 @@ Not traced.
 None has been tried.
 
 ## Test
-`open_2627_lists_of_maydays_are_whole_after_a_flood_on_slow_links`, which is expected to fail.
+None. Eight other seeds of the scenario, each given 12 s to run, did not show it, so any change of timing could make an expected failure pass.

@@ -70,6 +70,14 @@ fn a_move_that_loses_is_an_alarm_and_no_other_is() {
     };
     contested(&["d2-s1-c2"]).passes();
     contested(&[]).breaks(&[Promise::Converged], "had no alarm for the lost move of d2-s1-c2");
+
+    // Bug 2621.
+    let lacks_alarm = |(at, unit): (_, &str)| {
+        let mut history = contested(&[]);
+        history.add(tree_call(s(at), "ic", TreeChange::WriteOff { unit: unit.into() }, Vec::new()));
+        history.report().promises[&Promise::Converged].examples.iter().any(|it| it.contains("had no alarm"))
+    };
+    assert_eq!([(200, "d2-s1-c2"), (112, "d2-s1-c2"), (200, "d2-s1-c1")].map(lacks_alarm), [false, true, true]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use echelon_sim::{Options, run};
 /// Tries several seeds, so that a change of timing does not hide the bug.
 fn assert_never_shows(symptom: &str, text: &str) {
     let scenario: Scenario = text.parse().unwrap();
-    for seed in scenario.seed..scenario.seed + 24 {
+    for seed in scenario.seed..scenario.seed + 64 {
         let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
         let mut examples = report.promises.values().flat_map(|verdict| &verdict.examples);
         assert_eq!(examples.find(|example| example.contains(symptom)), None, "seed {seed}");
@@ -44,15 +44,6 @@ fn open_2625_a_newcomer_to_a_retired_crew_has_its_true_summary_after_a_restart()
 #[should_panic(expected = "had a false receipt for")]
 fn open_2626_a_message_is_not_received_before_its_units_new_relay_has_it() {
     assert_never_shows("had a false receipt for", include_str!("../../../../journal/bugs/2626-2621254.toml"));
-}
-
-#[test]
-#[should_panic(expected = "for its maydays, was still partial")]
-fn open_2627_lists_of_maydays_are_whole_after_a_flood_on_slow_links() {
-    assert_never_shows(
-        "for its maydays, was still partial",
-        include_str!("../../../../journal/bugs/2627-2621452.toml"),
-    );
 }
 
 #[test]
