@@ -24,6 +24,8 @@ pub struct OrderArgs {
     /// The issuing unit, or a unit or device below it. `ic` is everyone
     target: String,
     #[command(flatten)]
+    layout: stray_names::Layout,
+    #[command(flatten)]
     text: TextArg,
     #[command(flatten)]
     audience: AudienceArgs,
@@ -42,6 +44,7 @@ pub struct OrderArgs {
 }
 
 pub fn order(args: OrderArgs) -> Result<ExitCode> {
+    stray_names::refuse_misplaced(&args.layout, &args.text.words)?;
     let session = args.session.open()?;
     let (kind, target, text) = (args.kind, args.target, args.text.text());
     let command = NewCommand { to: args.to, expires_s: args.expires, ..NewCommand::new(kind, &target, text) };

@@ -5,7 +5,54 @@ use echelon_api::{CommandKind, ErrorCode, NewCommand, Request};
 use echelon_daemon::CallError;
 use echelon_incident::name;
 
+use crate::parse::TEXT_ID;
 use crate::session::Session;
+
+/// Whether an option stands among the words. It adds no argument, and must be read before the words are taken.
+pub struct Layout {
+    is_split: bool,
+}
+
+impl clap::FromArgMatches for Layout {
+    fn from_arg_matches(matches: &clap::ArgMatches) -> Result<Self, clap::Error> {
+        let places = Vec::from_iter(matches.indices_of(TEXT_ID).into_iter().flatten());
+        Ok(Self { is_split: places.windows(2).any(|pair| pair[0] + 1 != pair[1]) })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|layout| *self = layout)
+    }
+}
+
+impl clap::Args for Layout {
+    fn augment_args(verb: clap::Command) -> clap::Command {
+        verb
+    }
+
+    fn augment_args_for_update(verb: clap::Command) -> clap::Command {
+        verb
+    }
+}
+
+/// A word processor makes one dash of an option's two hyphens.
+fn pasted_option(word: &str) -> Option<&str> {
+    word.strip_prefix(['–', '—']).filter(|name| name.starts_with(char::is_alphabetic) && !name.contains(' '))
+}
+
+/// For words that were probably meant as part of an option, whether or not the node knows them as names.
+pub fn refuse_misplaced(layout: &Layout, words: &[String]) -> Result<()> {
+    if layout.is_split {
+        bail!(
+            "no order was given, as an option stands in the middle of its words. If the later ones are targets, \
+             write --and before each. If they are part of what the order says, put all the words in one pair of quotes"
+        );
+    }
+    let Some(name) = words.iter().find_map(|word| pasted_option(word)) else { return Ok(()) };
+    bail!(
+        "no order was given, as {name:?} has a dash before it. If it is an option, write --{name}. \
+         If it is part of what the order says, put a space after the dash"
+    )
+}
 
 /// No failure to find out holds up an order.
 fn is_name(session: &Session, word: &str) -> bool {

@@ -1,0 +1,18 @@
+"""What was meant as a target or an option never passes for an order's words."""
+
+from interop.gateway import GatewayCase
+from interop.rig import CREW, DEVICE
+
+
+class OrderWordsTest(GatewayCase):
+    def test_words_after_an_option_or_a_pasted_dash_give_no_order(self) -> None:
+        self.start("ic")
+        for words in [
+            ["Leave", "now", "--and", DEVICE, CREW],
+            ["Go!", "--and", DEVICE, CREW],
+            ["Leave now", "--and", DEVICE, "d1-s1-c99"],
+            ["Leave now", "\N{EM DASH}preview"],
+        ]:
+            self.assertIn("no order was given", self.attempt("order", "evacuate", CREW, *words).stderr)
+        self.run_verb("order", "evacuate", CREW, "--and", DEVICE, "Leave", "now", "--expires", "600")
+        self.assertEqual([it["text"] for it in self.read("orders", "--stale")["commands"]], ["Leave now"])
