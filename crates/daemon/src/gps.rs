@@ -76,6 +76,8 @@ struct Follower {
     node: Handle,
     /// What the log last said was wrong.
     trouble: Option<String>,
+    /// It outlasts a connection, as a buffer before gpsd does.
+    reports: Option<GpsReports>,
 }
 
 impl Follower {
@@ -92,10 +94,11 @@ impl Follower {
         let mut stream = BufReader::new(timeout(PATIENCE, TcpStream::connect(place)).await??);
         // This wakes the receivers, and asks for no stream.
         stream.write_all(b"?WATCH={\"enable\":true};\n").await?;
-        let (mut reports, mut asked_at, mut fixed_at) = (None, 0, 0);
+        self.reports.iter_mut().for_each(GpsReports::reconnect);
+        let (mut asked_at, mut fixed_at) = (0, 0);
         loop {
             let now = self.node.call(Request::Status).await.map(body_of!(Status))?.uptime_ms;
-            let reports = reports.get_or_insert_with(|| GpsReports::new(jiff::Timestamp::now(), now));
+            let reports = self.reports.get_or_insert_with(|| GpsReports::new(jiff::Timestamp::now(), now));
             let Polled { has_receiver, fix, error_m } = timeout(PATIENCE, poll(&mut stream, reports, now)).await??;
             let is_recent = |at: u64| Duration::from_millis(now.abs_diff(at)) < PATIENCE;
             if let Some((point, made_by)) = fix.filter(|_| is_recent(asked_at)) {
@@ -116,7 +119,7 @@ impl Follower {
 
 pub async fn follow(GpsAddress(place): GpsAddress, node: Handle) {
     let place = format!("{}:{}", place.host(), place.port_u16().unwrap_or(USUAL_PORT));
-    let mut follower = Follower { node, trouble: Some(String::new()) };
+    let mut follower = Follower { node, trouble: Some(String::new()), reports: None };
     loop {
         let Err(error) = follower.converse(&place).await;
         follower.note(Some(format!("can't read gpsd at {place}: {error}")));

@@ -18,7 +18,7 @@ enum Line {
     Other,
 }
 
-/// What one connection to gpsd has said.
+/// What gpsd has said.
 #[derive(Default)]
 pub struct GpsReports {
     before: Vec<Tpv>,
@@ -40,6 +40,12 @@ impl GpsReports {
     pub fn new(time: jiff::Timestamp, now: u64) -> Self {
         let lag = Lag { of_machine: Some(now.cast_signed() - time.as_millisecond()), ..Lag::default() };
         Self { lag, ..Self::default() }
+    }
+
+    /// The next poll may show a fix of any age, and any receiver may have lost its fix unseen.
+    pub fn reconnect(&mut self) {
+        self.before.clear();
+        self.lag.lost.extend(self.heard.drain());
     }
 
     /// `None` for a line that answers no poll. `now` is the node's uptime in milliseconds.
