@@ -29,6 +29,12 @@ class PointTest(GatewayCase):
     def drawn(self) -> list[float | None]:
         return [(mayday["last_position"] or {}).get("lat") for mayday in self.maydays()]
 
+    def test_a_huge_error_is_not_taken_for_the_unknown(self) -> None:
+        handset = self.alone()
+        handset.send(rough(handset.position(), "150000"))
+        handset.expect_chat("may be far off")
+        self.assertEqual(self.latitudes(), [])
+
     def test_a_fix_that_waited_through_a_sleep_is_old(self) -> None:
         library, lead = self.home / "asleep.so", self.home / "lead"
         source = Path(__file__).with_name("asleep.c")

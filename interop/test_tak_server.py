@@ -1,8 +1,11 @@
 """A feed to taky, a TAK server, as one of its users sees it."""
 
+import os
 import socket
 import subprocess
+import tomllib
 import zipfile
+from unittest.mock import patch
 
 from interop.gateway import GatewayCase
 from interop.handset import attributes
@@ -49,6 +52,26 @@ class ServerTest(GatewayCase):
             user.expect_chat("CANCELLED")
             self.assertNotIn("casualty", str(user.chats()))
             self.stop("taky")
+
+    def test_with_only_a_token_it_cancels_a_mayday_that_was_cleared_during_its_restart(self) -> None:
+        self.enterContext(patch.dict(os.environ, XDG_STATE_HOME=str(self.home / "state")))
+        self.start_all()
+        self.set_up_server("--no-ssl")
+        self.serve(8087)
+        user = self.nameless()
+        user.send(user.position(more='<takv platform="ATAK-CIV"/><__group name="Cyan" role="HQ"/>'))
+        node = self.home / "incident/nodes/ic"
+        api, token = tomllib.loads((node / "node.toml").read_text())["api"], (node / "read.token").read_text()
+        feed = ["tak", "--server", "tcp://127.0.0.1:8087", "--dir", "nowhere", "--api", api, "--token", token]
+        self.start("feed", *feed)
+        self.run_verb("mayday", "trapped", "--node", DEVICE)
+        user.expect("b-a-o-tbl")
+        [mayday] = self.maydays("ic")
+        eventually(lambda: any(mayday["id"] in it.read_text() for it in self.home.glob("state/**/*.json")))
+        self.stop("feed")
+        self.run_verb("clear", mayday["id"])
+        self.start("feed", *feed)
+        user.expect("b-a-o-can")
 
     def test_it_proves_itself_with_the_servers_own_package_and_checks_the_server(self) -> None:
         self.start("ic")

@@ -27,6 +27,14 @@ impl GatewayArgs {
         })
     }
 
+    /// For a feed that can't see its node's folder. It must remember which alerts the server has, so as to cancel them.
+    fn users_folder(&self) -> Option<PathBuf> {
+        let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+        let home = state.join("echelon").join(self.target.access().ok()?.0.to_string());
+        std::fs::create_dir_all(&home).ok().map(|()| home.join("tak"))
+    }
+
     fn certificates(&self) -> Result<Certificates> {
         self.folder().map(Certificates::new)
     }
@@ -76,7 +84,8 @@ pub fn serve(TakArgs { listen, tls, server, server_cert, server_ca, unit, gatewa
     let password = std::env::var("ECHELON_TAK_PASSWORD").unwrap_or_else(|_| "atakatak".to_owned());
     let access = ServerAccess { identity: server_cert, password, authority: server_ca };
     let agency = server.map(|url| Agency::new(url, access)).transpose()?;
-    let (folder, find_node) = (gateway.folder().ok(), Box::new(gateway.target));
+    let folder = gateway.folder().ok().or_else(|| agency.as_ref().and_then(|_| gateway.users_folder()));
+    let find_node = Box::new(gateway.target);
     echelon_tak::run(Options { listen, certificates, folder, unit, find_node, agency })
 }
 

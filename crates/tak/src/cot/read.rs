@@ -243,16 +243,18 @@ impl Event<'_> {
         joined(self.root.all("remarks").map(|remarks| remarks.text.trim().to_owned()))
     }
 
-    /// How far off a measured point says that it may be. Programs write a row of nines for the unknown.
+    /// How far off a measured point says that it may be. Programs write a long row of nines for the unknown.
     fn error_m(&self) -> Option<f64> {
         let error_m = self.attribute("point", "ce").and_then(number)?;
-        let is_known = error_m < 99_999.0 && ![999.0, 9_999.0].contains(&error_m);
+        let is_known = error_m < 9_999_999.0 && ![99_999.0, 999_999.0].contains(&error_m.floor());
         let is_measured = self.position().is_ok() && self.source() != Source::Hand;
         (is_known && is_measured).then_some(error_m)
     }
 
+    /// A short row of nines may be the unknown too, so its point is kept, with that error.
     fn rough_error_m(&self) -> Option<u32> {
-        self.error_m().filter(|&error_m| error_m > ERROR_M_MAX).map(|error_m| error_m as u32)
+        let is_rough = |error_m: &f64| *error_m > ERROR_M_MAX && ![999.0, 9_999.0].contains(error_m);
+        self.error_m().filter(is_rough).map(|error_m| error_m as u32)
     }
 
     /// In whole kilometres, so that a beacon's words seldom change for it.
