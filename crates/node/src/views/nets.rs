@@ -5,10 +5,10 @@ use std::cmp::Ordering;
 use echelon_api::{Doubt, NetStatus};
 use echelon_incident::{NodeId, Role};
 
-use super::View;
+use super::Sources;
 use crate::peer::DEAD_AFTER;
 
-impl View<'_> {
+impl Sources<'_> {
     pub(super) fn nets(&self) -> Vec<NetStatus> {
         let net = |role: Role| {
             let head = self.name(self.head_of(role)?);

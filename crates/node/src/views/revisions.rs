@@ -14,7 +14,7 @@ pub(super) struct Revising {
     /// Digests, as of the last review, of the units in reach and of what is known of those who have called mayday or could.
     reach: u64,
     callers: u64,
-    /// Of the links and their roles. A spare one goes down with time alone.
+    /// Of the links, their roles and the doubts of channels. These change with time alone.
     links: u64,
     cannot_save: bool,
     /// Of the evacuations that a device keeps out of its inbox.
@@ -86,7 +86,8 @@ impl Revising {
         let confirmed_at = |id| sources.endpoint.session(id).filter(|it| it.has_heard()).map(|it| it.confirmed_at());
         let link =
             |(&id, peer): (&NodeId, &Peer)| (id, replica.parent_of(id), peer.is_up(sources.now, confirmed_at(id)));
-        let links = fingerprint(&Vec::from_iter(sources.peers.iter().map(link)));
+        let channels = Vec::from_iter(sources.doubts_of_channels().map(|doubt| doubt.text));
+        let links = fingerprint(&(Vec::from_iter(sources.peers.iter().map(link)), channels));
         self.counts.status += u64::from(std::mem::replace(&mut self.links, links) != links);
         let cannot_save = sources.saver.cannot_save;
         self.counts.status += u64::from(std::mem::replace(&mut self.cannot_save, cannot_save) != cannot_save);

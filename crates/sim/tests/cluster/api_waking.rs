@@ -215,3 +215,17 @@ fn a_unit_that_comes_back_into_reach_changes_the_cursor_of_a_roll_call() {
         (call.partial, call.next)
     });
 }
+
+/// Bug 2664.
+#[test]
+fn a_doubt_of_the_channel_raises_the_revision_of_status() {
+    use echelon_incident::{NetSettings, Settings, Tier, Tree};
+    let net = Some(NetSettings { tiers: vec![Tier::Crew], ..NetSettings::default() });
+    let (tree, settings) = (Tree::from_shape("1x1x1x1".parse().unwrap()), Settings { net, ..Settings::default() });
+    let mut cluster = Cluster::new(tree, settings, Default::default(), 1);
+    cluster.kill(CREW);
+    assert_each_change_is_told(&mut cluster, |it| {
+        let doubts = it.call(DEVICE, Request::Status).map(body_of!(Status)).unwrap().doubts;
+        (doubts.iter().any(|doubt| doubt.code == "maybe_wrong_channel"), revisions(it, DEVICE).status)
+    });
+}
