@@ -15,4 +15,4 @@ A model testing from outside, and one that read the gateway. Only the first was 
 None yet.
 
 ## Test
-None.
+`test_open_going_on_shift_does_not_overrule_a_later_going_off` in `interop/test_tak_waited_duty.py` shows the third. The others have none.
