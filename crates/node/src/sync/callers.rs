@@ -30,14 +30,27 @@ impl Replica {
         self.maydays.open_of(device).next().is_some() && self.tree().parent(device).is_some_and(is_moved)
     }
 
+    /// No word will come of such a caller, whether or not its crew ever saves a move.
+    fn has_gone_home(&self, caller: NodeId) -> bool {
+        self.tree().is_retired(caller) && !self.leaving().contains(caller.0)
+    }
+
+    /// Whether a caller in this crew may be under a unit, as the crew has yet to save its move.
+    pub fn may_have_caller(&self, unit: NodeId, caller: NodeId, crew: NodeId) -> bool {
+        let tree = self.tree();
+        match self.has_gone_home(caller) && tree.is_placed(crew) {
+            true => tree.contains(unit, crew),
+            false => tree.may_contain(unit, crew),
+        }
+    }
+
     /// The units that a caller's crew has left without word of that caller.
     pub fn may_have_stayed_in(&self, caller: NodeId) -> impl Iterator<Item = NodeId> {
         let is_unheard = move |held: &&Held| {
             let (joined, moved_at) = (self.last_move(caller), self.tree_changed_at.get(&held.change.id()));
             !(held.saved_by.contains(caller.0) || (joined.is_exact && moved_at.is_some_and(|&at| joined.by > at)))
         };
-        // No word will come of one that has gone home.
-        let is_awaited = !self.tree().is_retired(caller) || self.leaving().contains(caller.0);
+        let is_awaited = !self.has_gone_home(caller);
         self.moves_of_crew(self.crew_of(caller)).take_while(move |_| is_awaited).filter(is_unheard).flat_map(|held| {
             match &held.change.act {
                 Act::Move { formers, bound, .. } => formers.iter().copied().take(bound.formers as usize),

@@ -62,7 +62,7 @@ impl View<'_> {
             is_team_unknown
                 || [device, heir].contains(&scope)
                 || (heir == self.me && self.incident.tree.contains(scope, self.replica.crew_of(heir)))
-                || crews.any(|crew| self.incident.tree.may_contain(scope, crew))
+                || crews.any(|crew| self.replica.may_have_caller(scope, device, crew))
                 || may_have_stayed(device)
         };
         let open = open.filter(|(id, _)| is_in_scope(id.device()) && !noticed.contains(id));
@@ -85,7 +85,7 @@ impl View<'_> {
             let may_be_here = |device| {
                 self.replica.lost_move(device).is_some()
                     || self.last_known_crew(device).is_some()
-                    || self.incident.tree.may_contain(scope, self.replica.crew_of(device))
+                    || self.replica.may_have_caller(scope, device, self.replica.crew_of(device))
                     || may_have_stayed(device)
             };
             self.is_undecided(id) || (!is_by_roster && may_be_here(id.device()))
