@@ -15,6 +15,10 @@ const STATIONS_MAX: usize = 512;
 const ABSENT_AFTER_MISSES: u8 = 9;
 /// An absent station is tried this often. One that hears calls again knocks sooner.
 pub(crate) const ABSENT_PERIOD: Time = 8 * SECOND;
+/// Misses come in runs, and quick rounds can use them all up within one fade. So while there is air to spare, a station that was
+/// heard this lately is tried this often.
+const FADE_MAX: Time = 20 * SECOND;
+const FADED_PERIOD: Time = 500 * MILLISECOND;
 /// One that is there is heard in so many short turns over 99 times in 100.
 const BRIEF_TRIES: u8 = 3;
 const FORGOTTEN_AFTER_MISSES: u8 = 14;
@@ -87,6 +91,10 @@ struct Station {
 impl Station {
     fn is_present(&self) -> bool {
         self.misses < ABSENT_AFTER_MISSES
+    }
+
+    fn may_have_faded(&self, now: Time) -> bool {
+        now - self.heard_at < FADE_MAX
     }
 
     fn is_answering(&self, now: Time) -> bool {
@@ -331,7 +339,8 @@ impl Roll {
         owed: Time,
     ) -> Vec<(NodeId, Size)> {
         self.stations.retain(|_, it| {
-            it.misses < if it.heard_at == LONG_AGO { UNHEARD_MISSES_MAX } else { FORGOTTEN_AFTER_MISSES }
+            it.may_have_faded(now)
+                || it.misses < if it.heard_at == LONG_AGO { UNHEARD_MISSES_MAX } else { FORGOTTEN_AFTER_MISSES }
         });
         let (timing, gap) = (self.timing, self.gap());
         let all_routine = self.present() as Time * (timing.key_up + timing.air(ROUTINE_TURN_BYTES) + gap);
@@ -353,6 +362,9 @@ impl Roll {
         let turn = |(&id, station): (&NodeId, &Station)| {
             let (waited, modest) = (now - station.served_at, station.wish.min(modest_max));
             let (rank, size) = match () {
+                () if !station.is_present() && station.may_have_faded(now) && has_air_to_spare && !is_crowded => {
+                    (now - station.called_at >= timing.scaled(FADED_PERIOD)).then_some((2, for_two))?
+                }
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((1, shortest))?,
                 () if station.is_new && station.heard_at == LONG_AGO => (0, for_two),
                 () if station.is_opening() => (0, Size(Size::FRAME.0 + 1)),

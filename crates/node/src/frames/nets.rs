@@ -134,7 +134,8 @@ impl Framing<'_> {
         if net.role == Role::Child {
             net.access.set_lost(self.needs_standby(net));
         }
-        let need = self.need_of_net(net, true);
+        let lacks_acknowledgment = !net.access.is_crowded() && self.lacks_acknowledgment(net.access.net());
+        let need = self.need_of_net(net, true).max(if lacks_acknowledgment { Need::Soon } else { Need::None });
         net.access.set_need(need);
     }
 
