@@ -269,6 +269,20 @@ fn a_lost_child_that_hears_only_its_crew_mates_joins_a_live_net_on_its_channel()
 }
 
 #[test]
+fn a_station_whose_fade_used_up_its_tries_has_a_turn_soon_after_that_ends() {
+    let mut channel = Channel::new(1, 0.0, 0.0);
+    channel.stations[2].is_on = false;
+    while channel.stations[HEAD].access.misses(NodeId(2)).is_some() {
+        channel.step();
+    }
+    channel.run(SECOND / 2);
+    channel.stations[2].is_on = true;
+    channel.post(2, Some(HEAD), b"here", Need::None, 1);
+    channel.run(3 * SECOND / 2);
+    assert!(!channel.stations[HEAD].heard.is_empty());
+}
+
+#[test]
 fn a_station_that_has_missed_several_turns_has_room_to_answer_twice() {
     let mut channel = Channel::new(1, 0.0, 0.0);
     channel.stations[2].is_on = false;
