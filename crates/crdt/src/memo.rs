@@ -27,8 +27,10 @@ pub struct Memo {
     pub to: NodeId,
     pub text: String,
     pub at: Option<Time>,
-    /// Of `to` and its devices, those that have saved it.
+    /// Of `to`, its crews and its devices, those that have saved it. Also the `followed` radios that have left the incident.
     pub received: IdSet,
+    /// The crews that have been moved out of `to` since it was sent, and those of their radios that lacked it.
+    pub followed: IdSet,
 }
 
 impl Memo {
@@ -38,6 +40,6 @@ impl Memo {
     }
 
     pub fn fits(&self, tree: &Topology) -> bool {
-        tree.has(self.id.from) && tree.is_unit(self.to) && tree.are_nodes(&self.received)
+        tree.has(self.id.from) && tree.is_unit(self.to) && tree.are_nodes(&self.received) && tree.are_nodes(&self.followed)
     }
 }

@@ -69,7 +69,9 @@ impl Receipts {
     pub const POSSIBLE: u8 = 48;
     /// Those of them that it has since found not to have come back. Also those whom a post enrolled after a reassignment.
     pub const RULED_OUT: u8 = 49;
-    pub const RUNGS: u8 = 50;
+    /// The crews that were moved out of an evacuation before they had answered it. It goes after them.
+    pub const CREWS_ASKED: u8 = 50;
+    pub const RUNGS: u8 = 51;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.
@@ -79,7 +81,7 @@ impl Receipts {
 
     /// All other rungs hold devices.
     pub fn is_of_crews(rung: u8) -> bool {
-        matches!(rung, Self::CREWS | Self::CREWS_ENDED)
+        matches!(rung, Self::CREWS | Self::CREWS_ENDED | Self::CREWS_ASKED)
     }
 
     /// Whether all of these are of the kind that the rung holds.

@@ -202,6 +202,21 @@ impl Topology {
         self.lineage(node).flat_map(|unit| self.changes_of(unit)).any(|change| change.is_move())
     }
 
+    /// The crews of which that is true.
+    pub fn moved_crews(&self) -> IdSet {
+        let moves = self.changes().iter().filter(|held| held.change.is_move());
+        IdSet::union(moves.map(|held| self.units_of_tier(held.change.unit, Tier::Crew)))
+    }
+
+    /// Whether a crew may ever have been in a unit. One that joined a team after the team had left a division was not in that.
+    pub fn has_ever_held(&self, unit: NodeId, crew: NodeId) -> bool {
+        let took_it_from_there = |team| {
+            let was_in = |change: &TreeChange| change.takes_along(crew) || change.leaves_behind(crew, None);
+            self.changes_of(team).any(|change| was_in(change) && change.parents().any(|parent| parent == unit))
+        };
+        unit == crew || self.parents_ever(crew).any(|team| self.may_contain(unit, team) || took_it_from_there(team))
+    }
+
     /// The crews that a unit has gained or lost since the incident began.
     pub fn crews_exchanged(&self, unit: NodeId) -> IdSet {
         let now = self.units_of_tier(unit, Tier::Crew);

@@ -2,6 +2,7 @@
 
 use echelon_api::{Message, Partial};
 use echelon_crdt::{Memo, MemoId};
+use echelon_incident::NodeId;
 
 use super::{Lookup, Outcome};
 use crate::coding::{hex, parse_hex};
@@ -51,7 +52,11 @@ impl Lookup<'_> {
 
     fn sight_of_memo(&self, memo: &Memo) -> Option<Partial> {
         let ground = self.replica.ground_of_memo(memo);
-        let [out_of_reach, behind] = [self.hiding_radios_on(&ground), self.yet_to_answer(&ground, &memo.received)]
+        let (tree, mut awaited) = (&self.incident.tree, self.yet_to_answer(&ground, &memo.received));
+        // Word that it follows a radio can overtake that radio's enrolment.
+        let followed = memo.followed.minus(&memo.received).intersection(&tree.devices());
+        awaited.extend(followed.iter().any(|radio| self.replica.lacks_enrolment(NodeId(radio))).then(|| tree.top()));
+        let [out_of_reach, behind] = [self.hiding_radios_on(&ground), awaited]
             .map(|units| units.into_iter().map(|unit| self.name(unit)).collect());
         Partial { out_of_reach, behind, ..Partial::default() }.if_any()
     }

@@ -1,7 +1,7 @@
 //! The rows of memos: each one by its id, their log, and which are open. A start reads only those.
 
 use echelon_crdt::{IdSet, Memo, MemoId};
-use echelon_incident::layout::layouts;
+use echelon_incident::layout::{self, Decode, Encode, layouts};
 use echelon_incident::{NodeId, Topology};
 
 use super::layouts::Stored;
@@ -11,9 +11,26 @@ use crate::{Disk, DiskError, Write};
 
 layouts! { Stored:
     struct MemoId { from: NodeId, start: [u8; 4], number: u32 }
-    struct Memo { id: MemoId, to: NodeId, text: String, at: Option<i64>, received: IdSet }
     struct LogPoint { count: u32, chain: u64 }
-    struct Filed { memo: Memo, point: LogPoint, start: [u8; 4], since: i64, is_shown: bool, is_closed: bool }
+}
+
+/// Those whom it follows end the row, if there are any.
+impl Encode<Stored> for Filed {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { memo: Memo { id, to, text, at, received, followed }, point, start, since, is_shown, is_closed } = self;
+        Encode::<Stored>::encode(&((id, to, text, at, received), (point, start, since, is_shown, is_closed)), out);
+        if !followed.is_empty() {
+            Encode::<Stored>::encode(followed, out);
+        }
+    }
+}
+
+impl Decode<Stored> for Filed {
+    fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
+        let ((id, to, text, at, received), (point, start, since, is_shown, is_closed)) = Decode::<Stored>::decode(bytes)?;
+        let followed = if bytes.is_empty() { IdSet::default() } else { Decode::<Stored>::decode(bytes)? };
+        Ok(Self { memo: Memo { id, to, text, at, received, followed }, point, start, since, is_shown, is_closed })
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -84,9 +84,15 @@ impl Replica {
     }
 
     /// Whether it would bind a radio that joined this crew.
-    pub(super) fn binds_anyone_in(&self, id: CommandId, entry: &Entry, crew: NodeId) -> bool {
+    pub fn binds_anyone_in(&self, id: CommandId, entry: &Entry, crew: NodeId) -> bool {
         let contains = if entry.is_evacuation() { Topology::may_contain_by } else { ON_PAPER };
         !entry.is_reassignment() && self.names_crew_by(contains, id, entry, crew, [])
+    }
+
+    /// Whether an evacuation would have done so at some time.
+    pub fn once_bound_anyone_in(&self, id: CommandId, entry: &Entry, crew: NodeId) -> bool {
+        let has_held: Contains = |tree, unit, _, crew| tree.has_ever_held(unit, crew);
+        self.names_crew_by(has_held, id, entry, crew, [])
     }
 
     /// Whether a node that has only a command's header can tell that it is for this device.

@@ -3,18 +3,28 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{IdSet, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Tier, Topology, TreeChange};
 
 use super::Replica;
+
+/// Few nodes that have run for longer have yet to hear of a change.
+pub const AGES_KEPT_FOR: Time = 24 * 3_600 * SECOND;
 
 /// For a crew and a unit, a time since which that unit's new evacuations have not bound the crew.
 pub type Departures = BTreeMap<(NodeId, NodeId), Time>;
 
 impl Replica {
-    /// After a change to the tree, of which a neighbour has `told` these times. Returns the departures that it makes.
-    pub fn note_departures(&mut self, before: &Topology, told: &Departures, now: Time) -> Departures {
-        let (tree, mut made) = (&self.incident.tree, Departures::new());
+    /// After a change to the tree, of which a neighbour has `told` these times. A crew that has no time there left about now if this
+    /// start `has_heard` it, and perhaps long ago if not. Returns the crews that have left any unit.
+    pub fn note_departures(
+        &mut self,
+        before: &Topology,
+        told: &Departures,
+        has_heard: impl Fn(NodeId) -> bool,
+        now: Time,
+    ) -> IdSet {
+        let (tree, mut gone) = (&self.incident.tree, IdSet::default());
         let crews_of = |unit| before.moving_out_of(unit).chain([unit]).map(|it| before.units_of_tier(it, Tier::Crew));
         for crew in IdSet::union(tree.moved_since(before).flat_map(crews_of)).iter().map(NodeId) {
             let above = before.with_all_ever_above([crew]);
@@ -26,11 +36,30 @@ impl Replica {
                     self.departures.remove(&pair);
                 }
                 if was_in && !is_in {
-                    made.insert(pair, *self.departures.entry(pair).or_insert(told.get(&pair).copied().unwrap_or(now)));
+                    gone.insert(crew.0);
+                    if let Some(at) = told.get(&pair).copied().or(has_heard(crew).then_some(now)) {
+                        self.departures.entry(pair).or_insert(at);
+                    }
                 }
             }
         }
-        made
+        gone
+    }
+
+    /// A crew that has left a unit, with no time for that here, is taken to have done so by then.
+    pub fn undated_departures_by(&self, now: Time) -> Time {
+        self.started_at.max(now - AGES_KEPT_FOR)
+    }
+
+    /// Of an order's issuer and the units that it names, those that a crew has left.
+    pub fn ties_of(&self, id: CommandId, entry: &Entry, crew: NodeId) -> impl Iterator<Item = NodeId> {
+        let (tree, units) = (self.tree(), self.units_named_by(entry).chain([id.issuer()]));
+        units.filter(move |&unit| !tree.may_contain(unit, crew) && tree.has_ever_held(unit, crew))
+    }
+
+    /// A time since which an order has not bound a crew.
+    pub fn departure_from(&self, id: CommandId, entry: &Entry, crew: NodeId) -> Option<Time> {
+        entry.targets().chain([id.issuer()]).filter_map(|unit| self.departures.get(&(crew, unit))).max().copied()
     }
 
     pub fn departures_by(&self, change: &TreeChange) -> impl Iterator<Item = ((NodeId, NodeId), Time)> {

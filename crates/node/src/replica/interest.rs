@@ -179,6 +179,7 @@ impl Interest {
             || (entry.is_reassignment() && is_for_mover())
             || self.is_bound_on_paper(replica, id, entry)
             || self.serves_carried_off(replica, id)
+            || self.has_awaited_gone_crew(replica, id)
             || match replica.scope(id.issuer(), &entry.header) {
                 Some(unit) => self.holds_commands_of(tree, unit) || self.is_witness_for(tree, unit),
                 None => self.has_over(tree, id.issuer()),

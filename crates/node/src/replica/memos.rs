@@ -80,6 +80,7 @@ impl Interest {
         self.holds_receipts_of(replica, memo)
             || self.is_witness_for(tree, replica.unit_of(memo.id.from))
             || replica.ground_of_memo(memo).into_iter().chain(replica.crews_gone_with(memo)).any(is_near)
+            || self.served().any(|served| served.meets(&memo.followed))
     }
 
     /// Any other side keeps only its own devices' and crews' receipts.
@@ -93,11 +94,9 @@ impl Interest {
 }
 
 impl Replica {
-    /// The crews that have been moved out of a memo's unit since it was sent. It follows them, and awaits their radios.
-    fn crews_gone_with<'a>(&'a self, memo: &'a Memo) -> impl Iterator<Item = NodeId> + 'a {
-        let tree = self.tree();
-        let all = memo.received.iter().map(NodeId).take_while(|_| memo.is_for_devices(tree));
-        all.filter(|&node| tree.is_crew(node) && tree.has_moved(node) && !tree.may_contain(memo.to, node))
+    /// The crews that have been moved out of a memo's unit since it was sent.
+    pub fn crews_gone_with(&self, memo: &Memo) -> impl Iterator<Item = NodeId> {
+        memo.followed.iter().map(NodeId).filter(|&node| self.tree().is_crew(node))
     }
 
     /// A hosted unit goes by the name of its host, for which either post may answer.
@@ -108,10 +107,11 @@ impl Replica {
     /// The devices that a memo is for, and that have no receipt.
     pub fn yet_to_receive(&self, memo: &Memo) -> Option<IdSet> {
         let sender = IdSet::of(self.amendments.current_radio(memo.id.from).0);
-        let all = || {
-            let units = self.crews_gone_with(memo).chain([memo.to]);
-            IdSet::union(units.flat_map(|unit| [self.on_the_ground_in(unit), self.leaving_in(unit)]))
+        let followed = || {
+            let radios = memo.followed.intersection(&self.tree().devices());
+            IdSet::union([self.on_roster(&radios), self.leaving().intersection(&radios)])
         };
+        let all = || IdSet::union([self.on_the_ground_in(memo.to), self.leaving_in(memo.to), followed()]);
         memo.is_for_devices(self.tree()).then(|| all().minus(&memo.received).minus(&sender))
     }
 

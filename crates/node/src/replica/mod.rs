@@ -33,7 +33,7 @@ use amendments::Amendments;
 pub use amendments::NAME_WAIT;
 use borders::Borders;
 pub use check::{Breach, Invariant};
-pub use departures::Departures;
+pub use departures::{AGES_KEPT_FOR, Departures};
 use echelon_crdt::{
     Card, CommandId, CommandLog, Gaps, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps,
     Time, Track, TrackId, Values,

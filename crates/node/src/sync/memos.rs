@@ -3,6 +3,8 @@
 //! A memo is *open* while nodes hold it in memory and compare it, so it reaches whoever returns, joins or has lost a disk. A post
 //! closes it once all whom it is for have long had it. It then stays on disk alone.
 
+mod following;
+
 use echelon_crdt::{IdSet, Memo, MemoId, SECOND, Time};
 
 use super::Replicating;
@@ -10,7 +12,7 @@ use crate::change::Change;
 use crate::disk::record::Fact;
 use crate::disk::{MemoRow, Row};
 use crate::peer::{Class, Cue, Key, Source};
-use crate::replica::{Departures, Filed, Interest, LogPoint, OPEN_MEMOS_MAX, Replica};
+use crate::replica::{Filed, Interest, LogPoint, OPEN_MEMOS_MAX, Replica};
 use crate::wire::{Age, Item};
 
 const HOUR: Time = 3_600 * SECOND;
@@ -35,12 +37,14 @@ pub fn memo_item(replica: &Replica, now: Time, id: MemoId) -> Option<Item> {
 /// `side` is that of a link down.
 pub fn memo_receipts_item(replica: &Replica, side: Option<&Interest>, id: MemoId) -> Option<Item> {
     let memo = &replica.memos.open.get(&id)?.memo;
-    let nodes = match side {
-        Some(side) => side.share_of_memo(replica, memo, &memo.received),
-        None if replica.is_of_device() => memo.received.intersection(&IdSet::of(replica.receives_as(memo)?.0)),
-        None => memo.received.clone(),
+    let [nodes, followed] = match side {
+        Some(side) => [&memo.received, &memo.followed].map(|all| side.share_of_memo(replica, memo, all)),
+        None if replica.is_of_device() => {
+            [memo.received.intersection(&IdSet::of(replica.receives_as(memo)?.0)), IdSet::default()]
+        }
+        None => [memo.received.clone(), memo.followed.clone()],
     };
-    (!nodes.is_empty()).then_some(Item::MemoReceipts(id, nodes))
+    (!nodes.is_empty() || !followed.is_empty()).then_some(Item::MemoReceipts(id, nodes, followed))
 }
 
 impl Replicating<'_> {
@@ -90,6 +94,7 @@ impl Replicating<'_> {
         self.is_device
             || [memo.to, self.replica.unit_of(memo.id.from)].iter().any(|&unit| tree.contains(me, unit))
             || (memo.is_for_devices(tree) && tree.may_contain(memo.to, me))
+            || memo.followed.contains(me.0)
     }
 
     fn show_memos_of_newcomers(&mut self) {
@@ -104,7 +109,7 @@ impl Replicating<'_> {
     fn file(&self, mut memo: Memo, earlier: Option<Filed>) -> Filed {
         let is_shown = self.shows(&memo);
         let (point, was_shown) = earlier.as_ref().map_or((LogPoint::default(), false), |it| (it.point, it.is_shown));
-        memo.received = earlier.map(|it| it.memo.received).unwrap_or_default();
+        (memo.received, memo.followed) = earlier.map(|it| (it.memo.received, it.memo.followed)).unwrap_or_default();
         Filed {
             memo,
             point,
@@ -126,16 +131,22 @@ impl Replicating<'_> {
         self.saver.save_soon(self.now);
     }
 
-    pub(super) fn merge_memo_receipts(&mut self, id: MemoId, nodes: &IdSet, source: Source) {
+    pub(super) fn merge_memo_receipts(&mut self, id: MemoId, nodes: &IdSet, followed: &IdSet, source: Source) {
         let Some(Filed { memo, .. }) = self.replica.memos.open.get_mut(&id) else {
             let exchange = source.and_then(|id| self.peers.exchange_mut(id));
             return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
         };
-        let new = nodes.minus(&memo.received);
-        if !memo.received.insert_all(&new) {
+        let new = IdSet::union([nodes.minus(&memo.received), followed.minus(&memo.followed)]);
+        if new.is_empty() {
             return;
         }
+        let before = memo.clone();
+        memo.received.insert_all(nodes);
+        let follows_more = memo.followed.insert_all(followed);
         let memo = memo.clone();
+        if follows_more {
+            self.send_memo_further(&before, &memo, source);
+        }
         self.saver.mark(self.now, Row::Memo(id, MemoRow::Whole));
         self.changes.push_back(Change::Memos);
         self.spread(
@@ -143,19 +154,6 @@ impl Replicating<'_> {
             |replica, side| side.wants_memo(replica, &memo) && !side.share_of_memo(replica, &memo, &new).is_empty(),
             |outbox| outbox.mark(Class::Roster, Key::MemoReceipts(id)),
         );
-    }
-
-    /// These crews have left those units, perhaps without a memo that was for them. Their word is awaited no more, so their ids among
-    /// its receipts now only make it follow them.
-    pub(super) fn send_memos_after(&mut self, left: &Departures) {
-        for (&(crew, unit), &left_by) in left.iter().filter(|&(&(_, unit), _)| unit == self.me).collect::<Vec<_>>() {
-            let is_owed =
-                |memo: &&Memo| memo.to == unit && memo.is_for_devices(self.replica.tree()) && memo.at <= Some(left_by);
-            let owed = self.replica.memos.open.values().map(|filed| &filed.memo).filter(is_owed);
-            for id in Vec::from_iter(owed.map(|memo| memo.id)) {
-                self.merge_memo_receipts(id, &IdSet::of(crew.0), None);
-            }
-        }
     }
 
     /// After every batch.
@@ -172,8 +170,11 @@ impl Replicating<'_> {
         let Some(Filed { memo, since, .. }) = self.replica.memos.open.get(&id) else { return };
         let Some(node) = self.replica.receives_as(memo).filter(|node| !memo.received.contains(node.0)) else { return };
         let has_placed_all = || self.progress.ready && self.unplaced_since().is_none_or(|at| *since < at);
-        if !self.incident.tree.is_crew(self.me) || has_placed_all() {
-            self.merge_memo_receipts(id, &IdSet::of(node.0), None);
+        let gone = self.gone_without(memo);
+        // A start that is catching up may yet get back the receipt that it gave when it knew the times.
+        let may_answer = if self.incident.tree.is_crew(self.me) { has_placed_all() } else { gone.is_empty() || self.progress.ready };
+        if may_answer {
+            self.merge_memo_receipts(id, &IdSet::of(node.0), &gone, None);
         }
     }
 
@@ -203,6 +204,7 @@ impl Replicating<'_> {
     pub(super) fn review_memos(&mut self) {
         self.show_memos_of_newcomers();
         self.confirm_saved_memos();
+        self.review_followed();
         if self.now < self.state.memos_review_at {
             return;
         }

@@ -235,8 +235,8 @@ impl Listing<'_> {
             if interest.wants_memo(replica, memo) {
                 self.add(place, Key::Memo(id), || Some(fingerprint(&id)));
                 self.add(place + 1, Key::MemoReceipts(id), || {
-                    let share = interest.share_of_memo(replica, memo, &memo.received);
-                    (!share.is_empty()).then(|| fingerprint(&(id, share)))
+                    let shares = [&memo.received, &memo.followed].map(|all| interest.share_of_memo(replica, memo, all));
+                    shares.iter().any(|share| !share.is_empty()).then(|| fingerprint(&(id, shares)))
                 });
             }
         }

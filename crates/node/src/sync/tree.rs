@@ -2,19 +2,16 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, IdSet, Receipts, SECOND, Time};
-use echelon_incident::{Held, NodeId, Topology, TreeChange, TreeChangeId};
+use echelon_crdt::{CommandId, IdSet, Receipts, Time};
+use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId};
 
 use super::Replicating;
 use super::spread::Way;
 use crate::change::{Change, Reshaping};
 use crate::disk::Row;
 use crate::peer::{Class, Cue, Key, Source};
-use crate::replica::{Departures, Interest, Nearness};
+use crate::replica::{AGES_KEPT_FOR, Departures, Interest, Nearness};
 use crate::signing::is_genuine;
-
-/// Few nodes that have run for longer have yet to hear of a change.
-const AGES_KEPT_FOR: Time = 24 * 3_600 * SECOND;
 
 /// No card waits behind the changes of other divisions.
 pub(super) fn class_for(side: &Interest, tree: &Topology, change: &TreeChange) -> Class {
@@ -199,9 +196,15 @@ impl Replicating<'_> {
         }
         self.replica.note_outgrown(&before);
         if !self.is_device {
-            let left = self.replica.note_departures(&before, told, self.now);
-            self.list_carried_off(evacuees, &left);
-            self.send_memos_after(&left);
+            let has_heard = |crew| self.progress.heard.has(crew);
+            let mut crews = self.replica.note_departures(&before, told, has_heard, self.now);
+            if is_new {
+                crews.insert_all(&self.replica.tree().units_of_tier(change.unit, Tier::Crew));
+            }
+            self.list_carried_off(evacuees);
+            self.ask_gone_crews(&before, &crews);
+            self.review_gone_crews();
+            self.send_memos_after(&before, &crews);
         }
         self.note_late_units(outside, made_since);
         if self.is_device && movers.contains(self.me.0) {

@@ -209,6 +209,9 @@ impl View<'_> {
         let is_unknown = |radio| tree.is_device(radio) && self.replica.lacks_enrolment(radio);
         let mut serving = entry.targets().filter(|radio| !self.replica.amendments.retired().contains(radio.0));
         awaited.extend((issuer != self.me && serving.any(is_unknown)).then_some(issuer));
+        let unnamed = self.replica.carried_off(id).minus(self.replica.amendments.retired());
+        let is_coming = !tree.may_name_void_changes() && unnamed.iter().map(NodeId).any(is_unknown);
+        awaited.extend(is_coming.then(|| tree.top()));
         awaited.extend(self.doubted_units().contains(issuer.0).then_some(issuer));
         awaited.extend(self.progress.late_copies.below.contains(issuer.0).then_some(issuer));
         for name in awaited.into_iter().map(|unit| self.name(unit)) {

@@ -1,5 +1,6 @@
 //! No target vanishes from a roll call, and none is added that was not one.
 
+mod every_order;
 mod lasting;
 mod new_orders;
 mod newcomers;

@@ -1,12 +1,34 @@
 //! The radios that an evacuation follows, as their unit's move took them out of it (`sync/listed/carried.rs`).
 
-use echelon_crdt::{CommandId, IdSet, Receipts};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts};
+use echelon_incident::NodeId;
 
 use crate::replica::{Interest, Replica};
 
 impl Replica {
+    fn rung_of(&self, id: CommandId, rung: u8) -> IdSet {
+        self.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default()
+    }
+
     pub fn carried_off(&self, id: CommandId) -> IdSet {
-        self.receipts.get(&id).and_then(|all| all.rung(Receipts::CARRIED_OFF)).cloned().unwrap_or_default()
+        self.rung_of(id, Receipts::CARRIED_OFF)
+    }
+
+    pub fn standing_evacuations(&self) -> impl Iterator<Item = (CommandId, &Entry)> {
+        self.standing().map(|id| (id, &self.commands[&id])).filter(|(_, entry)| entry.is_evacuation())
+    }
+
+    /// The crews that were moved out of an evacuation, and have yet to answer it.
+    pub fn awaited_gone_crews(&self, id: CommandId) -> IdSet {
+        let asked = self.rung_of(id, Receipts::CREWS_ASKED);
+        asked.iter().filter(|&crew| !self.has_receipt(id, Receipts::CREWS, NodeId(crew))).collect()
+    }
+
+    /// Whether a crew has been moved out of an evacuation that still stands.
+    pub fn is_gone_from(&self, id: CommandId, crew: NodeId) -> bool {
+        let entry = self.commands.get(&id).filter(|entry| entry.standing().is_some());
+        [Receipts::CREWS, Receipts::CREWS_ASKED].iter().any(|&rung| self.has_receipt(id, rung, crew))
+            && entry.is_some_and(|entry| !self.binds_anyone_in(id, entry, crew))
     }
 }
 
@@ -16,6 +38,10 @@ impl Interest {
         let held =
             replica.orders_to_areas().filter(|&(id, entry, _)| !entry.is_dead() && self.holds_roll_call(replica, id));
         IdSet::union(held.map(|(id, ..)| replica.carried_off(id)))
+    }
+
+    pub fn has_awaited_gone_crew(&self, replica: &Replica, id: CommandId) -> bool {
+        replica.awaited_gone_crews(id).iter().any(|crew| self.has_over(replica.tree(), NodeId(crew)))
     }
 
     pub fn serves_carried_off(&self, replica: &Replica, id: CommandId) -> bool {

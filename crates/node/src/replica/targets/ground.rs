@@ -17,8 +17,12 @@ impl Replica {
         [unit].into_iter().chain(self.crews_moving_out_of(unit).iter().map(NodeId)).collect()
     }
 
+    /// A crew that has been moved out counts until it has answered.
     pub fn ground_of_memo(&self, memo: &Memo) -> Vec<NodeId> {
-        if memo.is_for_devices(self.tree()) { self.ground_of_unit(memo.to) } else { Vec::new() }
+        let mut ground = if memo.is_for_devices(self.tree()) { self.ground_of_unit(memo.to) } else { Vec::new() };
+        let is_awaited = |&crew: &NodeId| !memo.received.contains(crew.0) && !self.tree().may_contain(memo.to, crew);
+        ground.extend(self.crews_gone_with(memo).filter(is_awaited));
+        ground
     }
 
     /// No unit of it is under another. A reassignment can gain no one, so it has none.
@@ -31,7 +35,8 @@ impl Replica {
             let bound = crews.iter().filter(|&crew| self.binds_anyone_in(id, entry, NodeId(crew)));
             IdSet::from_iter(bound.chain(is_in_place.then_some(unit.0)))
         };
-        let all = IdSet::union(self.units_named_by(entry).filter(|_| !entry.is_reassignment()).map(parts));
+        let gone = entry.standing().map(|_| self.awaited_gone_crews(id));
+        let all = IdSet::union(self.units_named_by(entry).filter(|_| !entry.is_reassignment()).map(parts).chain(gone));
         all.iter().map(NodeId).filter(|&unit| !tree.lineage(unit).skip(1).any(|it| all.contains(it.0))).collect()
     }
 

@@ -3,10 +3,9 @@
 //!
 //! Its crew records that as it gives its word on the move. The issuer does so too, for an order that may not have reached that crew.
 
-use echelon_crdt::{CommandId, Entry, IdSet, Receipts};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time};
 use echelon_incident::NodeId;
 
-use crate::replica::Departures;
 use crate::sync::Replicating;
 
 impl Replicating<'_> {
@@ -24,15 +23,13 @@ impl Replicating<'_> {
         ids.map(|id| (id, &replica.commands()[&id])).filter(|(_, entry)| entry.is_evacuation()).map(bound).collect()
     }
 
-    /// Whether an order is proved to be from after a crew had left, which its issuer had yet to hear.
-    fn is_from_after(&self, id: CommandId, crew: NodeId, left: &Departures) -> bool {
-        let log = self.replica.commands();
-        let left_by = log[&id].targets().chain([id.issuer()]).filter_map(|unit| left.get(&(crew, unit))).max();
-        left_by.is_some_and(|&at| id.earliest(log, self.now) > Some(at))
+    /// Whether an order is proved to be from after a time, if that is known.
+    pub(super) fn is_from_after(&self, id: CommandId, time: Option<Time>) -> bool {
+        time.is_some() && id.earliest(self.replica.commands(), self.now) > time
     }
 
-    /// After the tree has taken that word, by which these crews have `left`.
-    pub(in crate::sync) fn list_carried_off(&mut self, evacuees: Vec<(CommandId, IdSet)>, left: &Departures) {
+    /// After the tree has taken that word.
+    pub(in crate::sync) fn list_carried_off(&mut self, evacuees: Vec<(CommandId, IdSet)>) {
         for (id, radios) in evacuees {
             let gone = radios.minus(&self.replica.addressed_by(id, &self.replica.commands()[&id]));
             let is_in_touch = |radio| match self.incident.tree.is_crew(self.me) {
@@ -43,7 +40,8 @@ impl Replicating<'_> {
                 let has = |rung| self.replica.has_receipt(id, rung, radio);
                 has(Receipts::APPLIED) || (has(Receipts::OUTSIDE) && is_in_touch(radio))
             };
-            let is_lacking = |radio| !is_settled(radio) && !self.is_from_after(id, self.replica.crew_of(radio), left);
+            let left_by = |crew| self.replica.departure_from(id, &self.replica.commands()[&id], crew);
+            let is_lacking = |radio| !is_settled(radio) && !self.is_from_after(id, left_by(self.replica.crew_of(radio)));
             let lacking = gone.iter().filter(|&radio| is_lacking(NodeId(radio))).collect();
             self.merge_receipts(id, Receipts::CARRIED_OFF, &lacking, None);
         }

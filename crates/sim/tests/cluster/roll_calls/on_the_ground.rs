@@ -401,8 +401,7 @@ fn a_caller_who_has_gone_home_keeps_no_list_stale() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2408")]
-fn open_a_warning_from_behind_a_ridge_follows_a_crew_that_was_moved_meanwhile() {
+fn a_warning_from_behind_a_ridge_follows_a_crew_that_was_moved_meanwhile() {
     let mut cluster = running("2x1x2x1", false);
     cluster.cut(TEAM_MATE);
     let id = warn(&mut cluster, TEAM_MATE, STRIKE);
@@ -414,12 +413,11 @@ fn open_a_warning_from_behind_a_ridge_follows_a_crew_that_was_moved_meanwhile() 
     cluster.kill(DEVICE);
     cluster.heal();
     cluster.run_for(MINUTE);
-    assert!(!receipt(&mut cluster, TEAM_MATE, &id).is_delivered(), "bug 2408");
+    assert!(!receipt(&mut cluster, TEAM_MATE, &id).is_delivered());
 }
 
 #[test]
-#[should_panic(expected = "bug 2409")]
-fn open_a_cut_off_issuers_evacuation_follows_a_newcomer_whose_crew_is_then_moved() {
+fn a_cut_off_issuers_evacuation_follows_a_newcomer_whose_crew_is_then_moved() {
     let mut cluster = running("2x1x2x1", false);
     cluster.partition([&["d1"], &["ic", STRIKE, CREW, "d1-s1-c2"]]);
     cluster.call("ic", enrolment(newcomer("Sawyer", CREW))).unwrap();
@@ -434,5 +432,5 @@ fn open_a_cut_off_issuers_evacuation_follows_a_newcomer_whose_crew_is_then_moved
     cluster.run_for(MINUTE);
     let roll = cluster.at("d1").roll_call(&id);
     assert_eq!(roll.applied, 2);
-    assert_eq!(roll.pending, ["Sawyer"], "bug 2409");
+    assert_eq!(roll.pending, ["Sawyer"]);
 }
