@@ -3,7 +3,7 @@
 use echelon_crdt::{Card, CommandId, EventId, IdSet, IssuedAt, Receipts, Sample, Time};
 use echelon_incident::{NodeId, TreeChangeId};
 
-use super::behind_cards::crews_of_owed_cards;
+use super::behind_cards::crews_held_for;
 use crate::DiskError;
 use crate::disk::Saver;
 use crate::peer::Exchange;
@@ -250,7 +250,7 @@ impl Records<'_> {
         let all: IdSet =
             if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() };
         Some(if Receipts::is_of_crews(rung) {
-            all.minus(&crews_of_owed_cards(self.replica, &exchange.outbox))
+            all.minus(&crews_held_for(id, rung, self.replica, &exchange.outbox))
         } else {
             all
         })

@@ -6,7 +6,7 @@ use echelon_incident::NodeId;
 use crate::replica::{Interest, Replica};
 
 impl Replica {
-    fn rung_of(&self, id: CommandId, rung: u8) -> IdSet {
+    pub fn rung_of(&self, id: CommandId, rung: u8) -> IdSet {
         self.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default()
     }
 
