@@ -40,6 +40,9 @@ impl Memo {
     }
 
     pub fn fits(&self, tree: &Topology) -> bool {
-        tree.has(self.id.from) && tree.is_unit(self.to) && tree.are_nodes(&self.received) && tree.are_nodes(&self.followed)
+        tree.has(self.id.from)
+            && tree.is_unit(self.to)
+            && tree.are_nodes(&self.received)
+            && tree.are_nodes(&self.followed)
     }
 }

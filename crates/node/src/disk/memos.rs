@@ -17,7 +17,8 @@ layouts! { Stored:
 /// Those whom it follows end the row, if there are any.
 impl Encode<Stored> for Filed {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { memo: Memo { id, to, text, at, received, followed }, point, start, since, is_shown, is_closed } = self;
+        let Self { memo: Memo { id, to, text, at, received, followed }, point, start, since, is_shown, is_closed } =
+            self;
         Encode::<Stored>::encode(&((id, to, text, at, received), (point, start, since, is_shown, is_closed)), out);
         if !followed.is_empty() {
             Encode::<Stored>::encode(followed, out);
@@ -27,7 +28,8 @@ impl Encode<Stored> for Filed {
 
 impl Decode<Stored> for Filed {
     fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
-        let ((id, to, text, at, received), (point, start, since, is_shown, is_closed)) = Decode::<Stored>::decode(bytes)?;
+        let ((id, to, text, at, received), (point, start, since, is_shown, is_closed)) =
+            Decode::<Stored>::decode(bytes)?;
         let followed = if bytes.is_empty() { IdSet::default() } else { Decode::<Stored>::decode(bytes)? };
         Ok(Self { memo: Memo { id, to, text, at, received, followed }, point, start, since, is_shown, is_closed })
     }

@@ -172,7 +172,8 @@ impl Replicating<'_> {
         let has_placed_all = || self.progress.ready && self.unplaced_since().is_none_or(|at| *since < at);
         let gone = self.gone_without(memo);
         // A start that is catching up may yet get back the receipt that it gave when it knew the times.
-        let may_answer = if self.incident.tree.is_crew(self.me) { has_placed_all() } else { gone.is_empty() || self.progress.ready };
+        let may_answer =
+            if self.incident.tree.is_crew(self.me) { has_placed_all() } else { gone.is_empty() || self.progress.ready };
         if may_answer {
             self.merge_memo_receipts(id, &IdSet::of(node.0), &gone, None);
         }

@@ -112,9 +112,10 @@ impl Replicating<'_> {
             Item::Verdict(verdict) => self.receive_verdict(peer, verdict),
             Item::Memo { id, to, text, age } => {
                 let at = age.map(|age| built_at - age.span());
-                self.merge_memo(echelon_crdt::Memo { id, to, text, at, received: Default::default() }, source);
+                let (received, followed) = Default::default();
+                self.merge_memo(echelon_crdt::Memo { id, to, text, at, received, followed }, source);
             }
-            Item::MemoReceipts(id, nodes) => self.merge_memo_receipts(id, &nodes, source),
+            Item::MemoReceipts(id, nodes, followed) => self.merge_memo_receipts(id, &nodes, &followed, source),
             Item::MemoClosed(id) => self.close_memo(id, source),
             Item::AskForMates => self.peers.queue(peer, crate::peer::Class::Roster, Key::Mates),
             Item::Mates(all) => self.receive_mates(all.fixes(built_at)),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{CommandId, Time};
+use echelon_crdt::{CommandId, Receipts, Time};
 use echelon_incident::{Incident, NodeId};
 use ed25519_dalek::SigningKey;
 use rand::Rng;
@@ -52,6 +52,7 @@ pub struct Replicator {
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
     pub(super) possible_contacts: Contacts,
     pub(super) mover_contacts: Contacts,
+    pub(super) weighed: super::listed::Weighed,
     /// On a crew. Each is with when its link was found dead, and the version of the card that was held then.
     pub(super) lost_newcomers: BTreeMap<NodeId, (Time, u64)>,
     /// On a crew, its own receipts that wait for a newcomer's card, by command and rung. Each is with since when.
@@ -98,6 +99,7 @@ impl Replicator {
             dates_due_at: BTreeMap::new(),
             possible_contacts: Contacts::default(),
             mover_contacts: Contacts::default(),
+            weighed: Default::default(),
             lost_newcomers: BTreeMap::new(),
             held_answers: BTreeMap::new(),
             last_issued: None,
@@ -193,6 +195,7 @@ impl Replicating<'_> {
         self.review_just_shut_out();
         self.review_early_cards();
         self.confirm_tree_changes();
+        self.review_gone_crews();
         self.review_possible_targets();
         self.list_unconfirmed_movers();
         self.release_held_answers();
@@ -234,6 +237,7 @@ impl Replicating<'_> {
             self.note_theft(&reshaping.change);
         }
         match *change {
+            Change::Receipts { rung: Receipts::CREWS_ASKED } => self.send_after_gone_crews(),
             Change::Placed(device) => {
                 self.follow_move(device);
                 self.send_inherited_maydays(device);

@@ -453,7 +453,7 @@ pub enum Item {
         text: String,
         age: Option<Age>,
     },
-    MemoReceipts(echelon_crdt::MemoId, IdSet),
+    MemoReceipts(echelon_crdt::MemoId, IdSet, IdSet),
     MemoClosed(echelon_crdt::MemoId),
     /// A device asks where the rest of its crew are.
     AskForMates,

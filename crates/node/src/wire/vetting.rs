@@ -85,7 +85,7 @@ impl Item {
             Self::Memo { id, to, text, .. } => {
                 tree.has(id.from) && tree.is_unit(*to) && text.len() <= MESSAGE_BYTES_MAX
             }
-            Self::MemoReceipts(_, nodes) => tree.are_nodes(nodes),
+            Self::MemoReceipts(_, nodes, followed) => tree.are_nodes(nodes) && tree.are_nodes(followed),
             Self::MemoClosed(_) => true,
             Self::AskForMates => true,
             Self::Mates(all) => all.fixes(0).all(|(device, _)| tree.is_device(device)),
@@ -157,7 +157,7 @@ impl Item {
                 track.device == sender
             }
             Self::Memo { id, .. } => id.from == sender,
-            Self::MemoReceipts(_, nodes) => *nodes == IdSet::of(sender.0),
+            Self::MemoReceipts(_, nodes, followed) => *nodes == IdSet::of(sender.0) && followed.is_empty(),
             Self::MemoClosed(_) => false,
             Self::AskForMates => true,
             Self::Mates(_) => false,

@@ -41,7 +41,8 @@ impl Replicating<'_> {
                 has(Receipts::APPLIED) || (has(Receipts::OUTSIDE) && is_in_touch(radio))
             };
             let left_by = |crew| self.replica.departure_from(id, &self.replica.commands()[&id], crew);
-            let is_lacking = |radio| !is_settled(radio) && !self.is_from_after(id, left_by(self.replica.crew_of(radio)));
+            let is_lacking =
+                |radio| !is_settled(radio) && !self.is_from_after(id, left_by(self.replica.crew_of(radio)));
             let lacking = gone.iter().filter(|&radio| is_lacking(NodeId(radio))).collect();
             self.merge_receipts(id, Receipts::CARRIED_OFF, &lacking, None);
         }

@@ -104,7 +104,8 @@ impl Replicating<'_> {
         let replica = &*self.replica;
         let was_there = |radio| {
             let mut visits = replica.card(radio).past.visits.0.into_iter();
-            visits.any(|visit| visit.crew == crew && !self.is_from_after(id, Some(replica.stay_ended_by(radio, &visit))))
+            visits
+                .any(|visit| visit.crew == crew && !self.is_from_after(id, Some(replica.stay_ended_by(radio, &visit))))
         };
         replica.travelled().iter().filter(|&radio| was_there(NodeId(radio))).collect()
     }

@@ -229,7 +229,8 @@ fn judge_every_order(word: Word, newcomer: Newcomer, moves_team: bool, faults: &
         let mut impossible = pairs.into_iter().chain(needs_crew.then_some((Event::Move, Event::Join)));
         !impossible.any(|(first, second)| comes_before(events, first, second))
     };
-    let (plot, all) = (Plot { word, newcomer, moves_team }, [&[Event::Give, Event::Join, Event::Move], faults].concat());
+    let (plot, all) =
+        (Plot { word, newcomer, moves_team }, [&[Event::Give, Event::Join, Event::Move], faults].concat());
     let orders = orders_of(&all).into_iter().filter(is_possible).zip(1..);
     let wrong = orders.filter_map(|(events, seed)| Some(format!("{events:?}: {}", judge(plot, &events, seed).err()?)));
     let wrong = Vec::from_iter(wrong);
