@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2309: A retired radio that drove into an evacuated area out of contact got no order
 
@@ -22,3 +22,4 @@ None. The roll call still has it as `outside` until its receipt comes.
 
 ## Test
 `audiences::fixes::a_retired_outsider_that_goes_in_unheard_is_shown_the_order` failed without the fix.
+`open_a_retired_outsider_that_goes_in_unheard_is_not_counted_as_outside` shows what is left.

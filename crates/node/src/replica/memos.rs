@@ -96,7 +96,16 @@ impl Interest {
 impl Replica {
     /// The crews that have been moved out of a memo's unit since it was sent.
     pub fn crews_gone_with(&self, memo: &Memo) -> impl Iterator<Item = NodeId> {
-        memo.followed.iter().map(NodeId).filter(|&node| self.tree().is_crew(node))
+        let named = memo.followed.iter().map(NodeId).filter(|&node| self.tree().is_crew(node));
+        named.chain(self.crews_gone_unnamed(memo))
+    }
+
+    /// Those of them that had answered it, and that its team has yet to name.
+    fn crews_gone_unnamed(&self, memo: &Memo) -> impl Iterator<Item = NodeId> {
+        let tree = self.tree();
+        let all = memo.received.iter().map(NodeId).take_while(|_| memo.is_for_devices(tree));
+        let gone = all.filter(|&node| tree.is_crew(node) && tree.has_moved(node) && !tree.may_contain(memo.to, node));
+        gone.filter(|crew| !memo.followed.contains(crew.0))
     }
 
     /// A hosted unit goes by the name of its host, for which either post may answer.
@@ -111,7 +120,11 @@ impl Replica {
             let radios = memo.followed.intersection(&self.tree().devices());
             IdSet::union([self.on_roster(&radios), self.leaving().intersection(&radios)])
         };
-        let all = || IdSet::union([self.on_the_ground_in(memo.to), self.leaving_in(memo.to), followed()]);
+        let all = || {
+            let units = self.crews_gone_unnamed(memo).chain([memo.to]);
+            let in_units = units.flat_map(|unit| [self.on_the_ground_in(unit), self.leaving_in(unit)]);
+            IdSet::union(in_units.chain([followed()]))
+        };
         memo.is_for_devices(self.tree()).then(|| all().minus(&memo.received).minus(&sender))
     }
 

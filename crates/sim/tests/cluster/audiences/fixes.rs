@@ -42,13 +42,18 @@ fn a_radio_whose_client_waits_for_a_stalled_disk_is_bound() {
     cluster.expect("it is awaited", |cluster| cluster.at("ic").roll_call(&id).pending == [DEVICE]);
 }
 
-#[test]
-fn a_retired_outsider_that_goes_in_unheard_is_shown_the_order() {
+fn after_a_retired_outsider_has_gone_in() -> (Cluster, String) {
     let (mut cluster, id) = spared(drainage("ic"));
     cluster.call("ic", retirement(CREW, false)).unwrap();
     stay(&mut cluster, DEVICE, FAR, 20 * SECOND);
     cluster.cut(DEVICE);
     stay(&mut cluster, DEVICE, INSIDE, 5 * SECOND);
+    (cluster, id)
+}
+
+#[test]
+fn a_retired_outsider_that_goes_in_unheard_is_shown_the_order() {
+    let (mut cluster, id) = after_a_retired_outsider_has_gone_in();
     assert_eq!(cluster.at(DEVICE).entries_for(&id).len(), 1);
 }
 
@@ -144,4 +149,12 @@ fn an_outsider_that_was_said_to_be_gone_and_serves_on_is_pending_when_it_falls_s
     cluster.kill(DEVICE);
     cluster.run_for(2 * MINUTE);
     assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
+}
+
+#[test]
+#[should_panic(expected = "bug 2309")]
+fn open_a_retired_outsider_that_goes_in_unheard_is_not_counted_as_outside() {
+    let (mut cluster, id) = after_a_retired_outsider_has_gone_in();
+    stay(&mut cluster, DEVICE, INSIDE, 2 * MINUTE);
+    assert_eq!(outside(&cluster.at("ic").roll_call(&id)).len(), 0, "bug 2309");
 }

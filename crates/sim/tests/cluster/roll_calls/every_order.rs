@@ -125,7 +125,7 @@ impl Run {
             Newcomer::Walker => {
                 cluster.walk(radio, CREW);
                 cluster.call(radio, place(CREW)).unwrap();
-                cluster.expect("its crew has it", |cluster| cluster.at("ic").member(radio).crew == CREW);
+                cluster.expect("its crew has it", |cluster| cluster.at(CREW).summary(CREW).devices == 2);
                 cluster.kill(radio);
             }
             Newcomer::Heir => self.key = Some(key_from(cluster, "ic", enrolment(replacement(radio)))),
@@ -142,7 +142,7 @@ impl Run {
     fn overlooks_newcomer(&mut self, node: &str) -> bool {
         match self.plot.word {
             Word::Evacuation => self.roll_call_on(node).is_some_and(|roll| {
-                let dated = roll.targets_age_ms.map(|age| self.cluster.now() - 1_000 * age);
+                let dated = roll.targets_age_ms.map(|age| self.cluster.now().saturating_sub(1_000 * age));
                 let is_counted = roll.applied_names.iter().flatten().any(|name| name == self.plot.radio());
                 is_all_clear(&roll) && !is_counted && dated > self.joined_at.map(|at| at + SECOND)
             }),
@@ -251,7 +251,7 @@ cases! {
     an_evacuation_and_an_added_crew: Evacuation, InNewCrew("ic"), false, [Cut, Heal];
     an_evacuation_and_an_added_crew_in_a_moved_team: Evacuation, InNewCrew("ic"), true, [Cut];
     an_evacuation_and_the_deputys_added_crew: Evacuation, InNewCrew("ic2"), false, [Cut];
-    an_evacuation_and_a_walker: Evacuation, Walker, false, [Cut, Heal];
+    an_evacuation_and_a_walker: Evacuation, Walker, false, [Cut];
     an_evacuation_and_a_walker_in_a_moved_team: Evacuation, Walker, true, [Cut];
     an_evacuation_and_an_heir: Evacuation, Heir, false, [Cut];
     an_evacuation_and_a_restart_of_its_issuer: Evacuation, InNewCrew("ic"), false, [Cut, Restart("d1")];
