@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2409: A cut-off issuer's evacuation misses a newcomer to a crew that is then moved
 
@@ -12,7 +12,21 @@ While `d1` was cut off, `ic` enrolled a radio in one of its crews, and `d1` evac
 By reading: `evacuees_among` takes only the radios that are listed at the instant of the move, and the enrolment may arrive after it.
 
 ## Fix
-None yet.
+The order now follows crews, as an issuer may not know their radios (`sync/listed/gone_crews.rs`). A crew that leaves without having answered a standing evacuation goes on the rung `CREWS_ASKED`. The order goes to it, and the roll call is partial until it answers. That word follows the crew's cards, and the names of those who left with it.
+
+The units from the issuer up weigh each radio of such a crew once, whichever of the order, the move and the radio they heard of last. One that is proved to have come after the crew had left is spared. One that can't be dated gets the order, or is named in `maybe_left` if the crew had already answered.
+
+## What failed
+These were weighed, and not built.
+
+| option | why not |
+| --- | --- |
+| Bind everyone in the crew until it has answered | It evacuates those who joined after the crew had left |
+| Let the crew weigh its radios | An enrolment carries no age, so only the post that made it can date it |
+| Take any departure with no time to be of now | A post on an old disk would send a new order after a crew that left a week ago. That time is now taken only for a crew that this start has heard |
+
+## Cost
+One rung, and one more round trip before such a roll call is whole. Neither was measured. An order that has expired or been cancelled before the heal does not go after the crew, so it still does not name such a newcomer. The tester's script has not been rerun on real processes.
 
 ## Test
-`open_a_cut_off_issuers_evacuation_follows_a_newcomer_whose_crew_is_then_moved`.
+`a_cut_off_issuers_evacuation_follows_a_newcomer_whose_crew_is_then_moved` failed without the fix. `roll_calls::every_order` plays the issue, the newcomer, the move and the faults in every order. It has not been run without the fix.
