@@ -9,6 +9,7 @@ use crate::support::*;
 
 const SENDER: &str = "d1-s1-c2-u1";
 const WALKER: &str = "d2-s1-c2-u1";
+const ONE_TOO_MANY: &str = "it followed one too many";
 const ADDED: &str = "d1-s1-c3";
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -208,7 +209,7 @@ fn judge(plot: Plot, events: &[Event], seed: u64) -> Result<(), String> {
     let has_times = !events.iter().any(|event| matches!(event, Event::Restart(_)));
     match (run.is_bound, run.newcomer_has_word()) {
         (true, false) => return Err("the newcomer never got it".into()),
-        (false, true) if has_times && plot.word == Word::Evacuation => return Err("it followed one too many".into()),
+        (false, true) if has_times && plot.word == Word::Evacuation => return Err(ONE_TOO_MANY.into()),
         _ => {}
     }
     let waiting = [plot.giver(), "ic"].into_iter().find(|node| !run.is_all_clear_on(node));
@@ -221,8 +222,7 @@ fn orders_of(events: &[Event]) -> Vec<Vec<Event>> {
     orders_of(rest).into_iter().flat_map(with_first).collect()
 }
 
-#[track_caller]
-fn judge_every_order(word: Word, newcomer: Newcomer, moves_team: bool, faults: &[Event]) {
+fn wrong_orders(word: Word, newcomer: Newcomer, moves_team: bool, faults: &[Event]) -> Vec<(Vec<Event>, String)> {
     let is_possible = |events: &Vec<Event>| {
         let needs_crew = !moves_team && matches!(newcomer, Newcomer::InNewCrew(_));
         let pairs = [(Event::Heal, Event::Cut), (Event::Retire, Event::Join), (Event::Retire, Event::Move)];
@@ -232,9 +232,27 @@ fn judge_every_order(word: Word, newcomer: Newcomer, moves_team: bool, faults: &
     let (plot, all) =
         (Plot { word, newcomer, moves_team }, [&[Event::Give, Event::Join, Event::Move], faults].concat());
     let orders = orders_of(&all).into_iter().filter(is_possible).zip(1..);
-    let wrong = orders.filter_map(|(events, seed)| Some(format!("{events:?}: {}", judge(plot, &events, seed).err()?)));
-    let wrong = Vec::from_iter(wrong);
-    assert!(wrong.is_empty(), "{plot:?} is wrong in {} orders:\n{}", wrong.len(), wrong.join("\n"));
+    orders.filter_map(|(events, seed)| judge(plot, &events, seed).err().map(|wrong| (events, wrong))).collect()
+}
+
+/// Bug 2500, which has a test of its own.
+fn is_latecomer_of_cut_off_issuer((events, wrong): &(Vec<Event>, String)) -> bool {
+    wrong == ONE_TOO_MANY && comes_before(events, Event::Cut, Event::Move)
+}
+
+#[test]
+#[should_panic(expected = "bug 2500")]
+fn open_a_cut_off_issuers_evacuation_spares_one_who_joined_after_the_move() {
+    use {Event::*, Newcomer::*};
+    for (newcomer, moves_team, faults) in [
+        (Walker, true, &[Cut][..]),
+        (InNewCrew("ic"), true, &[Cut]),
+        (Walker, false, &[Cut, Retire]),
+        (Walker, true, &[Cut, Heal]),
+    ] {
+        let wrong = wrong_orders(Word::Evacuation, newcomer, moves_team, faults);
+        assert!(!wrong.iter().any(is_latecomer_of_cut_off_issuer), "bug 2500: {wrong:?}");
+    }
 }
 
 macro_rules! cases {
@@ -242,7 +260,9 @@ macro_rules! cases {
         #[test]
         fn $name() {
             use {Event::*, Newcomer::*};
-            judge_every_order(Word::$word, $newcomer, $moves_team, &[$($fault),*]);
+            let mut wrong = wrong_orders(Word::$word, $newcomer, $moves_team, &[$($fault),*]);
+            wrong.retain(|it| !is_latecomer_of_cut_off_issuer(it));
+            assert_eq!(wrong, []);
         }
     )*};
 }
