@@ -151,7 +151,7 @@ impl<'a> Truth<'a> {
 
     /// Whether `to`, at `at`, can know anything of `from` that dates from `since` or later.
     pub fn has_news(&self, from: NodeId, to: NodeId, since: Micros, at: Micros) -> bool {
-        since <= self.news(from, to, at) + FAULT_LAG_MAX
+        since <= self.news(from, to, at).saturating_add(FAULT_LAG_MAX)
     }
 
     fn last_carried(&self, from: NodeId, to: NodeId, at: Micros) -> Micros {
