@@ -44,8 +44,7 @@ fn open_no_roll_call_awaits_a_radio_that_keeps_moving_among_slow_nets() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2320")]
-fn open_no_reply_is_partial_after_a_quiet_minute_on_nets() {
+fn no_reply_is_partial_after_a_quiet_minute_on_nets() {
     let radios = "nodes = ['d2-s1-c1-u1', 'd2-s1-c2-u1', 'd2-s1-c3-u1']";
     let text = format!(
         "shape = '2x1x3x5'
@@ -58,9 +57,14 @@ fn open_no_reply_is_partial_after_a_quiet_minute_on_nets() {
             {{ at_s = 128, do = 'move', {radios}, to = 'd1-s1-c1' }},
         ]"
     );
-    for seed in 7..=80 {
+    let judge = |seed| {
         let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
         let examples = &report.promises[&Promise::Converged].examples;
         assert_eq!(examples.iter().find(|it| it.contains("still partial")), None, "bug 2320, seed {seed}");
-    }
+    };
+    std::thread::scope(|scope| {
+        for first in 7..15 {
+            scope.spawn(move || (first..=80).step_by(8).for_each(judge));
+        }
+    });
 }
