@@ -297,3 +297,28 @@ The manual changed in two ways that promise less, both for [2037](bugs/2037-rest
 - Promise 11 lets one more thing go by a wall clock. It should also name the age of a GPS fix, which has leaned on the machine's clock since `b864feed`.
 
 [2372](bugs/2372-rivals-and-ids.md) is a limit, as nothing was fixed.
+
+## Changes to existing tests after `6c00bc3d`
+
+A model that wrote none of them read the diff, up to `b5b06156`. It ran nothing. No existing scenario file or seed changed, nor did `docs/promises.md`.
+
+| change | verdict | why |
+| --- | --- | --- |
+| `deputy`: the other post must be in reach within a minute of its start, not at agreement | **rejected** | It relaxes a fault test's timing, and nothing shows that the old check blamed a right answer. Restore it, or trace the failing case and allow only the lag that it explains |
+| 2370's test moves to `revoke::later_orders`, and ends once the radio is told | **rejected** | It has more cases, but the old test watched for 20 s. An order that arrives after the radio is told now passes. Watch for the whole 20 s too |
+| `passes_for_earlier` issues one more old order (2360) | **rejected** | It changes the workload of both existing cases, one of them the former expected failure. Issue it only if `reuses_id` |
+| known issues: the rest of 2037 is a limit | **rejected** | The proof covers only starts that no unit heard. The limit also covers a unit that heard both and is out of reach, and the bug's file names a further design that was not tried. It is partly fixed, and needs a README line and an expected failure |
+| security: a post's orders name the last 32 radios, and 2370 is called fixed | **rejected** as a whole fix | The text promises more than before, and may stay. But a 33rd radio and a lower unit's order race as before, and no attempt at either has failed. It is partly fixed, and needs a README line and an expected failure |
+| 2375's test accepts a `store_unchecked` gap | accepted | The bug was a missing line with no gap, and the old test also blamed a true gap. The new one sets the flag itself, but `failing_disks` shows that the daemon does |
+| 2375 is partly fixed, with no expected failure | **rejected** | A read-only store still serves unchecked with no doubt, and no test shows that |
+| the field check accepts an area order while a fix has stalled for 6 s (2620) | accepted | `docs/areas.md` already says so, and four cases pin what it does not excuse. A pause of 6 s excuses too |
+| no alarm is owed after a unit is retired again as gone (2621) | accepted | `docs/tree.md` already says so. It needs that unit, and a post that can have heard of each move. It also counts a retirement that may not have been kept |
+| a name counts twice only while its post may lack the first enrolment (2411) | accepted | Stricter, as is the bound on capabilities |
+| `has_news` saturates | accepted | It only ends an overflow |
+| `catalogues` finds the mayday by kind | accepted | It requires the same readings, and now the kind too |
+| N9's test moves to `passing_orders` | accepted | The same 100 notices and 10 s, on 8 seeds and two targets. Crews now have two radios, and the control with no notices is gone |
+| the expected failures of 1003, 2037, 2345, 2408 and 2409 are plain tests | accepted | Their cases and assertions are kept, and 2037 has more |
+| `record_move` uses the new calls of the salvage | accepted | It still cuts the move short, and requires the same outcomes and lines |
+| 2309's shared set-up, new fields, and new cases and assertions in existing files | accepted | No check is lost |
+| messages: a retired radio stays awaited, and no radio passes on another's message | accepted | The last review asked for both, and no numbered promise changes |
+| security: a revocation spares a radio from a later start (2037) | accepted | Earlier radios are still shut out. The page should add that a captured relay's unsigned answer can spare one, with a doubt |

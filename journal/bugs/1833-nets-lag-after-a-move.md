@@ -22,7 +22,7 @@ Orders and maydays missed their 60 s in each of these runs. The plan `nets`, in 
 Not traced. The same changes settle in time on private links. It may be one with [1160](1160-crowded-nets-fall-behind.md) and [1550](1550-nets-that-do-not-recover.md).
 
 ## Fix
-One likely cause is mended, [2041](2041-quick-modem-idles-the-net.md), and so is [2043](2043-a-crew-that-arrives-misses-the-minute.md). The field check has not been run since, so this stays open.
+One likely cause is mended, [2041](2041-quick-modem-idles-the-net.md), and so is [2043](2043-a-crew-that-arrives-misses-the-minute.md). On [ten fresh seeds](../net-checks.md), `nets` now passes every time, and `nets-tree` is late in four.
 
 ## Test
 `python3 -m audit.field --binary target/release/echelon --seed 2 --plans nets-tree` fails. CI has none.

@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # 2313: A message stayed pending, and a list of maydays stays stale
 
@@ -13,7 +13,16 @@ The swarm.
 | 95100069, with `--nets` | `ic` retired a division's only team while the cut-off deputy moved a caller's crew out of it. That division's list of maydays is still `stale` at the check | The fix of [2387](2387-gone-caller-keeps-a-list-stale.md) does not end it |
 
 ## Cause
-Neither is traced.
+The message is not traced. In the second, the crew went home without ever saving its move, so its old division could never rule out that the caller was still there.
+
+## Fix
+A caller who has gone home counts only where the tree puts its crew. The new chain and the posts still list the mayday.
+
+## What failed
+Changing only when a node lets go of a stray mayday did nothing, as a unit keeps those until they are cleared.
+
+## Cost
+None.
 
 ## Test
-None.
+CI has none. `echelon sim --nets --swarm 95100069..95100069` fails without the fix.

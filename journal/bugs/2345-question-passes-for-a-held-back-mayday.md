@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2345: The list of maydays keeps turning partial while a moved crew's caller is silent
 

@@ -31,4 +31,4 @@ Each of two posts keeps about 60 B for each deed of the last day, by count. Behi
 
 ## Test
 `a_thiefs_order_that_is_said_to_be_old_does_not_pass_for_earlier_than_the_last_honest_one`, in `new_relays::posts`, failed without the fix. `enrolments_that_are_slow_to_cross_do_not_seem_younger_than_they_are` has a link of 20 kbps, and was not run without it.
-`a_post_that_was_off_does_not_trust_the_age_of_a_thiefs_order` was an expected failure, and `a_thiefs_order_under_the_id_of_an_old_one_does_not_get_its_age` failed without its fix. The verb's ruling has a test in `verbs/posts.rs`.
+`a_post_that_was_off_does_not_trust_the_age_of_a_thiefs_order` was an expected failure, and `a_thiefs_order_under_the_id_of_an_old_one_does_not_get_its_age` was not run without its fix. The verb's ruling has a test in `verbs/posts.rs`.
