@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2037: A disk that is put back shuts out a radio that its post gave out meanwhile
 

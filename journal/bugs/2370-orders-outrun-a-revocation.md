@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2370: An order that follows a revocation can reach the stolen radio
 
