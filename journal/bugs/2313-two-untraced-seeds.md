@@ -25,4 +25,4 @@ Changing only when a node lets go of a stray mayday did nothing, as a unit keeps
 None.
 
 ## Test
-CI has none. `echelon sim --nets --swarm 95100069..95100069` fails without the fix.
+The list has the test of [2622](2622-gone-callers-mayday-keeps-lists-partial.md). The message has none, as it can't be reproduced. `echelon sim --nets --swarm 95100069..95100069` fails without the fix.

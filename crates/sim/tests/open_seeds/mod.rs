@@ -14,12 +14,6 @@ fn assert_never_shows(symptom: &str, text: &str) {
 }
 
 #[test]
-#[should_panic(expected = "still catching up, by its maydays")]
-fn open_2622_lists_of_maydays_settle_after_a_callers_crew_is_moved_and_retired_as_gone() {
-    assert_never_shows("still catching up, by its maydays", include_str!("../../../../journal/bugs/2622-2621406.toml"));
-}
-
-#[test]
 #[should_panic(expected = "having named it before")]
 fn open_2623_a_cut_off_retired_radio_stays_in_the_roll_call_of_a_post_that_swaps_disks() {
     assert_never_shows("having named it before", include_str!("../../../../journal/bugs/2623-2620200.toml"));
