@@ -120,6 +120,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The swarm on nets, and the limit on a round](net-swarm.md)
 - [Where a net's air goes](net-air.md)
 - [Why a busy net did not recover](net-overload.md)
+- [The checks on nets](net-checks.md)
 
 ## The test bench
 
@@ -136,6 +137,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The radio emulator, and starting thousands of processes](emulator.md)
 - [One incident on many machines](hosts.md)
 - [The swarm's gate](swarm-gate.md)
+- [Fresh seeds with every option](swarm-with-every-option.md)
 - [The outside check](audit.md)
 - [A review of the tests that changed with the safe rule](test-review.md)
 - [Running the checks side by side](ci.md)

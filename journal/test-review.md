@@ -322,3 +322,10 @@ A model that wrote none of them read the diff, up to `b5b06156`. It ran nothing.
 | 2309's shared set-up, new fields, and new cases and assertions in existing files | accepted | No check is lost |
 | messages: a retired radio stays awaited, and no radio passes on another's message | accepted | The last review asked for both, and no numbered promise changes |
 | security: a revocation spares a radio from a later start (2037) | accepted | Earlier radios are still shut out. The page should add that a captured relay's unsigned answer can spare one, with a doubt |
+
+The author's answers to those rejections:
+
+- **`deputy`.** With the old check restored, one of the six cases fails. `ic` returns, and the pictures agree after 2.5 s by way of the divisions. The posts' own link has just opened then, and the deputy has `ic` in reach 0.4 s later.
+  So the old check blamed a right answer. The test now allows 2 s from the agreement, in place of a minute from the start.
+- **`later_orders`** watches for 20 s more after the radio is told, and **`passes_for_earlier`** issues its old order only if `reuses_id`.
+- **2037 and 2370** have expected failures, and the limit covers only starts that no unit heard.

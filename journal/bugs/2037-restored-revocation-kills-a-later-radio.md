@@ -34,3 +34,4 @@ By count, an enrolment is 5 B longer, and a post's neighbour keeps a row of abou
 
 ## Test
 `enrol::two_posts::a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile` was an expected failure. `a_revocation_shuts_out_the_radio_of_an_earlier_start_that_the_units_have_heard` guards the other order.
+`open_a_disk_that_is_put_back_spares_that_radio_while_the_witness_is_out_of_reach` is expected to fail. It passes if the division that heard both starts stays up.

@@ -30,3 +30,4 @@ By count, an order in that minute is 3 B longer, and up to 3 B more for each rad
 
 ## Test
 Three tests in `revoke::later_orders` failed without the fix: after a revocation or a replacement, after a restart of the post, and from the other post.
+`open_nor_does_a_divisions_order` is expected to fail.

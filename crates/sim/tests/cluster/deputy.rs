@@ -157,12 +157,11 @@ fn the_posts_agree_when_either_returns_on_its_own_disk_an_old_one_or_none() {
             cluster.run_for(10 * SECOND);
 
             cluster.start(away, disk);
-            let deadline = cluster.now() + MINUTE;
             expect_agreement(&mut cluster);
             [kept, given].iter().for_each(|id| expect_whole_roll_call(&mut cluster, away, id));
             assert!(!cluster.at(away).standing().contains(&ended));
-            let left = deadline.saturating_sub(cluster.now());
-            assert!(cluster.run_until(left, |cluster| silent_posts(cluster, alive).is_empty()));
+            // The pictures can agree by way of the divisions while the posts' own link repeats its first frame.
+            assert!(cluster.run_until(2 * SECOND, |cluster| silent_posts(cluster, alive).is_empty()));
         }
         assert_eq!(maydays(&mut cluster, away).maydays.len(), 3);
     }

@@ -130,6 +130,35 @@ fn a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile() {
     }
 }
 
+/// The division that heard both starts is out of reach only when the first disk comes back.
+#[test]
+#[should_panic(expected = "bug 2037")]
+fn open_a_disk_that_is_put_back_spares_that_radio_while_the_witness_is_out_of_reach() {
+    let mut cluster = Cluster::ready("2x1x1x2", 1);
+    let copy = cluster.snapshot("ic");
+    cluster.cut("d1");
+    cluster.kill("d1");
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    cluster.kill("d2");
+    revoke(&mut cluster, DEVICE);
+    let first_disk = cluster.snapshot("ic");
+    cluster.restart("ic", copy);
+    cluster.heal();
+    ["d1", "d2"].iter().for_each(|division| cluster.start(division, StartDisk::Kept));
+    cluster.run_for(MINUTE);
+    let key = key_from(&mut cluster, "ic", enrolment(replacement(DEVICE)));
+    cluster.start_new(DEVICE, &key);
+    cluster.expect_service(DEVICE);
+
+    cluster.kill("d2");
+    cluster.restart("ic", first_disk);
+    cluster.run_for(MINUTE);
+    cluster.start("d2", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert!(!cluster.at(DEVICE).status().revoked, "bug 2037");
+}
+
 /// The same two disks, in the other order.
 #[test]
 fn a_revocation_shuts_out_the_radio_of_an_earlier_start_that_the_units_have_heard() {

@@ -287,7 +287,7 @@ fn passes_for_earlier(was_off: bool, reuses_id: bool) -> bool {
     use echelon_node::wire::{Age, Item};
     let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
     cluster.run_for(MINUTE);
-    let old = cluster.at("ic").evacuate(CREW);
+    let old = reuses_id.then(|| cluster.at("ic").evacuate(CREW));
     cluster.run_for(9 * MINUTE);
     if was_off {
         cluster.kill("ic2");
@@ -299,7 +299,7 @@ fn passes_for_earlier(was_off: bool, reuses_id: bool) -> bool {
     thief.expect(&mut cluster, "a session", |thief, cluster| thief.peers.contains(&cluster.id(told)));
     let mut order = thief.evacuation(NodeId::IC, cluster.id(CREW));
     let Item::Command { id, header, age, signed, .. } = &mut order else { unreachable!() };
-    if reuses_id {
+    if let Some(old) = old {
         id.stream.epoch = 1;
         id.stream.incarnation = u32::from_str_radix(old.split('.').nth(2).unwrap(), 16).unwrap().to_be_bytes();
         // Of two bodies with one id, every node keeps the higher signature.

@@ -11,6 +11,7 @@ fn assert_reaches_only_the_mate(mut cluster: Cluster, post: &str, seed: u64) {
     let order = cluster.at(post).evacuate("ic");
     cluster.expect_delivery(MATE, &order);
     cluster.expect("the radio is told", |cluster| cluster.at(DEVICE).status().revoked);
+    cluster.run_for(20 * SECOND);
     assert!(cluster.at(DEVICE).entries_for(&order).is_empty(), "bug 2370, seed {seed}");
 }
 
@@ -63,4 +64,17 @@ fn a_captured_relays_order_shuts_no_one_out() {
     let report = cluster.at(DEVICE).emit_critical("Spot fire");
     cluster.run_for(10 * SECOND);
     assert!(cluster.at(CREW).has_critical(&report));
+}
+
+#[test]
+#[should_panic(expected = "bug 2370")]
+fn open_nor_does_a_divisions_order() {
+    for seed in 1..=20 {
+        let mut cluster = Cluster::ready("2x2x2x2", seed);
+        cluster.run_for(20 * SECOND);
+        revoke(&mut cluster, DEVICE);
+        let order = cluster.at("d1").evacuate("d1");
+        cluster.run_for(20 * SECOND);
+        assert!(cluster.at(DEVICE).entries_for(&order).is_empty(), "bug 2370, seed {seed}");
+    }
 }
