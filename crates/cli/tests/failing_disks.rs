@@ -3,6 +3,8 @@
 #[path = "failing_disks/at_boot.rs"]
 mod at_boot;
 mod common;
+#[path = "failing_disks/little_room.rs"]
+mod little_room;
 
 use std::fs;
 use std::io::Write as _;

@@ -46,6 +46,10 @@ enum BootError {
 }
 
 impl BootError {
+    fn is_full(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Full))
+    }
+
     /// Whether the data is sound but not for this node, which only a person can put right.
     fn is_refusal(&self) -> bool {
         matches!(self, Self::Store(StoreError::Format { .. }) | Self::Node(StartError::Refused(_)))
@@ -131,10 +135,7 @@ impl Boot {
 
     fn try_open(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {
         make_data_folder(&self.data).map_err(StoreError::from)?;
-        if Store::move_salvaged_record(&self.data, self.load(), |disk| echelon_node::mend_record(disk))? == Some(false)
-        {
-            warn!("the disk is too full for all of the record, so a part of it is lost");
-        }
+        self.finish_move()?;
         let (mut store, reader) = Store::open_within(&self.data, self.load(), patience)?;
         self.convert(&reader, |batch| store.commit(batch))?;
         Ok((self.node_on(reader)?, store))
@@ -165,32 +166,42 @@ impl Boot {
     /// Rows are left out only if there is no room for them, or the node can't start on them. Any other failure leaves
     /// the store as it is, for a later start.
     fn salvage(&self, damage: &str) -> Result<(), BootError> {
+        const TELEMETRY: &str = "telemetry, and any row that the damage has touched";
         let mut copied = self.copy(Keep::Everything).map(|salvage| {
             let lost = if salvage.is_whole() { "nothing" } else { "any row that the damage has touched" };
             (salvage, lost)
         });
         let lesser = [
-            (Keep::AllButTelemetry, "telemetry, and any row that the damage has touched"),
+            (Keep::AllButTelemetry, TELEMETRY),
             (
                 Keep::Vital,
                 "telemetry, any row that the damage has touched, and the record, which only the damaged store has",
             ),
             (Keep::LastResort, "all but critical events and clearings; only the damaged store has the record"),
         ];
+        let mut to_follow = None;
         for (keep, lost) in lesser {
             if let Err(error @ (BootError::Store(StoreError::Full) | BootError::Node(StartError::Damaged(_)))) = &copied
             {
                 warn!(%error, "not all of the damaged store can be salvaged");
+                to_follow = (keep != Keep::AllButTelemetry && error.is_full()).then_some(keep);
                 copied = self.copy(keep).map(|salvage| (salvage, lost));
             }
         }
         let (salvage, lost) = copied?;
-        let lost = if salvage.record_follows() { lesser[0].1 } else { lost };
+        let to_follow = to_follow.filter(|_| salvage.can_be_followed());
+        let lost = if to_follow.is_some() { TELEMETRY } else { lost };
         warn!(damage, lost, "the store was damaged; neighbours will refill what they have");
-        let (record_follows, aside) = (salvage.record_follows(), salvage.adopt()?);
-        if record_follows {
-            warn!("there is no room for a copy of the record, so it is being moved out of the damaged store");
-        } else if aside.exists() {
+        if let Some(keep) = to_follow {
+            warn!("there is no room for a copy of the record, so the rest is being moved out of the damaged store");
+            // Rows that have been converted and mended would not agree with those that follow.
+            drop(salvage);
+            let (unmended, reader) = Salvage::copy(&self.data, self.load(), keep)?;
+            drop(reader);
+            return Ok(unmended.begin_move()?);
+        }
+        let aside = salvage.adopt()?;
+        if aside.exists() {
             warn!(moved_to = %aside.display(), "the damaged store has been set aside");
         } else {
             warn!("the damaged store has been deleted, as the disk is full");
@@ -198,15 +209,32 @@ impl Boot {
         Ok(())
     }
 
+    /// If the node can't start on the rows that have been moved, they are salvaged in turn.
+    fn finish_move(&self) -> Result<(), BootError> {
+        let mend = |salvage: &mut Salvage, reader| match self.mend(salvage, reader) {
+            Err(error) if error.is_full() => Err(StoreError::Damaged("there is no room to mend it".into()).into()),
+            mended => mended,
+        };
+        if Salvage::finish_move(&self.data, self.load(), mend)? == Some(false) {
+            warn!("the disk is too full for all of the damaged store's rows, so some of them are lost");
+        }
+        Ok(())
+    }
+
     /// Gives only a copy that the node has been seen to start on.
     fn copy(&self, keep: Keep) -> Result<Salvage, BootError> {
         let (mut salvage, reader) = Salvage::copy(&self.data, self.load(), keep)?;
-        self.convert(&reader, |batch| salvage.commit(batch))?;
-        salvage.commit(&echelon_node::mend_salvaged(&self.incident, &self.credentials, &reader)?)?;
-        self.node_on(reader)?;
+        self.mend(&mut salvage, reader)?;
         if keep == Keep::Everything {
             salvage.settle()?;
         }
         Ok(salvage)
+    }
+
+    fn mend(&self, salvage: &mut Salvage, reader: Reader) -> Result<(), BootError> {
+        self.convert(&reader, |batch| salvage.commit(batch))?;
+        salvage.commit(&echelon_node::mend_salvaged(&self.incident, &self.credentials, &reader)?)?;
+        self.node_on(reader)?;
+        Ok(())
     }
 }

@@ -43,7 +43,7 @@ mod views;
 pub mod wire;
 mod writer;
 
-pub use disk::{Conversion, LONG_READS_AT_START, convert_catalogue, mend_record, mend_salvaged};
+pub use disk::{Conversion, LONG_READS_AT_START, convert_catalogue, mend_salvaged};
 pub use echelon_link::Envelope;
 pub use io::*;
 pub use node::Node;

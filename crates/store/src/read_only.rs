@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::audit::Audit;
+use crate::salvage::DRAINING;
 use crate::witness::LastCommit;
 use crate::{FILE, FOLDER, Load, Reader, StoreError, format, log, rows};
 
@@ -14,6 +15,9 @@ impl Reader {
     /// It is right only until the store is next written. Keep it all the same for as long as this process has the store open for
     /// writing, as closing any handle of a file gives up all of a process's locks on it.
     pub fn open_alone(data: &Path, load: Load, patience: Duration) -> Result<Self, StoreError> {
+        if data.join(DRAINING).try_exists()? {
+            return Err(StoreError::Disk("the store's salvage has yet to end".into()));
+        }
         let folder = data.join(FOLDER);
         let (path, last) = (folder.join(FILE), LastCommit::read(&folder));
         let synced = log::check(&path, load, last)?.map_or(Ok(()), |log| log.sync_all());

@@ -72,15 +72,14 @@ impl Reserve {
         true
     }
 
-    pub fn refill_half(mut self) -> bool {
-        self.whole_bytes /= 2;
-        self.refill()
-    }
-
-    pub fn hold_only(&mut self, bytes: u64) {
-        self.give(self.held_bytes.saturating_sub(bytes));
-        self.whole_bytes = bytes;
-        self.refill();
+    /// Whether the disk has room for half of it, counting `promised_bytes` that will be freed. It takes what there is of that room.
+    pub fn has_half(data: &Path, load: Load, promised_bytes: u64) -> io::Result<bool> {
+        let mut reserve = match Self::open(data, load) {
+            Err(error) if lacks_room(&error) => return Ok(false),
+            reserve => reserve?,
+        };
+        reserve.whole_bytes = (reserve.whole_bytes / 2).saturating_sub(promised_bytes);
+        Ok(reserve.refill())
     }
 
     fn take(&mut self, bytes: u64) -> io::Result<()> {

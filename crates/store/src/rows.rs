@@ -47,6 +47,10 @@ pub fn commit(db: &mut Connection, before: Seal, batch: &[Write]) -> rusqlite::R
     Ok(Seal { total: seal, commits })
 }
 
+pub fn has(db: &Connection, key: &[u8]) -> rusqlite::Result<bool> {
+    db.prepare_cached("SELECT 1 FROM rows WHERE key = ?")?.exists([key])
+}
+
 /// Moves `from` past each row that it visits, so that a scan that fails can be taken up again.
 pub fn scan(db: &Connection, from: &mut Vec<u8>, to: &[u8], visit: Visit<'_>) -> Result<(), StoreError> {
     let mut select = db.prepare_cached("SELECT key, hash, value FROM rows WHERE key >= ? AND key < ? ORDER BY key")?;

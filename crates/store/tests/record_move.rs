@@ -3,8 +3,8 @@
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
-use echelon_node::{Disk, DiskError, Write};
-use echelon_store::{Keep, Load, Salvage, Store};
+use echelon_node::{Disk, Write};
+use echelon_store::{Keep, Load, Salvage, Store, StoreError};
 
 /// Every seventh goes on in other pages.
 fn line(number: u16) -> Write {
@@ -22,11 +22,11 @@ fn a_move_of_the_record_that_is_cut_short_goes_on() {
         fs::File::options().write(true).open(data.join("store/node.sqlite")).unwrap().write_at(&[0; 16], 0).unwrap();
         let (salvage, reader) = Salvage::copy(data, load, Keep::Vital).unwrap();
         drop(reader);
-        salvage.adopt().unwrap();
+        salvage.begin_move().unwrap();
 
-        Store::move_salvaged_record(data, load, |_| Err(DiskError("a crash".to_owned()))).unwrap_err();
+        Salvage::finish_move(data, load, |_, _| Err(StoreError::Disk("a crash".to_owned()))).unwrap_err();
         for outcome in [Some(true), None] {
-            assert_eq!(Store::move_salvaged_record(data, load, |_| Ok(Vec::new())), Ok(outcome));
+            assert_eq!(Salvage::finish_move(data, load, |_, _| Ok::<_, StoreError>(())), Ok(outcome));
         }
         let mut found = Vec::new();
         let mut keep = |key: &[u8], value: &[u8]| {

@@ -54,4 +54,4 @@ pub use schema::{
 pub use shown::Shown;
 pub use tracks::{TrackRow, put_track};
 
-pub use salvage::{mend_record, mend_salvaged};
+pub use salvage::mend_salvaged;

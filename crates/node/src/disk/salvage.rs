@@ -99,12 +99,6 @@ pub fn mend_salvaged(
     Ok(mending.writes)
 }
 
-/// The same for a mended disk that has been given its record only since.
-pub fn mend_record(disk: &dyn Disk) -> Result<Vec<Write>, DiskError> {
-    let meta: Option<Meta> = get(disk, &Table::Meta.key(&[]))?;
-    super::record::mend_salvaged(disk, meta.map_or(0, |meta| meta.ledger.counts.inbox))
-}
-
 struct Mending<'a> {
     disk: &'a dyn Disk,
     incident: &'a Incident,

@@ -1,16 +1,17 @@
 //! Makes a new store of what can still be read of a damaged one.
 
+mod moving;
 mod pages;
-mod record;
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use echelon_node::Write;
+pub(crate) use moving::DRAINING;
 use pages::Pages;
 
-use crate::reserve::{Reserve, lacks_room};
+use crate::reserve::Reserve;
 use crate::witness::LastCommit;
 use crate::{FILE, FOLDER, Load, Reader, Store, StoreError, format};
 
@@ -30,13 +31,27 @@ pub enum Keep {
     LastResort,
 }
 
-/// The damaged store is not touched until [`Self::adopt`].
+impl Keep {
+    fn covers(self, row: &Write, load: Load) -> bool {
+        // A device's starts are few, and no one else may have the order of the last.
+        let is_device = matches!(load, Load::Device);
+        let is_vital = || row.is_vital() || (is_device && row.is_track());
+        (is_device && row.is_own_start())
+            || match self {
+                Self::Everything => true,
+                Self::AllButTelemetry => is_vital() || row.is_of_record(),
+                Self::Vital => is_vital(),
+                Self::LastResort => false,
+            }
+    }
+}
+
+/// The damaged store is not touched until [`Self::adopt`] or [`Self::begin_move`].
 pub struct Salvage {
     data: PathBuf,
     load: Load,
     store: Store,
     is_whole: bool,
-    record_follows: bool,
 }
 
 impl Salvage {
@@ -49,43 +64,26 @@ impl Salvage {
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
-        if keep == Keep::Everything && !has_half_a_reserve(data, load)? {
+        if keep == Keep::Everything && !Reserve::has_half(data, load, 0)? {
             return Err(StoreError::Full);
         }
         let (mut store, reader) = Store::open_folder(&folder, load, None)?;
         let mut batch = Vec::new();
         let mut take = |row: Write, is_current| {
-            // A device's starts are few, and no one else may have the order of the last.
-            let is_device = matches!(load, Load::Device);
-            let is_vital = || row.is_vital() || (is_device && row.is_track());
-            let is_wanted = (is_device && row.is_own_start())
-                || match keep {
-                    Keep::Everything => true,
-                    Keep::AllButTelemetry => is_vital() || row.is_of_record(),
-                    Keep::Vital => is_vital(),
-                    Keep::LastResort => false,
-                };
-            if row.is_last_resort() || (is_current && is_wanted) {
+            if row.is_last_resort() || (is_current && keep.covers(&row, load)) {
                 batch.push(row);
             }
             if batch.len() == BATCH_ROWS { store.try_commit(&std::mem::take(&mut batch)) } else { Ok(()) }
         };
-        pages.each_page(|page| page.rows.into_iter().try_for_each(|(row, _)| take(row, page.is_current)))?;
+        pages.each_page(|page| page.rows.into_iter().try_for_each(|row| take(row.write, page.is_current)))?;
         store.try_commit(&batch)?;
         let is_whole = last.is_some_and(|last| last.seal.total == store.seal.total);
-        let record_follows =
-            keep == Keep::Vital && !data.join(record::DRAINING).exists() && record::can_have_holes(&data.join(FOLDER));
-        Ok((Self { data: data.to_owned(), load, store, is_whole, record_follows }, reader))
+        Ok((Self { data: data.to_owned(), load, store, is_whole }, reader))
     }
 
     /// Whether the copy is proved to have just the rows of the last commit.
     pub fn is_whole(&self) -> bool {
         self.is_whole
-    }
-
-    /// Whether it lacks the record only until [`Store::move_salvaged_record`].
-    pub fn record_follows(&self) -> bool {
-        self.record_follows
     }
 
     pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
@@ -101,40 +99,36 @@ impl Salvage {
     ///
     /// The damaged one is deleted if there is otherwise no room for half of the reserve, as maydays need that more.
     pub fn adopt(self) -> Result<PathBuf, StoreError> {
-        let Self { data, load, store, record_follows, .. } = self;
+        let Self { data, load, store, .. } = self;
         drop(store);
         File::open(&data)?.sync_all()?;
-        if record_follows {
-            let draining = data.join(record::DRAINING);
-            fs::rename(data.join(FOLDER), &draining)?;
-            return finish_adoption(&data).map(|()| draining);
-        }
-        let aside = set_aside(&data, &data.join(FOLDER))?;
+        let aside = rename_aside(&data, &data.join(FOLDER))?;
         finish_adoption(&data)?;
+        // The store that has just been salvaged was the outcome of a move.
+        if data.join(DRAINING).try_exists()? {
+            set_aside(&data, load, &data.join(DRAINING))?;
+        }
         delete_unless_room(&data, load, &aside)?;
         Ok(aside)
     }
 }
 
-fn set_aside(data: &Path, damaged: &Path) -> io::Result<PathBuf> {
+fn set_aside(data: &Path, load: Load, damaged: &Path) -> io::Result<()> {
+    delete_unless_room(data, load, &rename_aside(data, damaged)?)
+}
+
+fn rename_aside(data: &Path, damaged: &Path) -> io::Result<PathBuf> {
     let free = (1..).map(|number| data.join(format!("damaged-{number}"))).find(|path| !path.exists());
     let aside = free.expect("the numbers don't run out");
     fs::rename(damaged, &aside).map(|()| aside)
 }
 
 fn delete_unless_room(data: &Path, load: Load, aside: &Path) -> io::Result<()> {
-    if has_half_a_reserve(data, load).is_ok_and(|has_it| !has_it) {
+    if Reserve::has_half(data, load, 0).is_ok_and(|has_it| !has_it) {
         File::open(data)?.sync_all()?;
         fs::remove_dir_all(aside)?;
     }
     Ok(())
-}
-
-fn has_half_a_reserve(data: &Path, load: Load) -> io::Result<bool> {
-    match Reserve::open(data, load) {
-        Err(error) if lacks_room(&error) => Ok(false),
-        reserve => reserve.map(Reserve::refill_half),
-    }
 }
 
 /// The second of the two renames, which a crash may have left undone.

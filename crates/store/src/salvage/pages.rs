@@ -31,14 +31,33 @@ pub struct Pages {
     before_damage: BTreeSet<(u32, Option<u64>)>,
 }
 
+/// Where one version of a page lies. Older versions come first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// In the log, if it is there.
+    offset: Option<u64>,
+    number: u32,
+}
+
+impl Place {
+    /// Its number, unless it is in the log.
+    pub fn in_main(self) -> Option<u32> {
+        self.offset.is_none().then_some(self.number)
+    }
+}
+
+pub struct Row {
+    pub write: Write,
+    /// The pages that it goes on in, if it is long.
+    pub chain: Vec<u32>,
+}
+
 /// One version of a page.
 pub struct Page {
-    /// Each with the pages that it goes on in, if it is long.
-    pub rows: Vec<(Write, Vec<u32>)>,
+    pub rows: Vec<Row>,
     /// If not, it has since been rewritten or freed, so its rows may have been changed or deleted.
     pub is_current: bool,
-    /// Its number, unless it is in the log.
-    pub in_main: Option<u32>,
+    pub place: Place,
 }
 
 impl Pages {
@@ -68,16 +87,19 @@ impl Pages {
         let is_in_use = |number| tree.as_ref().map_or(!free.contains(&number), |tree| tree.contains(&number));
         let main_bytes = self.main.as_ref().map(File::metadata).transpose()?.map_or(0, |about| about.len());
         let count = u32::try_from(main_bytes.div_ceil(self.page_bytes as u64)).unwrap_or(u32::MAX);
-        let in_main = (1..=count).map(|number| (number, None, self.read_main(number)));
-        let in_log = self.log.frames.iter().map(|frame| (frame.page, Some(frame.offset), self.read_log(frame.offset)));
-        for (number, offset, page) in in_main.chain(in_log) {
+        let in_main = (1..=count).map(|number| Place { number, offset: None });
+        let in_log = self.log.frames.iter().map(|frame| Place { number: frame.page, offset: Some(frame.offset) });
+        for place @ Place { number, offset } in in_main.chain(in_log) {
             let is_newest = offset >= self.newest.get(&number).copied() && is_in_use(number);
             let is_current = is_newest || self.before_damage.contains(&(number, offset));
-            let (rows, in_main) =
-                (self.rows_of(&page.unwrap_or_default()).collect(), offset.is_none().then_some(number));
-            visit(Page { rows, is_current, in_main })?;
+            visit(Page { rows: self.rows_at(place), is_current, place })?;
         }
         Ok(())
+    }
+
+    pub fn rows_at(&self, Place { number, offset }: Place) -> Vec<Row> {
+        let page = offset.map_or_else(|| self.read_main(number), |offset| self.read_log(offset));
+        self.rows_of(&page.unwrap_or_default()).collect()
     }
 
     fn read_main(&self, number: u32) -> Option<Vec<u8>> {
@@ -132,11 +154,11 @@ impl Pages {
         Some(tree)
     }
 
-    fn rows_of<'a>(&'a self, page: &'a [u8]) -> impl Iterator<Item = (Write, Vec<u32>)> + 'a {
+    fn rows_of<'a>(&'a self, page: &'a [u8]) -> impl Iterator<Item = Row> + 'a {
         // The cells of an interior page start with the number of a child.
         let child_bytes = if page.first() == Some(&INTERIOR) { 4 } else { 0 };
         let records = cells_of(page).filter_map(move |at| self.record(page.get(at + child_bytes..)?));
-        records.filter_map(|(record, chain)| Some((row_of(&record)?, chain)))
+        records.filter_map(|(record, chain)| Some(Row { write: row_of(&record)?, chain }))
     }
 
     /// A long record goes on in a chain of pages, each of which starts with the number of the next.

@@ -1,0 +1,128 @@
+//! A post with many orders, whose store is salvaged on a disk that has too little room for a copy.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use super::{Device, may_mount, mount_small_disk, take_all_room};
+use crate::common::Incident;
+
+const HEADER: &[u8] = b"SQLite format 3\0";
+const ORDERS: usize = 1_500;
+/// That of a small disk.
+const RESERVE_KIB: usize = 512;
+
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap).filter(|file| file.path().is_file()) {
+        fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+}
+
+fn order(incident: &Incident, kind: &str, text: &str) -> u16 {
+    let order = format!(r#"{{"kind": "{kind}", "target": "ic", "text": "{text}"}}"#);
+    incident.http("ic", "POST /v1/commands", &[], &order).status().as_u16()
+}
+
+/// Gives it with its record. `ic` has been stopped and given a small disk, and its store has been damaged and put in `copy`.
+fn with_a_damaged_store(stop: Signal) -> (Incident, String) {
+    let (mut incident, mut record) = (Incident::new(), String::new());
+    // The second start keeps the log that a kill leaves short enough for the disk.
+    for (numbers, signal) in [(0..ORDERS - 10, Signal::TERM), (ORDERS - 10..ORDERS, stop)] {
+        incident.start("ic");
+        for number in numbers {
+            assert_eq!(order(&incident, "notice", &format!("order {number:0300}")), 201);
+        }
+        record = incident.ok("record");
+        incident.stop("ic", signal);
+    }
+    fs::rename(incident.folder("ic").data(), incident.path("copy")).unwrap();
+    fs::remove_file(incident.path("copy/reserve")).unwrap();
+    mount_small_disk(&incident, "ic");
+    // The log may have a newer version of the header.
+    for path in ["copy/store/node.sqlite", "copy/store/node.sqlite-wal"].map(|name| incident.path(name)) {
+        let mut bytes = fs::read(&path).unwrap();
+        while let Some(at) = bytes.windows(HEADER.len()).position(|window| window == HEADER) {
+            bytes[at..][..HEADER.len()].fill(0);
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    (incident, record)
+}
+
+/// Puts that store on the disk, which then has so many KiB that are free or in the reserve.
+fn restore(incident: &Incident, room_kib: usize) {
+    let data = incident.folder("ic").data();
+    for path in fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path()) {
+        fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path)).unwrap();
+    }
+    copy_files(&incident.path("copy"), &data);
+    copy_files(&incident.path("copy/store"), &data.join("store"));
+    fs::write(data.join("reserve"), vec![1; room_kib << 10]).unwrap();
+    take_all_room(incident, "ic");
+    let reserve = fs::File::options().write(true).open(data.join("reserve")).unwrap();
+    reserve.set_len((room_kib.min(RESERVE_KIB) << 10) as u64).unwrap();
+}
+
+/// Starts `ic`, which must take evacuations and list every order. Gives its record.
+#[track_caller]
+fn assert_commands(incident: &mut Incident, case: &str) -> String {
+    incident.start("ic");
+    (0..20).for_each(|_| assert_eq!(order(incident, "evacuate", "south"), 201, "{case}"));
+    assert_eq!(incident.ok("orders --stale --json").matches("order 000").count(), ORDERS, "{case}");
+    let record = incident.ok("record");
+    assert!(record.contains("The disk was damaged"), "{case}");
+    incident.stop("ic", Signal::KILL);
+    record
+}
+
+/// Bugs 2590 and 2065. The orders alone fit from about 1,000 KiB.
+#[test]
+fn a_post_keeps_its_orders_and_its_record_and_takes_evacuations_with_any_amount_of_room() {
+    if !may_mount() {
+        return;
+    }
+    let (mut incident, record) = with_a_damaged_store(Signal::TERM);
+    for room_kib in (RESERVE_KIB..=1_400).step_by(100) {
+        restore(&incident, room_kib);
+        let case = format!("{room_kib} KiB");
+        assert!(assert_commands(&mut incident, &case).starts_with(&record), "{case}");
+    }
+}
+
+#[test]
+fn a_move_that_is_killed_again_and_again_loses_no_more() {
+    if !may_mount() {
+        return;
+    }
+    let (mut incident, record) = with_a_damaged_store(Signal::KILL);
+    restore(&incident, RESERVE_KIB);
+    let data = incident.folder("ic").data();
+    let since = Instant::now();
+    let has = |name| data.join(name).exists();
+    for ms in (0..).step_by(2).take_while(|_| !has("damaged-1")) {
+        let line = "node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0 --log=error";
+        let mut post = Device(incident.command(line).spawn().unwrap());
+        while !has("draining") && !has("damaged-1") {
+            assert!(post.0.try_wait().unwrap().is_none() && since.elapsed().as_secs() < 120, "no move began");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        std::thread::sleep(Duration::from_millis(ms));
+    }
+    assert!(assert_commands(&mut incident, "killed").starts_with(&record));
+}
+
+/// Bug 2590.
+#[test]
+fn the_record_gives_way_to_evacuations_if_the_reserve_was_nearly_spent() {
+    if !may_mount() {
+        return;
+    }
+    let (mut incident, _) = with_a_damaged_store(Signal::TERM);
+    for room_kib in [160, 200, 250] {
+        restore(&incident, room_kib);
+        assert_commands(&mut incident, &format!("{room_kib} KiB"));
+    }
+}
