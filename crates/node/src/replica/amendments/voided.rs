@@ -15,9 +15,9 @@ impl Replica {
     /// `tree` may lack changes that this one has.
     pub fn take_back(&mut self, tree: Topology, void: &[AmendmentId], now: Time) {
         self.voided_at = now;
-        let Amendments { records, enrolled, retired, shut_out, contested, by_name, successors, .. } =
+        let Amendments { records, enrolled, retired, shut_out, contested, by_name, revoked_names, successors, .. } =
             &mut self.amendments;
-        (*enrolled, *retired, *shut_out, *contested, *by_name, *successors) = Default::default();
+        (*enrolled, *retired, *shut_out, *contested, *by_name, *revoked_names, *successors) = Default::default();
         void.iter().for_each(|id| _ = records.remove(id));
         std::mem::take(records).into_values().for_each(|amendment| self.amendments.insert(amendment));
         void.iter().for_each(|&id| self.resting.drop_enrolment(id));

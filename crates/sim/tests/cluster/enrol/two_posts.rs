@@ -44,6 +44,24 @@ fn what_the_deputy_has_ended_stays_so_when_the_same_deed_of_a_thief_is_voided() 
     }
 }
 
+/// Bug 2801.
+#[test]
+fn a_thiefs_revocation_of_an_enrolled_radio_leaves_no_doubt_once_it_is_voided() {
+    let mut cluster = Cluster::changing("1x1x1x2", true, &[], 1);
+    key_from(&mut cluster, "ic2", enrolment(newcomer("Engine 9", CREW)));
+    cluster.run_for(20 * SECOND);
+    revoke(&mut cluster, "Engine 9");
+    cluster.run_for(20 * SECOND);
+    for part in cluster.authority().revoke_post(NodeId::IC, 0, &[]) {
+        cluster.call("ic2", warrant(&part)).unwrap();
+    }
+    cluster.run_for(MINUTE);
+    for node in ["ic2", "d1", CREW] {
+        assert_eq!(cluster.at(node).summary(CREW).devices, 3, "{node}");
+        assert!(cluster.at(node).status().doubts.iter().all(|doubt| doubt.code != "maybe_revoked"), "{node}");
+    }
+}
+
 /// Bug 2216.
 #[test]
 fn a_second_revocation_is_not_overruled_by_an_enrolment_that_knew_only_of_the_first() {
