@@ -94,6 +94,8 @@ pub struct Alert {
     pub callsign: Option<String>,
     pub remarks: String,
     pub position: Option<Position>,
+    #[serde(default)]
+    pub error_m: Option<f64>,
     /// Whether its point may be far off. Its remarks then begin by saying so.
     #[serde(default)]
     pub is_rough: bool,

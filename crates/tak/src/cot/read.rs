@@ -168,6 +168,7 @@ impl Event<'_> {
             callsign: either(callsign, label),
             remarks: joined([self.roughness(), words.to_owned(), self.remarks()]),
             position: self.position().ok(),
+            error_m: self.error_m(),
             is_rough: self.rough_error_m().is_some(),
             is_damaged: self.is_damaged || !self.has_type(),
         }

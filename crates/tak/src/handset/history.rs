@@ -1,5 +1,5 @@
-//! Tells a handset's new fixes from old and lost ones, by what it has sent before. The node dates a position from when
-//! it is saved, so only a new one may go to it as such.
+//! Tells a handset's new fixes from old and lost ones, by what it has sent before. Only a new one goes to the node,
+//! with the age that it had when it came.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
@@ -92,12 +92,15 @@ pub struct History {
     /// A fix stays lost until the point moves.
     reception: Option<Reception>,
     is_in_trouble: bool,
+    /// How old the last event was when it came, or the fix in it.
+    lag: Duration,
 }
 
 impl History {
     /// Returns whether an event of this time is late. One event can't tell that from a clock that is behind, but the
     /// next can: a clock keeps running at the same distance.
     pub fn hear(&mut self, time: Option<Timestamp>) -> bool {
+        self.lag = Duration::ZERO;
         let Some(time) = time else { return false };
         let behind = self.clock.now().duration_since(time);
         // A backlog comes faster than a clock runs, or goes on from where the prompt events stopped.
@@ -118,11 +121,21 @@ impl History {
         if self.set_back.is_none() {
             (self.newest, self.may_be_backlog) = (Some(time), false);
         }
+        self.lag = self.age_of(time);
         self.set_back.is_some()
     }
 
+    fn age_of(&self, time: Timestamp) -> Duration {
+        self.clock.now().duration_since(time).try_into().unwrap_or_default()
+    }
+
+    /// How old the last event's point was when it came, if that is known. A clock that is a little slow looks the same.
+    pub fn lag(&self) -> Option<Duration> {
+        (!self.may_be_held_up()).then_some(self.lag)
+    }
+
     /// Whether its events keep their distance behind, which is either a slow clock or a long way.
-    pub fn may_be_held_up(&self) -> bool {
+    fn may_be_held_up(&self) -> bool {
         let is_behind = |now: Timestamp| now.duration_since(self.clock.now()) > AGE_MAX;
         self.unproved_from.is_some_and(|before| is_behind(before.now())) && !self.clock.agrees(Timestamp::now())
     }
@@ -163,6 +176,7 @@ impl History {
         }
         let is_measured_again = report.source != Source::Hand && start != self.start;
         self.start = start;
+        self.lag += start.map_or(Duration::ZERO, |start| now.duration_since(start).unsigned_abs());
         if report.source != Source::Receiver {
             self.reception = (report.source == Source::Hand).then_some(Reception::PlacedAt(position));
         }

@@ -254,13 +254,13 @@ impl<'a> Listener<'a> {
             (None, Ok(point)) if is_by_hand => Fix::Standing(point),
             (None, _) => Fix::Repeated,
         });
-        let is_undated = self.gateway.histories.with(&report.uid, |past| past.may_be_held_up());
-        if is_undated && notes.mention(words::BEHIND) {
+        let lag = self.gateway.histories.with(&report.uid, |past| past.lag());
+        if lag.is_none() && notes.mention(words::BEHIND) {
             notes.say(words::BEHIND);
         }
         let (uplink, sample) = (
             &self.gateway.uplink,
-            Sample { fix, error_m: report.error_m, is_by_hand, is_undated, battery_pct: report.battery_pct },
+            Sample { fix, error_m: report.error_m, is_by_hand, lag, battery_pct: report.battery_pct },
         );
         let refusal =
             uplink.positions.report(&report.uid, sample, uplink.right_of(self.gateway, &report.uid), notes).err();

@@ -80,7 +80,8 @@ impl Call {
     fn take_alert(&mut self) -> Option<Heard> {
         let mut heard = match (self.first.take(), self.repeat.take().map(|repeat| repeat.alert)) {
             (Some(first), Some(mut repeat)) if repeat.emergency.alert.position.is_some() => {
-                repeat.emergency.alert = Alert { position: repeat.emergency.alert.position, ..first.emergency.alert };
+                let Alert { position, error_m, .. } = repeat.emergency.alert;
+                repeat.emergency.alert = Alert { position, error_m, ..first.emergency.alert };
                 repeat
             }
             (Some(first), Some(Heard { handset, notes, .. })) => Heard { handset, notes, ..first },

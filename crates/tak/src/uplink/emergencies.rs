@@ -132,9 +132,8 @@ impl Emergency {
         let known = calls.of_alert(uid).pop().map_or(call.point, |last| last.point);
         // Some beacons repeat their first point for ever.
         if let Some(point) = self.alert.position.filter(|&point| is_here && known != Some(point)) {
-            let is_undated =
-                self.caller.as_ref().is_some_and(|uid| gateway.histories.with(uid, |past| past.may_be_held_up()));
-            gateway.uplink.positions.offer(point, is_undated, &waiting.notes);
+            let lag = self.caller.as_ref().and_then(|uid| gateway.histories.with(uid, |past| past.lag()));
+            gateway.uplink.positions.offer(point, self.alert.error_m, lag, &waiting.notes);
         }
         let point = self.alert.position.filter(|_| is_here).or(call.point);
         calls.put(Call {
@@ -194,7 +193,8 @@ impl Emergency {
             (_, position) => (position, format!(" {tag}")),
         };
         let text = format!("{words}{ending}");
-        let write = self.emit(attempt, NewEvent::mayday(text.clone(), position));
+        let error_m = position.and(self.alert.error_m);
+        let write = self.emit(attempt, NewEvent { error_m, ..NewEvent::mayday(text.clone(), position) });
         let id = gateway.uplink.positions.give(position.and(self.caller.as_ref()), write).await?;
         info!(id, "saved a mayday");
         gateway.uplink.positions.dating.mark(&gateway.node).await;

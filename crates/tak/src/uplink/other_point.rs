@@ -25,7 +25,16 @@ pub fn raise_other_point(gateway: &Gateway, handset: &Contact, point: Position, 
         return;
     }
     let (what, callsign, remarks) = (WHAT.into(), Some(handset.callsign.clone()), WHY.into());
-    let alert = Alert { uid, what, callsign, remarks, position: Some(point), is_rough: false, is_damaged: false };
+    let alert = Alert {
+        uid,
+        what,
+        callsign,
+        remarks,
+        position: Some(point),
+        error_m: None,
+        is_rough: false,
+        is_damaged: false,
+    };
     let emergency = Emergency { alert, caller: Some(handset.uid.clone()), first_part: None, is_passed_on: true };
     // The handset has not called, so it is told nothing of how a call has fared.
     uplink.errands.add(gateway, Errand::Raise(emergency), None, Notes::default(), None);

@@ -42,8 +42,8 @@ pub struct Sample {
     pub fix: Option<Fix>,
     pub error_m: Option<f64>,
     pub is_by_hand: bool,
-    /// Whether the fix may have been long on its way.
-    pub is_undated: bool,
+    /// How old the fix was when it came, if that is known.
+    pub lag: Option<Duration>,
     pub battery_pct: Option<f64>,
 }
 
@@ -63,7 +63,7 @@ struct Unsaved {
     error_m: Option<f64>,
     /// Whether the position is saved even if the last one was the same.
     is_new: bool,
-    is_undated: bool,
+    lag: Option<Duration>,
     /// Whether it is that of a handset whose call is open.
     is_callers: bool,
     battery_pct: Option<f64>,
@@ -98,7 +98,7 @@ impl Positions {
     pub fn report(
         &self,
         uid: &str,
-        Sample { fix, error_m, is_by_hand, is_undated, battery_pct }: Sample,
+        Sample { fix, error_m, is_by_hand, lag, battery_pct }: Sample,
         right: Right,
         notes: &Notes,
     ) -> Result<(), Refusal> {
@@ -122,7 +122,7 @@ impl Positions {
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
                 unsaved.position = Some((at, Moment::now(), notes.clone()));
-                (unsaved.is_undated, unsaved.error_m) = (is_undated, error_m);
+                (unsaved.lag, unsaved.error_m) = (lag, error_m);
                 unsaved.is_callers = right == Right::Sole;
                 unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
             }
@@ -132,9 +132,9 @@ impl Positions {
     }
 
     /// For the new point of an alert whose mayday is open.
-    pub fn offer(&self, point: Position, is_undated: bool, notes: &Notes) {
+    pub fn offer(&self, point: Position, error_m: Option<f64>, lag: Option<Duration>, notes: &Notes) {
         self.unsaved.send_modify(|unsaved| {
-            unsaved.is_undated = is_undated;
+            (unsaved.lag, unsaved.error_m) = (lag, error_m);
             (unsaved.position, unsaved.is_new) = (Some((point, Moment::now(), notes.clone())), true);
         });
     }
@@ -220,7 +220,7 @@ impl Positions {
     pub async fn carry(&self, node: &Node) {
         let (mut changes, mut takes_battery, mut standing) = (self.unsaved.subscribe(), true, Standing::default());
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
-            let Unsaved { mut position, error_m, is_new, is_undated, is_callers, battery_pct } =
+            let Unsaved { mut position, error_m, is_new, lag, is_callers, battery_pct } =
                 self.unsaved.send_replace(Unsaved::default());
             let giver = self.carrier.borrow().clone();
             if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new) {
@@ -248,10 +248,10 @@ impl Positions {
                 continue;
             }
             // The machine may fall asleep before the node reads the request.
-            let uptime_ms = match &position {
-                Some(_) if is_undated => Some(0),
-                Some((_, heard, _)) => Some(self.dating.uptime_at(node, *heard).await),
-                None => None,
+            let uptime_ms = match (&position, lag) {
+                (Some((_, heard, _)), Some(lag)) => Some(self.dating.uptime_at(node, *heard, lag).await),
+                (Some(_), None) => Some(0),
+                (None, _) => None,
             };
             let save = |battery_pct: Option<f64>| {
                 let readings = battery_pct.map(|pct| ("battery_pct".to_owned(), pct)).into_iter().collect();

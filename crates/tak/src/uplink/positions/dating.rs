@@ -13,17 +13,18 @@ use crate::node::{Node, ask};
 /// The longest that word of a saved mayday waits for the node's uptime.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A moment, and an uptime that the node had reached by then.
+/// When the last fix came, and the uptime by which it is dated.
 #[derive(Default)]
 pub struct Dating(Sender<Option<(Moment, u64)>>);
 
 impl Dating {
-    /// The node's uptime at that moment, or a little less. It is 0 if the node does not say.
-    pub async fn uptime_at(&self, node: &Node, moment: Moment) -> u64 {
+    /// The node's uptime at `lag` before that moment, or a little less. It is 0 if the node does not say.
+    pub async fn uptime_at(&self, node: &Node, moment: Moment, lag: Duration) -> u64 {
         let age_ms = || moment.least_age().as_millis() as u64;
         let age_at_call = age_ms();
         let Ok(status) = ask!(node, Request::Status => Status) else { return 0 };
-        let [least, most] = [age_ms(), age_at_call].map(|age| status.uptime_ms.saturating_sub(age));
+        let [least, most] =
+            [age_ms() + lag.as_millis() as u64, age_at_call].map(|age| status.uptime_ms.saturating_sub(age));
         // One past the most is of an earlier start.
         let known = self.0.borrow().filter(|&(at, uptime_ms)| at.since(moment).is_zero() && uptime_ms <= most);
         let uptime_ms = known.map_or(least, |(_, known)| known.max(least));
