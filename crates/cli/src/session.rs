@@ -99,6 +99,13 @@ impl Target {
         Ok(())
     }
 
+    /// Whether the folder is only that of the default node, and the token is another node's.
+    pub fn is_apart_from_folder(&self) -> bool {
+        let (None, Some(token)) = (&self.node, self.token.as_deref().map(str::trim)) else { return false };
+        let own = self.folder().ok().and_then(|folder| folder.token().ok());
+        own.is_some_and(|own| own != token && echelon_daemon::folder::read_token(&own) != token)
+    }
+
     pub fn client(&self) -> Result<Client> {
         self.access().map(|(api, token)| Client::new(api, &token))
     }

@@ -84,7 +84,9 @@ pub fn serve(TakArgs { listen, tls, server, server_cert, server_ca, unit, gatewa
     let password = std::env::var("ECHELON_TAK_PASSWORD").unwrap_or_else(|_| "atakatak".to_owned());
     let access = ServerAccess { identity: server_cert, password, authority: server_ca };
     let agency = server.map(|url| Agency::new(url, access)).transpose()?;
-    let folder = gateway.folder().ok().or_else(|| agency.as_ref().and_then(|_| gateway.users_folder()));
+    let is_anothers = agency.is_some() && gateway.certs.is_none() && gateway.target.is_apart_from_folder();
+    let folder =
+        gateway.folder().ok().filter(|_| !is_anothers).or_else(|| agency.as_ref().and_then(|_| gateway.users_folder()));
     let find_node = Box::new(gateway.target);
     echelon_tak::run(Options { listen, certificates, folder, unit, find_node, agency })
 }

@@ -168,6 +168,18 @@ impl Memory {
     }
 }
 
+/// No port keeps two feeds to one server apart, and each would wipe out the other's memory. A folder that can't be written gives no lock.
+pub fn claim(folder: &Path, label: &str) -> Result<Option<fs::File>> {
+    let path = folder.join(format!("memory-{label}.lock"));
+    let lock = files::make_folder(folder).ok().and_then(|()| fs::File::create(path).ok());
+    ensure!(
+        !lock.as_ref().is_some_and(|lock| matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock))),
+        "another feed to that server keeps its memory in {}; give this one a folder of its own with --certs",
+        folder.display()
+    );
+    Ok(lock)
+}
+
 fn read(file: &Path) -> Result<Kept> {
     let kept: Kept = match fs::read(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Kept::default()),

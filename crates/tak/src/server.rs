@@ -17,7 +17,7 @@ use tracing::{Instrument, info, info_span, warn};
 use crate::cot::write::Contact;
 use crate::feeds::{Feeds, Reach, publish};
 use crate::handset::{Histories, Marks, Post};
-use crate::memory::{Kept, Memory};
+use crate::memory::{self, Kept, Memory};
 use crate::node::{Finder, Node, RETRY, ask};
 use crate::places::Places;
 use crate::revocations::{Revocations, Standing};
@@ -113,6 +113,8 @@ async fn serve(Options { listen, certificates, folder, unit, find_node, agency }
     info!(node = name, listen = address, tls = certificates.is_some(), "running");
 
     let label = agency.as_ref().map_or(listen.port().to_string(), |agency| fingerprint(agency.name()));
+    let _claim =
+        folder.as_deref().filter(|_| agency.is_some()).map(|folder| memory::claim(folder, &label)).transpose()?;
     let (memory, mut kept) = Memory::open(folder.as_deref(), label);
     let uplink = Uplink::new(&mut kept);
     let Kept { orders, maydays, addressees, marks, receptions, .. } = kept;
