@@ -50,18 +50,27 @@ class BacklogTest(GatewayCase):
         return made_by
 
     def test_a_reconnection_does_not_make_them_new(self) -> None:
-        made_by = self.break_off(lambda: None)
+        self.assert_is_older_than(self.break_off(lambda: None), "it passed for new")
+
+    def assert_is_older_than(self, made_by: float, message: str) -> None:
         least_ms = (time.monotonic() - made_by) * 1000
         age_ms = self.telemetry()[-1]["age_ms"]
-        self.assertTrue(age_ms is None or age_ms >= least_ms, (age_ms, least_ms))
+        self.assertTrue(age_ms is None or age_ms >= least_ms, f"{message}: {age_ms} < {least_ms}")
 
-    def test_open_nor_does_a_restart(self) -> None:
+    def test_nor_does_a_restart(self) -> None:
         def restart() -> None:
             self.stop(DEVICE)
             self.start_radio()
             time.sleep(2)
 
-        made_by = self.break_off(restart)
-        age_ms = eventually(lambda: self.telemetry()[-1]["age_ms"])
+        self.assert_is_older_than(self.break_off(restart), "it passed for new")
+
+    def test_open_2661_nor_does_the_first_start_after_a_boot(self) -> None:
+        self.made_at -= timedelta(seconds=300)
+        made_by, self.is_up = time.monotonic() - 300, False
+        self.start_radio()
+        time.sleep(2)
+        self.is_up = True
+        eventually(self.latitudes)
         with self.assertRaisesRegex(AssertionError, "bug 2661"):
-            self.assertGreaterEqual(age_ms, (time.monotonic() - made_by) * 1000, "bug 2661")
+            self.assert_is_older_than(made_by, "bug 2661")

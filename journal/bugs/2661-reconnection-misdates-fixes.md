@@ -14,16 +14,15 @@ A fix is dated by the least lag yet seen between the receiver's clock and the no
 ## Fix
 The lag outlasts the connection. A break counts as a lost fix, so the machine's clock can still vouch for a clock that was corrected meanwhile, as in 2075.
 
-A backlog that is there when the node starts still passes for prompt, until it drains.
+The lag is counted against the machine's time since boot, and is noted in `data/gps.json` with the boot's id. So it also outlasts a restart of the node.
+
+A backlog that is there at the node's first start after a boot still passes for prompt, until it drains.
 
 ## What failed
-Two designs for the restart were weighed, and neither was built:
-
-- Dating the first fix by the machine's clock. A machine whose clock is a minute fast would then never have a recent fix, and would take every order to an area.
-- Saving the least lag against the machine's time since boot, with the boot's id. That would cover a restart of the process, though not of the machine. It is the one to try next.
+After a boot, the machine's wall clock is the only other witness. A receiver whose sentences lag by 30 s gives the same bytes at the same times as a prompt one on a machine whose clock is 30 s fast. To date the first fix by that clock was weighed, and not built. A radio with no time server would then have no recent fix for as long as its clock is fast, and would take every order to an area.
 
 ## Cost
 If a receiver's clock is set back during a break by less than the break's length, and the machine's clock is wrong, its fixes look that much older.
 
 ## Test
-`interop/test_gps_backlog.py`, in which `test_open_nor_does_a_restart` is the expected failure.
+`interop/test_gps_backlog.py`, in which `test_open_2661_nor_does_the_first_start_after_a_boot` is the expected failure.

@@ -17,6 +17,12 @@ pub fn now() -> Micros {
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
 }
 
+/// Tells this boot of the machine from any other, in which [`now`] counts from another moment.
+pub fn boot_id() -> Option<u128> {
+    let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()
+}
+
 /// [`now`], and the wall clock at that moment in microseconds since 1970.
 pub fn with_wall_clock() -> (Micros, i64) {
     loop {

@@ -3,9 +3,11 @@
 //! It polls, as a stream's reports could lie in the socket through a sleep and then pass for new. A fix that one poll has and the
 //! one before lacked is no older than that earlier poll, whatever any clock says.
 
+mod note;
 mod reports;
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -18,6 +20,8 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use self::note::Note;
+use crate::clock;
 use crate::handle::Handle;
 
 const USUAL_PORT: u16 = 2947;
@@ -77,7 +81,8 @@ struct Follower {
     /// What the log last said was wrong.
     trouble: Option<String>,
     /// It outlasts a connection, as a buffer before gpsd does.
-    reports: Option<GpsReports>,
+    reports: GpsReports,
+    clocks: Note,
 }
 
 impl Follower {
@@ -94,14 +99,17 @@ impl Follower {
         let mut stream = BufReader::new(timeout(PATIENCE, TcpStream::connect(place)).await??);
         // This wakes the receivers, and asks for no stream.
         stream.write_all(b"?WATCH={\"enable\":true};\n").await?;
-        self.reports.iter_mut().for_each(GpsReports::reconnect);
+        self.reports.reconnect();
         let (mut asked_at, mut fixed_at) = (0, 0);
         loop {
             let now = self.node.call(Request::Status).await.map(body_of!(Status))?.uptime_ms;
-            let reports = self.reports.get_or_insert_with(|| GpsReports::new(jiff::Timestamp::now(), now));
-            let Polled { has_receiver, fix, error_m } = timeout(PATIENCE, poll(&mut stream, reports, now)).await??;
+            let (reports, since_boot) = (&mut self.reports, clock::now() / 1000);
+            let Polled { has_receiver, fix, error_m } =
+                timeout(PATIENCE, poll(&mut stream, reports, since_boot)).await??;
+            self.clocks.keep(self.reports.clocks());
             let is_recent = |at: u64| Duration::from_millis(now.abs_diff(at)) < PATIENCE;
             if let Some((point, made_by)) = fix.filter(|_| is_recent(asked_at)) {
+                let made_by = now.saturating_sub(since_boot.saturating_sub(made_by));
                 let (class, position, uptime_ms) = (EventClass::Telemetry, Some(point), Some(asked_at.min(made_by)));
                 let event =
                     NewEvent { class, position, error_m, uptime_ms, readings: [].into(), kind: None, text: None };
@@ -117,9 +125,12 @@ impl Follower {
     }
 }
 
-pub async fn follow(GpsAddress(place): GpsAddress, node: Handle) {
+pub async fn follow(GpsAddress(place): GpsAddress, node: Handle, data: PathBuf) {
     let place = format!("{}:{}", place.host(), place.port_u16().unwrap_or(USUAL_PORT));
-    let mut follower = Follower { node, trouble: Some(String::new()), reports: None };
+    let ((clocks, earlier), mut reports) =
+        (Note::open(&data), GpsReports::new(jiff::Timestamp::now(), clock::now() / 1000));
+    reports.resume(earlier);
+    let mut follower = Follower { node, trouble: Some(String::new()), reports, clocks };
     loop {
         let Err(error) = follower.converse(&place).await;
         follower.note(Some(format!("can't read gpsd at {place}: {error}")));

@@ -17,7 +17,7 @@ mod reader;
 mod run;
 mod writer;
 
-pub use clock::now as uptime_micros;
+pub use clock::{boot_id, now as uptime_micros};
 pub use driver::ModemAddress;
 pub use gps::{GpsAddress, GpsReports};
 pub use http::client::{CallError, Client, Doubt};

@@ -130,7 +130,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
         tokio::spawn(serve_once_up(address, handle.clone(), token.clone(), tier, map.clone()));
     }
     if let Some(address) = gps {
-        tokio::spawn(gps::follow(address, handle.clone()));
+        tokio::spawn(gps::follow(address, handle.clone(), folder.data()));
     }
     tokio::spawn(http::server::serve(listener, handle.clone(), token, tier, map));
     announce(bound.listen);

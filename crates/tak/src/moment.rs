@@ -9,9 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// The first moment that this process asked for.
 static FIRST: LazyLock<Moment> = LazyLock::new(|| {
-    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    let boot =
-        u128::from_str_radix(&boot_id.trim().replace('-', ""), 16).map_or_else(|_| rand::random(), |id| id as u64);
+    let boot = echelon_daemon::boot_id().map_or_else(rand::random, |id| id as u64);
     Moment { boot, uptime: uptime() }
 });
 

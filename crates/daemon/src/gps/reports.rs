@@ -18,6 +18,9 @@ enum Line {
     Other,
 }
 
+/// For each receiver, its last time and its least [`Lag`].
+pub(super) type Clocks = Vec<(Option<String>, (i64, i64))>;
+
 /// What gpsd has said.
 #[derive(Default)]
 pub struct GpsReports {
@@ -42,13 +45,23 @@ impl GpsReports {
         Self { lag, ..Self::default() }
     }
 
+    pub(super) fn clocks(&self) -> Clocks {
+        Vec::from_iter(self.lag.of_receivers.clone())
+    }
+
+    /// Takes up those of an earlier start in this boot of the machine.
+    pub(super) fn resume(&mut self, clocks: Clocks) {
+        self.lag.lost.extend(clocks.iter().map(|(receiver, _)| receiver.clone()));
+        self.lag.of_receivers.extend(clocks);
+    }
+
     /// The next poll may show a fix of any age, and any receiver may have lost its fix unseen.
     pub fn reconnect(&mut self) {
         self.before.clear();
         self.lag.lost.extend(self.heard.drain());
     }
 
-    /// `None` for a line that answers no poll. `now` is the node's uptime in milliseconds.
+    /// `None` for a line that answers no poll. `now` is the machine's uptime in milliseconds.
     pub fn read(&mut self, line: &str, now: u64) -> serde_json::Result<Option<Polled>> {
         let Line::Poll { tpv } = serde_json::from_str(line)? else { return Ok(None) };
         self.lag.lost.extend(tpv.iter().filter(|it| matches!(it.mode, Mode::NoFix)).map(|it| it.device.clone()));
@@ -85,7 +98,7 @@ fn new_fix(report: &Tpv, before: &[Tpv], is_first: bool) -> Option<Position> {
     (is_measured(last) && is_measured(report) && is_new).then_some(position)
 }
 
-/// The least by which the node's uptime has been ahead of one receiver's clock. A fix that comes with more has waited in some buffer.
+/// The least by which the machine's uptime has been ahead of one receiver's clock. A fix that comes with more has waited in some buffer.
 #[derive(Default)]
 struct Lag {
     /// Each one's last time, and that least.
@@ -98,6 +111,8 @@ struct Lag {
 
 /// A prompt fix is at most this old at the poll that first has it.
 const PROMPT_MS: i64 = 2_000;
+/// That is a poor crystal. It counts over a long break.
+const DRIFTS_BY_ONE_IN: i64 = 30_000;
 
 impl Lag {
     /// The uptime by which the report had been made.
@@ -110,7 +125,8 @@ impl Lag {
         let is_witnessed = is_back && self.of_machine.is_some_and(|machine| (ahead - machine).abs() < PROMPT_MS);
         let (last, least) = self.of_receivers.entry(report.device.clone()).or_insert((time, ahead));
         // Clocks drift. One has been set if it goes back, or returns in step with the machine's.
-        (*last, *least) = (time, if time < *last || is_witnessed { ahead } else { ahead.min(*least + 1) });
+        let drift = 1 + (time - *last) / DRIFTS_BY_ONE_IN;
+        (*last, *least) = (time, if time < *last || is_witnessed { ahead } else { ahead.min(*least + drift) });
         Some((time + *least).try_into().unwrap_or(0))
     }
 }
