@@ -47,6 +47,16 @@ class FormerOrderTest(GatewayCase):
             ids.append(message_id(returning.expect_chat(words)))
         self.assertEqual(len(set(ids)), 4)
 
+    def test_a_gateway_that_first_starts_after_the_move_tells_of_the_former_evacuation(self) -> None:
+        self.start_all()
+        self.order("evacuate", "d1", "Go north", "--node", "d1", "--wait")
+        self.move("d2")
+        eventually(lambda: "Go north" not in str(self.read("orders", "--node", TEAM).get("commands")))
+        eventually(lambda: self.read("status", "--node", TEAM)["parent"] == "d2")
+        eventually(lambda: "also_under" not in str(self.read("units", "--node", TEAM)))
+        self.gateway(TEAM)
+        self.handset().expect_chat("NO LONGER FOR THIS UNIT")
+
     def test_a_cancellation_that_comes_after_the_move_is_told(self) -> None:
         leader, order, _ = self.evacuated(TEAM, "d1", "d1")
         self.move("d2")

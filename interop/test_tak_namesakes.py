@@ -13,7 +13,7 @@ class NamesakeTest(GatewayCase):
     def await_ready(self, node: str) -> None:
         eventually(lambda: self.read("status", "--node", node)["state"] == "ready")
 
-    def test_each_has_a_marker_of_its_own(self) -> None:
+    def two_lees(self) -> None:
         self.start_all()
         self.stop_all()
         for post in LATITUDES:
@@ -28,6 +28,13 @@ class NamesakeTest(GatewayCase):
             self.start(f"lee-{post}", "node", f"lee-{post}", "--api", address, "--listen", address)
             self.run_verb("emit", "--node", f"./lee-{post}", "--position", f"{lat},-120.9")
         eventually(lambda: len(self.read("positions", "--stale")["features"]) == 2)
+
+    def test_nearest_does_not_pick_one_of_them(self) -> None:
+        self.two_lees()
+        self.assertIn("several radios are named", self.attempt("nearest", "--to", "Lee", "--stale").stderr)
+
+    def test_each_has_a_marker_of_its_own(self) -> None:
+        self.two_lees()
         self.gateway("ic")
         handset = self.nameless()
         handset.send(handset.position())

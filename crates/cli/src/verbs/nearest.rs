@@ -1,7 +1,8 @@
 //! `nearest`
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use echelon_api::{NEAREST_DEFAULT, NEAREST_MAX, Nearby, NearestQuery, Position, Request, Stale, UnitQuery};
+use echelon_incident::name;
 
 use super::StaleArg;
 use super::caveats::{warn_if_partial, warn_if_stale};
@@ -33,9 +34,18 @@ pub struct NearestArgs {
 fn locate(session: &Session, device: &str) -> Result<(String, Position)> {
     let all = call!(session, Request::Positions(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Positions)?;
     let named = all.features.iter().map(|feature| (feature, feature.properties.device.as_str()));
-    let found = echelon_incident::name::matching(device, named).pop();
-    let found =
-        found.with_context(|| format!("this node has no position of a device named {device:?}; give --position"))?;
+    let mut found = name::matching(device, named);
+    // The one that is meant may have no position.
+    let roster = call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
+    let crews = name::matching(device, roster.members.iter().map(|member| (&*member.crew, member.device.as_str())));
+    ensure!(
+        found.len().max(crews.len()) < 2,
+        "several radios are named {device:?}, in {}; find the one that you mean with `positions`, and give --position",
+        crews.join(" and ")
+    );
+    let found = found
+        .pop()
+        .with_context(|| format!("this node has no position of a device named {device:?}; give --position"))?;
     if !session.json {
         line(format_args!("From the last position of {device}, whose age is {}.", age(found.properties.age_ms)))?;
     }

@@ -152,7 +152,7 @@ impl<'a> States<'a> {
 
 /// A unit has no inbox. Its people are bound by the orders to it and to the units above it.
 async fn follow_unit(gateway: &Gateway) {
-    let (mut seen, mut after, mut boot) = (None, None, None);
+    let (mut seen, mut after, mut boot, mut place) = (None, None, None, None);
     loop {
         sleep(UNIT_PAUSE).await;
         let query = CursorQuery { after: after.take(), wait: Some(HOLD_S) };
@@ -161,15 +161,20 @@ async fn follow_unit(gateway: &Gateway) {
         let seen_before = seen.take();
         let Some(revisions) = or_lose_sight(gateway, revisions).await else { continue };
         let revision = Some((revisions.boot, revisions.commands, revisions.status));
-        if revision != seen_before && or_lose_sight(gateway, read_unit(gateway, &mut boot).await).await.is_none() {
+        if revision != seen_before
+            && or_lose_sight(gateway, read_unit(gateway, &mut boot, &mut place).await).await.is_none()
+        {
             continue;
         }
         (seen, after) = (revision, Some(revisions.next));
     }
 }
 
-/// `boot` is the node's start at the last read.
-async fn read_unit(gateway: &Gateway, boot: &mut Option<String>) -> Result<(), CallError> {
+/// A node's start, whether it was stale, and the units that bound it.
+type Place = (String, bool, Vec<String>);
+
+/// `boot` is the node's start at the last read, and `place` is where it was when its former chains' orders were last read.
+async fn read_unit(gateway: &Gateway, boot: &mut Option<String>, place: &mut Option<Place>) -> Result<(), CallError> {
     let mut book = gateway.feeds.orders.borrow().clone();
     // Once the orders are going out, a restart of the node holds up neither them nor the doubt that it casts on them.
     let states = States::read(&gateway.node, book.is_open.then_some(Stale::Ok)).await?;
@@ -184,6 +189,18 @@ async fn read_unit(gateway: &Gateway, boot: &mut Option<String>) -> Result<(), C
         let order = Order { repeat, arrived_in: arrived_in.clone(), ..command.clone().into() };
         book.take_before(order, later, &states.unordered);
     }
+    // The list lacks those that a move has left behind, and the gateway may not have been there to see them.
+    let above = Vec::from_iter(status.chain.iter().map(|up| up.unit.clone()));
+    let here = Some((states.sight.boot.clone(), states.sight.is_stale, above));
+    if *place != here && !["ic", "division"].contains(&status.tier.as_str()) {
+        let query = CommandsQuery { unit: None, state: None, stale: Some(Stale::Ok) };
+        for command in ask!(gateway.node, Request::Tallies(query) => Tallies)?.former {
+            if book.find(&command.id).is_none() {
+                book.take(Order { is_former: true, ..command.into() });
+            }
+        }
+    }
+    *place = here;
     (book.is_open, book.unit) = (true, (!gateway.has_onlookers).then(|| status.node.clone()));
     states.settle(book, gateway, status).await
 }

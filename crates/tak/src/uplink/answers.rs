@@ -82,14 +82,25 @@ pub async fn save(
         ));
         Ok(())
     };
+    let (text, loss) = reason.map(super::shortened).unzip();
     // The node's answer may have been given while this one waited, or after a backup of the gateway's disk.
     if waiting.has_waited() {
-        let (differs, is_stale) = differs_at_node(order, reply, attempt).await?;
+        let AtNode { differs, is_stale, reason } = at_node(order, reply, attempt).await?;
         if gateway.uplink.errands.is_followed(waiting) {
             return Ok(());
         }
         if differs && !is_newer_than_other(order, reply, attempt).await? {
             return refuse();
+        }
+        if !differs
+            && let Some(reason) = reason.filter(|reason| Some(reason.trim()) != text.as_deref().map(str::trim))
+            && !is_unchanged(versions(order, attempt).await?)
+        {
+            attempt.say(format!(
+                "NOT SENT: your {own} for order {number} had to wait. The same answer stands, with a reason that may be newer: \
+                 \"{reason}\". To change that, answer again."
+            ));
+            return Ok(());
         }
         // A radio that is cut off may stay stale, and those in reach must hear an UNABLE.
         if is_stale && waiting.is_from_disk && reply == Answer::Accepted {
@@ -97,10 +108,9 @@ pub async fn save(
         }
     }
     let (id, key) = (order.id.clone(), Some(waiting.key.clone()));
-    let (text, loss) = reason.map(super::shortened).unzip();
     gateway.node.call(Request::Answer { id, answer: NewAnswer { reply, text }, key }).await?;
     // Its key saves nothing if it was saved before, and has been replaced.
-    if waiting.has_waited() && differs_at_node(order, reply, attempt).await?.0 {
+    if waiting.has_waited() && at_node(order, reply, attempt).await?.differs {
         return refuse();
     }
     gateway.uplink.accepted.0.send_modify(|accepted| {
@@ -119,26 +129,42 @@ async fn tallies(node: &Node) -> Result<Tallies, CallError> {
     ask!(node, Request::Tallies(query) => Tallies)
 }
 
+/// That of the node's answer when this one came, and now.
+async fn versions(order: &Command, attempt: &Attempt<'_>) -> Result<Option<(u32, u32)>, CallError> {
+    let tally = tallies(&attempt.gateway.node).await?.tallies.into_iter().find(|tally| tally.command.id == order.id);
+    Ok(attempt.waiting.follows_version.zip(tally.and_then(|tally| tally.answer_version)))
+}
+
+fn is_unchanged(versions: Option<(u32, u32)>) -> bool {
+    versions.is_some_and(|(then, now)| then == now)
+}
+
 /// Whether an answer that has waited was given after the other one, which stands at the node. In doubt, command must not count on
 /// a crew that may be unable.
 async fn is_newer_than_other(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<bool, CallError> {
-    let waiting = attempt.waiting;
-    let tally = tallies(&attempt.gateway.node).await?.tallies.into_iter().find(|tally| tally.command.id == order.id);
-    let versions = waiting.follows_version.zip(tally.and_then(|tally| tally.answer_version));
+    let (waiting, versions) = (attempt.waiting, versions(order, attempt).await?);
     Ok(match reply {
-        Answer::Accepted => !waiting.is_from_disk && versions.is_some_and(|(then, now)| then == now),
+        Answer::Accepted => !waiting.is_from_disk && is_unchanged(versions),
         // One step is no new answer, as a radio takes that by itself to overrule a lost disk.
         Answer::Unable => waiting.follows_accept && versions.is_none_or(|(then, now)| now.saturating_sub(then) < 2),
     })
 }
 
-/// Whether the other answer stands, and whether that read is stale.
-async fn differs_at_node(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<(bool, bool), CallError> {
+/// What stands at the node.
+struct AtNode {
+    /// Whether that is the other answer.
+    differs: bool,
+    reason: Option<String>,
+    is_stale: bool,
+}
+
+async fn at_node(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<AtNode, CallError> {
     let query = RollCallQuery { names: Some(true), ..RollCallQuery::default() };
     let roll_call = ask!(attempt.gateway.node, Request::RollCall { id: order.id.clone(), query } => RollCall)?;
     let those_who_differ = match reply {
         Answer::Accepted => roll_call.unable,
         Answer::Unable => roll_call.accepted_names.unwrap_or_default(),
     };
-    Ok((those_who_differ.contains(&attempt.device), roll_call.stale))
+    let reason = roll_call.reasons.get(&attempt.device).cloned();
+    Ok(AtNode { differs: those_who_differ.contains(&attempt.device), reason, is_stale: roll_call.stale })
 }
