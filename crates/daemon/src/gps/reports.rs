@@ -71,7 +71,8 @@ impl GpsReports {
             self.heard.insert(report.device.clone());
             Some((fix, error_m(report)))
         };
-        let (fix, error_m) = tpv.iter().find_map(read).unzip();
+        // Each receiver's lag is followed, though only the first one's fix is used.
+        let (fix, error_m) = tpv.iter().filter_map(read).reduce(|first, _| first).unzip();
         self.before = tpv;
         Ok(Some(Polled { has_receiver: !self.before.is_empty(), fix, error_m: error_m.flatten() }))
     }
@@ -181,6 +182,18 @@ mod tests {
                 });
             assert_eq!(last.unwrap().1, made_by);
         }
+    }
+
+    #[test]
+    fn a_second_receivers_lag_is_known_by_the_time_that_the_first_loses_its_fix() {
+        let mut reports = GpsReports::default();
+        let [.., last] = [(3, 1, 1), (3, 2, 2), (3, 3, 3), (1, 4, 24)].map(|(mode, second, now)| {
+            let time = format!("2026-08-14T12:00:0{second}Z");
+            let fix = |device, mode| serde_json::json!({"device": device, "mode": mode, "time": time, "lat": 39.7, "lon": -121.5});
+            let line = serde_json::json!({"class": "POLL", "tpv": [fix("a", mode), fix("b", 3)]}).to_string();
+            reports.read(&line, now * 1_000).unwrap().unwrap().fix
+        });
+        assert_eq!(last.unwrap().1, 4_001);
     }
 
     #[test]
