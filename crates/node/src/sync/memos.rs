@@ -97,6 +97,14 @@ impl Replicating<'_> {
             || memo.followed.contains(me.0)
     }
 
+    /// At a start. The last may have stopped between the fsync of its own memo and that of the log.
+    pub(crate) fn log_saved_memos(&mut self) {
+        let unlogged = self.replica.memos.open.values().filter(|filed| filed.is_shown && filed.point.count == 0);
+        let mut unlogged = Vec::from_iter(unlogged.map(|filed| (filed.since, filed.memo.id)));
+        unlogged.sort_unstable();
+        unlogged.into_iter().for_each(|(_, id)| self.log_memo(id));
+    }
+
     fn show_memos_of_newcomers(&mut self) {
         let due = self.replica.memos.open.values().filter(|filed| !filed.is_shown && self.shows(&filed.memo));
         for id in Vec::from_iter(due.map(|filed| filed.memo.id)) {
@@ -211,14 +219,11 @@ impl Replicating<'_> {
         }
         self.state.memos_review_at = self.now + REVIEW_PERIOD;
         for id in Vec::from_iter(self.replica.memos.open.keys().copied()) {
-            let Filed { memo, since, point, is_shown, .. } = &self.replica.memos.open[&id];
+            let Filed { memo, since, .. } = &self.replica.memos.open[&id];
             let [is_old, is_overdue] = OPEN_FOR.map(|span| self.now - since >= span);
             let has_reached_all =
                 || self.replica.is_received(memo) && self.replica.yet_to_receive(memo).is_none_or(|it| it.is_empty());
-            // The last start may have stopped between any two of its fsyncs.
-            if *is_shown && point.count == 0 {
-                self.log_memo(id);
-            } else if self.is_acting_post() && (is_overdue || (is_old && has_reached_all())) {
+            if self.is_acting_post() && (is_overdue || (is_old && has_reached_all())) {
                 self.close_memo(id, None);
             } else if is_old
                 && self.peers.is_level_with_upstream()

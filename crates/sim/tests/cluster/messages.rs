@@ -251,3 +251,18 @@ fn a_dead_guests_last_message_is_handed_up() {
     cluster.heal();
     cluster.expect("ic has it", |cluster| texts(cluster, "ic") == ["last words"]);
 }
+
+/// Bug 2720. It enters the log with the fsync after the one that saves it.
+#[test]
+fn a_message_is_listed_from_the_first_moment_of_a_start_that_follows_its_fsync() {
+    for seed in 1..=12 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        cluster.cut(DEVICE);
+        let call = cluster.begin_call(DEVICE, message(CREW, "Snag"));
+        while cluster.take_outcome(call).is_none() {
+            cluster.run_for(50);
+        }
+        cluster.restart(DEVICE, StartDisk::Kept);
+        assert_eq!(texts(&mut cluster, DEVICE), ["Snag"], "seed {seed}");
+    }
+}
