@@ -12,6 +12,8 @@ pub const GRACE: Micros = 60 * SECOND;
 pub const NOTICED_WITHIN: Micros = 75 * SECOND;
 /// How long before an issue a device must have been in touch, to be held to the usual standard.
 pub const SETTLING: Micros = 10 * SECOND;
+/// How far out a node's idea of a command's age may be.
+pub const AGE_ERROR_MAX: Micros = 20 * SECOND;
 
 /// A fault is recorded before it takes effect, by up to this much.
 pub const FAULT_LAG_MAX: Micros = SECOND;

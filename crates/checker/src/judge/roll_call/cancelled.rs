@@ -3,13 +3,12 @@
 use echelon_incident::NodeId;
 
 use super::Replay;
-use super::standing::AGE_ERROR_MAX;
 use crate::facts::commands::Roll;
 use crate::findings::Findings;
 use crate::history::RollList;
 use crate::report::Promise;
 use crate::spans::NEVER;
-use crate::time::GRACE;
+use crate::time::{AGE_ERROR_MAX, GRACE};
 use crate::truth::orders::End;
 
 impl Replay<'_> {
@@ -36,7 +35,7 @@ impl Replay<'_> {
             let lacks_proof =
                 || truth.seemed_bound(order, device).touches(order.sent.saturating_sub(AGE_ERROR_MAX), at);
             let is_known = applied > 0
-                || self.was_named(roll, device)
+                || (self.was_named(roll, device) && !self.was_retired_and_no_target(roll, device))
                 || (self.was_in(RollList::Maybe, roll, device) && lacks_proof())
                 || (self.is_whole(roll) && self.was_listed(device));
             findings.check(Promise::TrueAcknowledgments, !is_known || self.may_have_saved(roll, device), || {
@@ -50,6 +49,16 @@ impl Replay<'_> {
             let is_owed = truth.is_owed(order, device) && truth.ends_bound(order, device);
             findings.check_settled(Promise::Converged, !has_it && !is_owed, || format!("{}, at the check", what()));
         }
+    }
+
+    /// An issuer on an empty disk names radios by the founding roster. It learns only later of one that had left its target before
+    /// the issue, and has been retired.
+    fn was_retired_and_no_target(&self, roll: &Roll, device: NodeId) -> bool {
+        let (truth, order) = (self.truth, self.order);
+        let until = truth.facts.faults.of(device).gone.map_or(NEVER, |gone| gone.saturating_sub(1)).min(roll.read.at);
+        !self.named_as_current.contains(&device)
+            && truth.chains().retirements(device).any(|call| call.done < order.sent)
+            && (until < order.sent || !truth.may_take(order, device).touches(order.sent, until))
     }
 
     /// Whether the device can have saved the cancellation, and word of that can have come back.

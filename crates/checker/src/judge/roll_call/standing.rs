@@ -10,10 +10,7 @@ use crate::findings::Findings;
 use crate::history::{Micros, RollList};
 use crate::report::Promise;
 use crate::spans::NEVER;
-use crate::time::{GRACE, SECOND};
-
-/// How far out a node's idea of a command's age may be.
-pub(super) const AGE_ERROR_MAX: Micros = 20 * SECOND;
+use crate::time::GRACE;
 
 impl Replay<'_> {
     /// No one is named twice, no target is left out, and no one else is named.
