@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2343: Two ends may push one change to the tree for good
 
@@ -14,13 +14,13 @@ A model that read the journal. It is the rest of [1390](1390-round-never-ends.md
 The push in each routine round that 1390 describes did not show in those runs, and may have another cause.
 
 ## Fix
-None yet. One end of a spare link should count as the upper, such as that of the higher tier or else the lower id. That has not been tried.
+One end of a spare link counts as the upper: that of the higher tier, or else of the lower id. The other answers only an addition, and no answer is one.
 
 ## What failed
-Nothing more was tried.
+Nothing else was tried.
 
 ## Cost
 None.
 
 ## Test
-`units::former_issuers::open_the_ends_of_a_spare_link_do_not_both_answer_a_change_with_another` is expected to fail.
+`units::former_issuers::the_ends_of_a_spare_link_do_not_both_answer_a_change_with_another` failed without the fix.

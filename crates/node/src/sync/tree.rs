@@ -43,7 +43,7 @@ impl Replicating<'_> {
         self.answer_source(Some(from), Key::TreeChange(change.id()), false);
         // A side that offers what is held here lacks a change, or word of one, that has taken those units elsewhere. The two ends
         // then compare it in different sections, or in none if it is history.
-        let is_behind = match self.is_from_above(Some(from)) {
+        let is_behind = match self.is_lower_end(from) {
             // No answer is an addition, so the two ends can't answer each other for ever.
             true => tree.is_spent(change) && change.name().is_some(),
             false => tree.is_spent(change) || tree.change(change.id()).is_some(),
@@ -70,6 +70,13 @@ impl Replicating<'_> {
             })));
         }
         self.join_tree_change(change, made_since, left, Some(from));
+    }
+
+    /// Of a spare link, it is the end of the lower tier, or else of the higher id.
+    fn is_lower_end(&self, peer: NodeId) -> bool {
+        let rank = |node| (self.incident.tree.tier(node), node);
+        let is_below_us = self.peers.get(&peer).is_some_and(|peer| peer.is_attached());
+        self.is_from_above(Some(peer)) || (!is_below_us && rank(peer) < rank(self.me))
     }
 
     /// Anyone can send one, so only a post's signature counts.

@@ -93,8 +93,8 @@ fn answers_a_move_with_a_move(division: &str, neighbour: &str) -> bool {
     sender.heard.iter().any(|(from, item)| *from == cluster.id(division) && matches!(item, Item::TreeChange { .. }))
 }
 
+/// Bug 2343.
 #[test]
-#[should_panic(expected = "bug 2343")]
-fn open_the_ends_of_a_spare_link_do_not_both_answer_a_change_with_another() {
-    assert!(!(answers_a_move_with_a_move("d1", "d2") && answers_a_move_with_a_move("d2", "d1")), "bug 2343");
+fn the_ends_of_a_spare_link_do_not_both_answer_a_change_with_another() {
+    assert!(!(answers_a_move_with_a_move("d1", "d2") && answers_a_move_with_a_move("d2", "d1")));
 }
