@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2340: A child that reaches no other unit never learns its parent's new address
 
@@ -6,21 +6,22 @@ Status: open
 A model that read the journal. It is the rest of [1720](1720-child-stranded-by-a-new-address.md).
 
 ## How it showed
-It has not been run with a new address. Seed 91002762 shows the same with an added crew.
+Seed 91002762 showed it with an added crew. With the fix switched off, a radio on real processes never found its crew's new relay at a new address.
 
 ## Cause
 A new relay has an empty disk, and no one can dial a device. The device asks other units, and may reach none.
 
 ## Fix
-None yet. The one that was [built for 1003](1003-lost-disk-beside-an-added-crew.md) would also give a new relay its radios' addresses.
+It is the one that was [built for 1003](1003-lost-disk-beside-an-added-crew.md#when-every-crew-that-knew-the-address-has-burnt), which had not been run with a new address. A crew leaves its radios' addresses with the unit above it.
+That passes them to the new relay, which summons the radios.
 
-That would leave a child behind NAT that reaches no other unit, or a new relay that reaches no unit above it. Then neither end can have an address for the other, and the [proof of that limit](1003-lost-disk-beside-an-added-crew.md#the-proof-of-the-limit) holds.
+That leaves a child behind NAT that reaches no other unit, or a new relay that reaches no unit above it. Then neither end can have an address for the other, and the [proof of that limit](1003-lost-disk-beside-an-added-crew.md#the-proof-of-the-limit) holds.
 
 ## What failed
 Nothing else was tried.
 
 ## Cost
-None.
+None beyond that of 1003.
 
 ## Test
-`units::lost_radios` has an expected failure with an added crew, and pins the limit. The simulator has no changing addresses.
+`season::new_addresses::a_radio_that_reaches_no_other_unit_is_summoned_by_its_crews_new_relay`, on real processes. It failed when the unit above passed on no address.

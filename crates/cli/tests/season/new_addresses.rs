@@ -99,3 +99,20 @@ fn a_relay_listens_at_the_address_that_it_has_been_given() {
     ground.start("dozer");
     ground.assert_evacuates("dozer", "dozer");
 }
+
+/// Bug 2340. The radio dials every other unit at a dead address, so only its crew's new relay can tell it.
+#[test]
+fn a_radio_that_reaches_no_other_unit_is_summoned_by_its_crews_new_relay() {
+    let mut ground = Ground::made(24_170, &[",,", "Alpha,,", "Alpha,T1,", "Alpha,T1,Ash"], "Alpha,T1,Ash,a1,-,", "");
+    ground.start("ic Alpha T1 Ash");
+    let astray = ["ic", "Alpha", "T1"].map(|unit| format!("--peer {unit}={}:24178", host())).join(" ");
+    let radio = ground.command(&format!("node incident/nodes/a1 --api 127.0.0.1:0 {astray}"));
+    ground.start_with("a1", radio);
+    ground.roll_call(&ground.evacuate("Alpha"), "a1", "");
+    // No read shows that the crew has left the address with its team.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    ground.stop("Ash", Signal::KILL);
+    ground.ok(&format!("unit replace Ash --address {}:24179 --out incident/nodes/Spare", host()));
+    ground.start("Spare");
+    ground.assert_evacuates("Alpha", "a1");
+}
