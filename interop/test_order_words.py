@@ -12,6 +12,11 @@ class OrderWordsTest(GatewayCase):
             ["Go!", "--and", DEVICE, CREW],
             ["Leave now", "--and", DEVICE, "d1-s1-c99"],
             ["Leave now", "\N{EM DASH}preview"],
+            ["Leave now", "\N{MINUS SIGN}\N{MINUS SIGN}preview"],
+            ["Leave now", "\N{EN DASH}-preview"],
+            ["AND", DEVICE, "Leave", "now"],
+            ["&", DEVICE, "Leave", "now"],
+            [f"{DEVICE};", "Leave", "now"],
         ]:
             self.assertIn("no order was given", self.attempt("order", "evacuate", CREW, *words).stderr)
         self.run_verb("order", "evacuate", CREW, "--and", DEVICE, "Leave", "now", "--expires", "600")

@@ -34,9 +34,11 @@ impl clap::Args for Layout {
     }
 }
 
-/// A word processor makes one dash of an option's two hyphens.
+/// A word processor makes dashes of an option's hyphens.
 fn pasted_option(word: &str) -> Option<&str> {
-    word.strip_prefix(['–', '—']).filter(|name| name.starts_with(char::is_alphabetic) && !name.contains(' '))
+    let name = word.trim_start_matches(|sign| matches!(sign, '-' | '\u{2010}'..='\u{2015}' | '\u{2212}'));
+    let has_dash = !word[..word.len() - name.len()].is_ascii();
+    (has_dash && name.starts_with(char::is_alphabetic) && !name.contains(' ')).then_some(name)
 }
 
 /// For words that were probably meant as part of an option, whether or not the node knows them as names.
@@ -64,12 +66,12 @@ fn is_name(session: &Session, word: &str) -> bool {
 }
 
 fn pieces_of(words: &[String]) -> Vec<&str> {
-    let pieces = words.iter().flat_map(|word| word.split(',')).map(str::trim);
+    let pieces = words.iter().flat_map(|word| word.split([',', ';'])).map(str::trim);
     pieces.filter(|&piece| is_piece(piece)).collect()
 }
 
 fn is_piece(piece: &str) -> bool {
-    !piece.is_empty() && piece != "and"
+    !["", "and", "+", "&"].iter().any(|joint| piece.eq_ignore_ascii_case(joint))
 }
 
 /// `words` are the arguments of which the command's text was made.
@@ -84,7 +86,7 @@ pub fn refuse(session: &Session, command: &NewCommand, words: &[String]) -> Resu
     let stray = if pieces.iter().all(is_name) {
         Some(first)
     } else if let [quoted] = words {
-        let mut parts = quoted.split([' ', ',']).filter(|&part| is_piece(part));
+        let mut parts = quoted.split([' ', ',', ';']).filter(|&part| is_piece(part));
         parts.clone().next().filter(|_| parts.all(|part| is_name(&part)))
     } else if has_quotes {
         words
