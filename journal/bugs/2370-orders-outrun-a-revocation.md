@@ -15,7 +15,7 @@ Orders go ahead of all else and take the spare links too. A revocation goes with
 For a minute after it has revoked or replaced a radio, or has heard that the other post did, a post signs that radio's id into each order (`sync/just_shut_out.rs`). The list is saved, so a restart does not lose it.
 A unit that gets such an order ends the radio's session before it sends anything, and opens none for a minute. The revocation is due by then. So the news takes every way that the order does, and no order waits.
 
-Only the revocation lasts. If it is voided as a thief's, a crew that first gets the order afterwards keeps the radio out for that minute, and then serves it.
+Only the revocation lasts. [2802](2802-barred-radio-is-welcomed.md) has what happens if it is voided as a thief's.
 
 The list has the last 32 radios, as each adds about 3 B to every hop of an evacuation. If more are shut out within a minute, the earlier ones race as before. So does the order of a lower unit, which may not shut anyone out.
 

@@ -43,7 +43,12 @@ impl Framing<'_> {
             let dismissal = self.endpoint.dismiss(peer, &reason);
             dismissal.into_iter().for_each(|dismissal| self.transmit(dismissal));
         }
-        is_retired || self.replica.amendments.barred.contains_key(&peer)
+        let is_barred = self.replica.amendments.barred.contains_key(&peer);
+        if is_barred {
+            // Or the link would repeat the welcome by itself.
+            self.endpoint.forget(peer);
+        }
+        is_retired || is_barred
     }
 
     /// If a dismissal is from a unit that lacks this radio's enrolment, sends it that. The id was then given out twice, and command

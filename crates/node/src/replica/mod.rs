@@ -102,6 +102,8 @@ pub struct Replica {
     started_at: Time,
     /// When a post's revocation last took anything back, or else the start.
     voided_at: Time,
+    /// When this start last learned that a post's key is distrusted.
+    pub post_distrusted_at: Option<Time>,
     /// Counts changes of crew, and of who is on the roster.
     pub moves: u64,
     borders: Borders,
@@ -165,6 +167,7 @@ impl Replica {
             last_moves: BTreeMap::new(),
             started_at: now,
             voided_at: now,
+            post_distrusted_at: None,
             moves: 0,
             borders: Borders::default(),
             path_period: Period::NONE,

@@ -2,7 +2,7 @@
 //! id into each order. A unit that gets such an order ends the radio's session before it sends anything, and opens none until the
 //! revocation is due.
 //!
-//! Only the revocation lasts. If that is voided as a thief's, the radio still gets the order.
+//! Only the revocation lasts. If that is voided as a thief's it never comes, so news of a post's theft lifts every such bar.
 
 use echelon_crdt::{Body, SECOND, Time};
 use echelon_incident::NodeId;
@@ -33,10 +33,18 @@ impl Replicating<'_> {
 
     /// For a body that is new here, and genuine.
     pub(super) fn bar_as_ordered(&mut self, body: &Body) {
-        for &radio in body.shuts_out.iter().filter(|_| !self.is_device) {
+        let since = self.now - SPREADS_WITHIN.at(self.replica.path_period);
+        let may_be_void = self.replica.post_distrusted_at.is_some_and(|at| at > since);
+        for &radio in body.shuts_out.iter().filter(|_| !self.is_device && !may_be_void) {
             self.replica.amendments.barred.insert(radio, self.now);
             self.changes.push_back(Change::Barred(radio));
         }
+    }
+
+    /// The orders that are on their way may name a thief's victims too.
+    pub(super) fn lift_bars(&mut self) {
+        self.replica.amendments.barred.clear();
+        self.replica.post_distrusted_at = Some(self.now);
     }
 
     /// At every tick.

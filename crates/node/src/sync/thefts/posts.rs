@@ -17,6 +17,7 @@ impl Replicating<'_> {
         match change.act {
             _ if !self.incident.tree.is_post(change.unit) => {}
             Act::Distrust { part, ref key, .. } => {
+                self.lift_bars();
                 let resting = self.distrusted_at_rest(change.unit, key, part.count);
                 let is_covered = |signature: &Signature| part.covers(&signature_digest(signature));
                 self.void_among(|it| is_covered(&it.signature), |it| is_covered(&it.signature), &resting);
@@ -28,6 +29,9 @@ impl Replicating<'_> {
 
     /// At a start. Its key may have brought void changes, or the last start may have ended before it had saved their end.
     pub(crate) fn review_warrants(&mut self) {
+        if self.incident.tree.posts().iter().any(|post| self.incident.tree.was_robbed(NodeId(post))) {
+            self.lift_bars();
+        }
         let tree = &self.incident.tree;
         let has_warrant = |post| tree.was_robbed(post) || tree.last_replacement(post).is_some();
         if tree.chain_of_command(tree.top()).any(has_warrant) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use echelon_incident::NodeId;
 use echelon_node::wire::{Item, Signed, Statement};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -47,6 +48,42 @@ fn nor_does_one_from_the_other_post_once_that_has_the_news() {
         revoke(&mut cluster, DEVICE);
         cluster.expect("the deputy knows", |cluster| cluster.at("ic2").counter("held_amendments") == 1);
         assert_reaches_only_the_mate(cluster, "ic2", seed);
+    }
+}
+
+/// Bug 2802.
+#[test]
+fn a_radio_that_an_order_has_shut_out_gets_no_session_while_its_revocation_is_held_up() {
+    for seed in 1..=10 {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.cut(STRIKE);
+        revoke(&mut cluster, DEVICE);
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.run_for(20 * SECOND);
+        cluster.heal();
+        cluster.expect("the crew has it", |cluster| cluster.at(CREW).standing().contains(&order));
+        cluster.cut(CREW);
+        cluster.run_for(50 * SECOND);
+        assert!(cluster.at(DEVICE).entries_for(&order).is_empty(), "seed {seed}");
+    }
+}
+
+/// Bug 2802.
+#[test]
+fn an_order_does_not_keep_out_a_radio_whose_revocation_was_voided() {
+    for seed in 1..=10 {
+        let mut cluster = Cluster::changing("1x1x1x2", true, &[], seed);
+        cluster.run_for(20 * SECOND);
+        cluster.cut(STRIKE);
+        revoke(&mut cluster, DEVICE);
+        cluster.expect("the deputy knows", |cluster| cluster.at("ic2").counter("held_amendments") == 1);
+        let order = cluster.at("ic2").evacuate("ic");
+        for part in cluster.authority().revoke_post(NodeId::IC, 0, &[]) {
+            cluster.call("ic2", warrant(&part)).unwrap();
+        }
+        cluster.run_for(20 * SECOND);
+        cluster.heal();
+        assert!(cluster.run_until(45 * SECOND, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()), "{seed}");
     }
 }
 
