@@ -39,6 +39,9 @@ pub struct RecordPage {
     pub lines: Vec<RecordLine>,
     /// Null on the last page.
     pub next: Option<String>,
+    /// The random name of the node's present start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start: Option<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -123,6 +126,9 @@ pub struct Archiving {
     /// It also has those from this time on. Only those over a day ahead count, which a wrong clock has dated.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
+    /// The `start` of a page that was read before the copy began. Another start refuses, as it may have lines that the copy lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

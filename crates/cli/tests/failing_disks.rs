@@ -5,6 +5,8 @@ mod at_boot;
 mod common;
 #[path = "failing_disks/little_room.rs"]
 mod little_room;
+#[path = "failing_disks/unchecked.rs"]
+mod unchecked;
 
 use std::fs;
 use std::io::Write as _;
@@ -470,23 +472,4 @@ fn a_read_that_never_returns_does_not_stop_a_running_node() {
     assert_lists_the_mayday(&incident, DEVICE);
     fs::remove_file(incident.path("hang")).unwrap();
     assert_eq!(whole_events(&incident), 301);
-}
-
-/// Bug 2375.
-#[test]
-fn the_logs_of_a_large_store_are_in_doubt_until_it_has_been_checked() {
-    let mut incident = Incident::lone_device();
-    incident.stop(DEVICE, Signal::TERM);
-    let ballast =
-        |number: u16| Write::Put { key: [&b"~"[..], &number.to_be_bytes()].concat(), value: vec![0; 100_000] };
-    let rows = Vec::from_iter((0..100).map(ballast));
-    Store::open(&data(&incident, ""), Load::Device).unwrap().0.commit(&rows).unwrap();
-    fs::write(incident.path("hang"), "").unwrap();
-    let mut command = with_shim(&incident, "node incident/nodes/d1-s1-c1-u1 --listen 127.0.0.1:0 --api 127.0.0.1:0");
-    command.env("HANG", incident.path("hang")).env("HANGS_IN", "audit").env("FAULT", incident.path("none"));
-    incident.start_with(DEVICE, command);
-    let events = format!("events --node {DEVICE}");
-    assert_eq!(incident.json(&events)["doubts"][0]["code"], "store_unchecked");
-    fs::remove_file(incident.path("hang")).unwrap();
-    incident.until(&events, |page| page["doubts"].is_null());
 }

@@ -135,7 +135,10 @@ impl Driver {
                     });
                     if links.is_ready() { links } else { nets }
                 }) => {}
-                Some(message) = self.messages.recv() => self.handle_message(&mut node, message),
+                Some(message) = self.messages.recv() => {
+                    node.set_store_unchecked(storage.is_unchecked());
+                    self.handle_message(&mut node, message);
+                }
                 news = storage.news() => match news {
                     News::Committed(Err(StoreError::Damaged(damage))) => {
                         self.waiting.clear();

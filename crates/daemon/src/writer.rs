@@ -48,6 +48,11 @@ impl Storage {
         }
     }
 
+    pub fn is_unchecked(&self) -> bool {
+        let (Self::Open(Writer { has_passed, .. }) | Self::Awaited(Stopgap { has_passed, .. })) = self;
+        !has_passed.load(Ordering::Relaxed)
+    }
+
     /// Comparisons make up for a row of the picture that is missing, but nothing does for one of a log.
     pub fn doubt_if_unchecked(&self, reply: &mut Reply) {
         let doubts = match reply {
@@ -57,10 +62,9 @@ impl Storage {
             Reply::Messages(page) => &mut page.doubts,
             _ => return,
         };
-        let text = "This node is still checking its store. If that is damaged, its events, inbox, messages and record may lack \
+        let text = "This node's store has yet to pass its check. If it is damaged, its events, inbox, messages and record may lack \
                     an entry, or have one twice. Readers are then sent back to the oldest.";
-        let is_unchecked = matches!(self, Self::Open(writer) if !writer.has_passed.load(Ordering::Relaxed));
-        doubts.extend(is_unchecked.then(|| Doubt::new("store_unchecked", text)));
+        doubts.extend(self.is_unchecked().then(|| Doubt::new("store_unchecked", text)));
     }
 
     pub async fn news(&mut self) -> News {

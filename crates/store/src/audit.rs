@@ -18,8 +18,9 @@ pub const AWAITED_BYTES_MAX: u64 = 32 << 20;
 /// Dropping it ends the check.
 pub struct Audit {
     interrupt: InterruptHandle,
-    thread: JoinHandle<()>,
-    pub has_passed: Arc<AtomicBool>,
+    /// It keeps its connection, as closing a handle of a file can give up all of a process's locks on it.
+    thread: JoinHandle<Connection>,
+    has_passed: Arc<AtomicBool>,
 }
 
 impl Audit {
@@ -42,6 +43,7 @@ impl Audit {
             passes.fetch_or(result.is_ok(), Ordering::Relaxed);
             // No one may be waiting any more.
             let _ = sender.send(result);
+            db
         })?;
         let audit = Self { interrupt, thread, has_passed };
         if !patience.is_zero() {
@@ -49,6 +51,11 @@ impl Audit {
         }
         Ok(audit)
     }
+}
+
+/// With no audit, the check passed before the store was opened.
+pub fn has_passed(audit: Option<&Audit>) -> Arc<AtomicBool> {
+    audit.map_or_else(|| Arc::new(true.into()), |audit| audit.has_passed.clone())
 }
 
 /// Brings each table into the kernel's cache before the node comes to it. Their pages are scattered, so one reader would wait for each in turn.

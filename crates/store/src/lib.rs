@@ -64,6 +64,8 @@ pub struct Store {
 pub struct Reader {
     db: Connection,
     opened_at: Seal,
+    /// Only if there is no writing half.
+    audit: Option<Audit>,
     is_suspect: Arc<AtomicBool>,
 }
 
@@ -131,7 +133,8 @@ impl Store {
         let seal = rows::read_seal(&db)?;
         let is_behind = |last: &LastCommit| last.seal.commits > seal.commits && last.seal.total != seal.total;
         let commits_lost = last.filter(is_behind).map_or(0, |last| last.seal.commits.abs_diff(seal.commits));
-        let reader = Reader { db: format::connect(&path, load)?, opened_at: seal, is_suspect: is_suspect.clone() };
+        let reader =
+            Reader { db: format::connect(&path, load)?, opened_at: seal, audit: None, is_suspect: is_suspect.clone() };
         let (log, witness, reserve) = (None, None, None);
         Ok((
             Self {
@@ -157,12 +160,17 @@ impl Store {
 
     /// It is set once a check of every row has passed. Until then a row may be missing unnoticed.
     pub fn has_passed(&self) -> Arc<AtomicBool> {
-        self.audit.as_ref().map_or_else(|| Arc::new(true.into()), |audit| audit.has_passed.clone())
+        audit::has_passed(self.audit.as_ref())
     }
 
     /// Another reading half.
     pub fn reader(&self, load: Load) -> Result<Reader, StoreError> {
-        Ok(Reader { db: format::connect(&self.path, load)?, opened_at: self.seal, is_suspect: self.is_suspect.clone() })
+        Ok(Reader {
+            db: format::connect(&self.path, load)?,
+            opened_at: self.seal,
+            audit: None,
+            is_suspect: self.is_suspect.clone(),
+        })
     }
 
     /// How many of its last commits the store was found to lack, with nothing of them left to salvage. What it has is

@@ -2,15 +2,16 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use crate::audit::Audit;
+use crate::audit::{self, Audit};
 use crate::salvage::DRAINING;
 use crate::witness::LastCommit;
 use crate::{FILE, FOLDER, Load, Reader, StoreError, format, log, rows};
 
 impl Reader {
-    /// Opens the store in `data` and writes nothing. It checks every row first, for as long as `patience`.
+    /// Opens the store in `data` and writes nothing. The check of every row is waited for as long as `patience`, and then goes on behind.
     ///
     /// It is right only until the store is next written. Keep it all the same for as long as this process has the store open for
     /// writing, as closing any handle of a file gives up all of a process's locks on it.
@@ -26,12 +27,17 @@ impl Reader {
         if format::is_blank(&db)? {
             return Err(StoreError::Disk("the store has yet to be made".into()));
         }
-        Audit::begin(connect, patience, Arc::default())?;
+        let audit = Audit::begin(connect, patience, Arc::default())?;
         let seal = rows::read_seal(&db)?;
         // Only a commit that has been synced is witnessed.
         if last.is_none_or(|last| last.seal.commits < seal.commits) {
             synced?;
         }
-        Ok(Self { db, opened_at: seal, is_suspect: Arc::default() })
+        Ok(Self { db, opened_at: seal, is_suspect: Arc::default(), audit: Some(audit) })
+    }
+
+    /// As [`crate::Store::has_passed`], for a reader that has been opened alone.
+    pub fn has_passed(&self) -> Arc<AtomicBool> {
+        audit::has_passed(self.audit.as_ref())
     }
 }

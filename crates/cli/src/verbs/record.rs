@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{self, Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use echelon_api::{Archiving, RecordFormat, RecordQuery, Request};
 use jiff::{SignedDuration, Timestamp};
 
@@ -70,6 +70,12 @@ pub fn archive(ArchiveArgs { file: path, to, session }: ArchiveArgs) -> Result<(
     let draft = path.with_added_extension("unfinished");
     let mut file = claim(&draft, &path).with_context(|| format!("can't make the new file {name}"))?;
     let mut copy = || {
+        let no_lines = RecordQuery { to: Some(Timestamp::UNIX_EPOCH.to_string()), ..RecordQuery::default() };
+        let start = call!(session, Request::Record(no_lines) => Record)?.start;
+        let doubts = call!(session, Request::Status => Status)?.doubts;
+        if let Some(doubt) = doubts.iter().find(|doubt| ["store_unread", "store_unchecked"].contains(&&*doubt.code)) {
+            bail!("{}", doubt.text);
+        }
         session.download_record(&query, |text| Ok(file.write_all(text.as_bytes())?))?;
         // Lines that a wrong clock has put in the future would otherwise hold up all that come after them.
         let mut has_header = !session.json;
@@ -79,11 +85,13 @@ pub fn archive(ArchiveArgs { file: path, to, session }: ArchiveArgs) -> Result<(
         })?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;
-        anyhow::Ok(File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()?)
+        File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()?;
+        Ok(start)
     };
-    copy().inspect_err(|_| _ = fs::remove_file(&draft)).context("nothing has been archived")?;
-    let archived = call!(session, Request::Archive(Archiving { to, from }) => Archived);
-    let archived = archived.with_context(|| format!("{name} has the lines, but the node may still have them too"))?;
+    let start = copy().inspect_err(|_| _ = fs::remove_file(&draft)).context("nothing has been archived")?;
+    let archived = call!(session, Request::Archive(Archiving { to, from, start }) => Archived);
+    let archived = archived
+        .with_context(|| format!("{name} has the lines that were read, but the node may still have them too"))?;
     session.show(&archived, |archived| match &archived.through {
         Some(time) => line(format_args!("Saved {name}. The node has dropped its lines up to {time}.")),
         None => {

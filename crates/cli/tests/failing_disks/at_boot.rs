@@ -16,7 +16,7 @@ fn mount(options: &[&str], at: &Path) {
     assert!(Command::new("mount").args(options).arg(at).status().unwrap().success());
 }
 
-fn make_read_only(folder: &Path) {
+pub fn make_read_only(folder: &Path) {
     mount(&["--bind", folder.to_str().unwrap()], folder);
     mount(&["-o", "remount,bind,ro"], folder);
 }

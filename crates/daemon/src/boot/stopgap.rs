@@ -4,6 +4,8 @@
 //! relays as any node with a failing disk does, and confirms nothing. Meanwhile a thread tries a whole start again and again.
 //! Once one works, the node carries on with that store if it has the rows that the node began with. If not, that start takes over.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -26,6 +28,8 @@ type Started = Result<(Node, Store, Losses), BootError>;
 pub struct Stopgap {
     /// Why the store can't be written.
     pub cause: String,
+    /// Whether the rows that the node runs on have passed their check. If they fail it, they are all that it has until a salvage.
+    pub has_passed: Arc<AtomicBool>,
     opened: oneshot::Receiver<Opened>,
 }
 
@@ -35,6 +39,12 @@ pub struct Opened {
     pub reader: Reader,
     /// It takes the running node's place, as the store has other rows than that one began with.
     pub successor: Option<Node>,
+}
+
+/// What the node has read of a store that it can't write.
+struct Read {
+    contents: Contents,
+    has_passed: Arc<AtomicBool>,
 }
 
 pub struct NoRows;
@@ -53,15 +63,15 @@ impl Stopgap {
 
 impl Boot {
     pub(super) fn start_with_stopgap(&self, cause: &BootError) -> Result<(Node, Storage), BootError> {
-        let (node, contents) = match self.open_to_read() {
-            Ok((node, contents)) => (node, Some(contents)),
+        let (node, read) = match self.open_to_read() {
+            Ok((node, read)) => (node, Some(read)),
             Err(error) if error.is_refusal() => return Err(error),
             Err(error) => {
                 warn!(%error, "the store can't be used; the node runs as on an empty disk until it can");
                 (self.node_on(NoRows)?, None)
             }
         };
-        self.stand_in(node, contents, cause, None)
+        self.stand_in(node, read, cause, None)
     }
 
     /// For a start that has yet to end. Any other read of that disk might hang too.
@@ -73,26 +83,28 @@ impl Boot {
     fn stand_in(
         &self,
         mut node: Node,
-        contents: Option<Contents>,
+        read: Option<Read>,
         cause: &BootError,
         under_way: Option<Receiver<Started>>,
     ) -> Result<(Node, Storage), BootError> {
         warn!(error = %cause, "the store can't be written; the node relays, and saves nothing until it can");
         node.expect_refusals();
-        if contents.is_none() {
+        if read.is_none() {
             node.note_unread_store(cause.to_string());
         }
+        let Read { contents, has_passed } =
+            read.unwrap_or(Read { contents: Contents::default(), has_passed: Arc::new(true.into()) });
         let (boot, (sender, opened)) = (self.clone(), oneshot::channel());
-        let retry = move || boot.open_when_able(contents.unwrap_or_default(), under_way, sender);
+        let retry = move || boot.open_when_able(contents, under_way, sender);
         thread::Builder::new().name("reopen".into()).spawn(retry).map_err(StoreError::from)?;
-        Ok((node, Storage::Awaited(Stopgap { cause: cause.to_string(), opened })))
+        Ok((node, Storage::Awaited(Stopgap { cause: cause.to_string(), has_passed, opened })))
     }
 
-    fn open_to_read(&self) -> Result<(Node, Contents), BootError> {
+    fn open_to_read(&self) -> Result<(Node, Read), BootError> {
         let reader = Reader::open_alone(&self.data, self.load(), CHECK_PATIENCE)?;
         self.convert(&reader, |_| Err(StoreError::Disk("its values can't be converted to the new catalogue".into())))?;
-        let contents = reader.first_contents();
-        Ok((self.node_on(reader)?, contents))
+        let read = Read { contents: reader.first_contents(), has_passed: reader.has_passed() };
+        Ok((self.node_on(reader)?, read))
     }
 
     fn open_when_able(

@@ -1,11 +1,13 @@
 //! Which nodes keep a record, and how its times are spelled.
 
 use echelon_api::{ApiError, ErrorCode};
+use echelon_crdt::Incarnation;
 use jiff::Timestamp;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
 use super::{Lookup, Outcome, bad_request};
+use crate::coding::hex;
 use crate::disk::record::{Record, WallMs};
 
 pub const DAY_MS: WallMs = 86_400_000;
@@ -31,6 +33,11 @@ pub fn parse_time(name: &str, text: &str, into_day: WallMs) -> Outcome<WallMs> {
 pub fn time_text(wall: WallMs) -> String {
     let nearest = if wall < 0 { Timestamp::MIN } else { Timestamp::MAX };
     format!("{:.3}", Timestamp::from_millisecond(wall).unwrap_or(nearest))
+}
+
+/// A spreadsheet would take some strings of hex digits for numbers.
+pub fn start_name(start: Incarnation) -> String {
+    format!("s{}", hex(start))
 }
 
 impl Lookup<'_> {

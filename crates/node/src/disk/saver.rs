@@ -42,6 +42,8 @@ pub struct Saver {
     pub cannot_save: bool,
     /// Why the node runs without its store's rows, if it does.
     pub unread: Option<String>,
+    /// Whether a row may be missing from the store unnoticed.
+    pub is_unchecked: bool,
     /// Whether the last batch was refused though it was vital.
     pub(super) has_refused_vital: bool,
     /// The rows of orders and maydays that the disk has refused as they now are, and that are shown all the same.
@@ -82,6 +84,7 @@ impl Saver {
             is_failing: false,
             cannot_save: false,
             unread: None,
+            is_unchecked: false,
             has_refused_vital: false,
             refused: BTreeSet::new(),
             has_held_back: false,

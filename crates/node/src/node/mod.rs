@@ -177,6 +177,11 @@ impl Node {
         self.saver.unread = Some(cause);
     }
 
+    /// Until the store has passed a check of every row, each copy of the record ends in a gap, and none of it is archived.
+    pub fn set_store_unchecked(&mut self, is_unchecked: bool) {
+        self.saver.is_unchecked = is_unchecked;
+    }
+
     /// `disk` must have the same rows as the one that this gives back.
     pub fn replace_disk(&mut self, disk: Box<dyn Disk + Send>) -> Box<dyn Disk + Send> {
         self.saver.replace_disk(disk)

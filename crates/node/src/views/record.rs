@@ -8,10 +8,10 @@ use echelon_incident::NodeId;
 
 use self::names::Names;
 use super::{View, page_bytes};
-use crate::client::record::{DAY_MS, parse_time, time_text};
+use crate::client::record::{DAY_MS, parse_time, start_name, time_text};
 use crate::client::{Outcome, bad_request};
 use crate::coding::{hex, parse_hex};
-use crate::disk::record::{Fact, Filter, GapCause, Noted, Subject, WallMs};
+use crate::disk::record::{Fact, Filter, GapCause, Noted, Record, Subject, WallMs};
 
 /// About a millisecond's work.
 const PAGE_LINES: usize = 2_000;
@@ -107,6 +107,11 @@ impl View<'_> {
         };
         let (mut lines, mut next_node) = (Vec::new(), 0);
         let mut room = page_bytes(self.incident.tree.tier(self.me)).min(PAGE_LINES * LINE_BYTES);
+        let about = |node, number, mut line: RecordLine| {
+            *if self.incident.tree.is_unit(node) { &mut line.unit } else { &mut line.device } =
+                Some(names.at(number, node));
+            line
+        };
         let next = record.search(&filter, first, &mut |entry| {
             let Some(line) = self.common_part(&names, &entry) else { return true };
             let done = IdSet::from(0..if entry.number == first { first_node } else { 0 });
@@ -121,14 +126,32 @@ impl View<'_> {
                     return false;
                 }
                 room = room.saturating_sub(LINE_BYTES + line.text.as_ref().map_or(0, String::len));
-                let is_unit = self.incident.tree.is_unit(node);
-                let mut line = RecordLine { what: what(&entry.fact, is_unit), ..line.clone() };
-                *if is_unit { &mut line.unit } else { &mut line.device } = Some(names.at(entry.number, node));
-                lines.push(line);
+                let what = what(&entry.fact, self.incident.tree.is_unit(node));
+                lines.push(about(node, entry.number, RecordLine { what, ..line.clone() }));
             }
             true
         })?;
-        Ok(RecordPage { lines, next: next.map(|number| format!("{}.{number}.{next_node}", hex(self.incarnation))) })
+        // If the check passes before the last page, the earlier ones were whole too. If it fails, their cursor is refused.
+        if next.is_none() && self.saver.is_unchecked {
+            lines.push(about(self.me, u64::MAX, self.gap_of_unchecked_store(record)));
+        }
+        let next = next.map(|number| format!("{}.{number}.{next_node}", hex(self.incarnation)));
+        Ok(RecordPage { lines, next, start: Some(start_name(self.incarnation)) })
+    }
+
+    /// It tells of this read alone, so it is not saved.
+    fn gap_of_unchecked_store(&self, record: Record<'_>) -> RecordLine {
+        let text =
+            "The node's store has yet to pass its check. If it is damaged, any line may be missing from this copy.";
+        RecordLine {
+            time: time_text(record.wall(self.now)),
+            what: Recorded::Gap,
+            text: Some(text.to_owned()),
+            kind: Some("store_unchecked".to_owned()),
+            start: start_name(self.incarnation),
+            ms: record.ms(self.now),
+            ..RecordLine::default()
+        }
     }
 
     /// Entries that were shown unsaved have lost their numbers after a restart.
@@ -193,8 +216,7 @@ impl View<'_> {
             kind: kind.map(str::to_owned),
             to: fact.to().map(|node| names.at(*number, node)),
             expires_s: fact.wording().and_then(|order| order.expires_s),
-            // A spreadsheet would take some strings of hex digits for numbers.
-            start: format!("s{}", hex(*start)),
+            start: start_name(*start),
             ms: *ms,
             ..RecordLine::default()
         })

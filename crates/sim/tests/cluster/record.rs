@@ -1,5 +1,6 @@
 //! What a record says, its filters, and its gaps.
 
+mod copies;
 mod hindsight;
 mod judged;
 
@@ -202,7 +203,7 @@ fn archiving_drops_only_lines_that_the_copy_has_and_leaves_a_gap_and_no_rows() {
         cluster.at("ic").issue(long_notice(DEVICE, number));
         cluster.run_for(if number % 20 == 0 { 2 * MINUTE } else { SECOND });
     }
-    let archiving = Request::Archive(Archiving { to: "2027-08-14T00:18".to_owned(), from: None });
+    let archiving = Request::Archive(Archiving { to: "2027-08-14T00:18".to_owned(), from: None, start: None });
     assert_eq!(cluster.at("ic").refusal(archiving.clone()), ErrorCode::BadRequest, "they are not a day old");
     cluster.set_wall_clock("ic", 2 * 86_400);
     let (all, copy) =

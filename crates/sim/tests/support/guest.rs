@@ -41,6 +41,10 @@ impl Guest {
         self.solo.image()
     }
 
+    pub fn set_store_unchecked(&mut self, is_unchecked: bool) {
+        self.solo.node.set_store_unchecked(is_unchecked);
+    }
+
     /// Gives the reply, if one came.
     fn drain(&mut self) -> Option<Result<Reply, ApiError>> {
         let mut reply = None;

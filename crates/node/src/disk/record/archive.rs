@@ -22,7 +22,12 @@ pub(super) fn archived_ahead(disk: &dyn Disk) -> Result<Option<(WallMs, WallMs)>
 impl Record<'_> {
     /// The time now, by the wall clock.
     pub fn wall(self, now: echelon_crdt::Time) -> WallMs {
-        self.recorder.wall(self.recorder.ms(now))
+        self.recorder.wall(self.ms(now))
+    }
+
+    /// Since this start.
+    pub fn ms(self, now: echelon_crdt::Time) -> u64 {
+        self.recorder.ms(now)
     }
 
     /// The rows that drop as many spans as have no line of the times that are `kept`, and the last time before those that they have.
