@@ -121,7 +121,7 @@ In a test that spoils each page of a store in turn, none costs more than the row
 survive a spoilt page header, but would read users' text as possible rows, so only the cells that a page lists are tried.
 
 A salvaged store is an old disk with holes in it. The node already allows for an old disk, so `Node::mend_salvaged` only has to close the gaps
-in the numbered tables, and make each track list the critical events that are really held. `crates/sim/tests/salvage.rs` drops a third of the rows at random and checks
+in the numbered tables, and make each track list the critical events that are really held. `crates/sim/tests/salvage/` drops a third of the rows at random and checks
 that the rest comes back. The new store replaces the old only after a node has started on it.
 
 What I had wrong:

@@ -25,5 +25,5 @@ Dropping just the values that don't fit. The right file may be back in a minute,
 The first start on an older release's disk reads its tracks and cards twice. Not measured.
 
 ## Test
-`catalogues::a_catalogue_that_is_too_short_for_a_mayday_or_an_enrolment_is_no_damage`, and in `crates/sim/tests/salvage.rs`
+`catalogues::a_catalogue_that_is_too_short_for_a_mayday_or_an_enrolment_is_no_damage`, and in `crates/sim/tests/salvage/`
 `a_record_that_the_node_cannot_read_costs_no_other`.

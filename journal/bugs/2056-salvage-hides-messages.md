@@ -20,4 +20,4 @@ We looked for other indexes. That of retry tokens was not rebuilt either, so a r
 A closed message whose own row is lost does not come back, as no neighbour offers closed ones. The salvage's log says that rows may be lost.
 
 ## Test
-In `crates/sim/tests/salvage.rs`, `each_message_is_listed_once_and_a_reader_misses_none_and_is_told_of_repeats` and `a_mayday_that_is_retried_is_listed_once_though_the_row_of_its_token_was_lost` failed without the fix. Both cases are right.
+In `crates/sim/tests/salvage/`, `each_message_is_listed_once_and_a_reader_misses_none_and_is_told_of_repeats` and `a_mayday_that_is_retried_is_listed_once_though_the_row_of_its_token_was_lost` failed without the fix. Both cases are right.

@@ -22,4 +22,4 @@ Nothing else was tried.
 A salvage reads the history once more. Not measured.
 
 ## Test
-`telemetry_whose_track_is_lost_still_leaves_the_device` in `crates/sim/tests/salvage.rs`.
+`telemetry_whose_track_is_lost_still_leaves_the_device` in `crates/sim/tests/salvage/`.

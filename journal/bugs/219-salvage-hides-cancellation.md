@@ -21,4 +21,4 @@ Fetching the body again. Neighbours need not keep a cancelled command's.
 One read of the inbox for each such cancellation.
 
 ## Test
-`a_cancellation_follows_an_order_whose_own_row_is_lost` in `crates/sim/tests/salvage.rs`.
+`a_cancellation_follows_an_order_whose_own_row_is_lost` in `crates/sim/tests/salvage/`.

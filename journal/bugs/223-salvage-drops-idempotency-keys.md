@@ -22,4 +22,4 @@ Keeping the replies that the order of telemetry's keys does not list was ruled o
 Each keyed write's reply is parsed once more as it is committed. No format changed.
 
 ## Test
-`a_salvage_without_room_keeps_the_idempotency_key_of_an_order` in `crates/store/tests/salvage.rs`, and `a_salvage_without_room_keeps_the_keys_of_what_it_keeps` in `crates/sim/tests/salvage.rs`.
+`a_salvage_without_room_keeps_the_idempotency_key_of_an_order` in `crates/store/tests/salvage.rs`, and `a_salvage_without_room_keeps_the_keys_of_what_it_keeps` in `crates/sim/tests/salvage/`.

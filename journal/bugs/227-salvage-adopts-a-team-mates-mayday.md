@@ -21,4 +21,4 @@ The row is not listed while its caller is away, and the clearing reaches the rad
 None.
 
 ## Test
-`a_salvage_makes_no_event_of_a_team_mate_s_mayday` and `a_revived_row_does_not_open_the_cleared_mayday_of_a_caller_who_has_left`, in `crates/sim/tests/salvage.rs`.
+`a_salvage_makes_no_event_of_a_team_mate_s_mayday` and `a_revived_row_does_not_open_the_cleared_mayday_of_a_caller_who_has_left`, in `crates/sim/tests/salvage/`.

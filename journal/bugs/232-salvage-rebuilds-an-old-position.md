@@ -27,4 +27,4 @@ That rule threw away reports of which the node had the only copy. [240](240-salv
 See [242](242-value-only-in-lost-history.md).
 
 ## Test
-`a_track_that_is_made_again_never_beats_the_true_one` and `a_track_that_is_made_again_from_the_only_copy_has_the_last_position`, in `crates/sim/tests/salvage.rs`.
+`a_track_that_is_made_again_never_beats_the_true_one` and `a_track_that_is_made_again_from_the_only_copy_has_the_last_position`, in `crates/sim/tests/salvage/`.

@@ -27,5 +27,5 @@ Adding that record to the rows of which any copy will do passed the test, and wa
 The last resort needs room for one more small row for each start.
 
 ## Test
-`a_start_whose_track_is_lost_keeps_its_place_among_the_others`, in `crates/sim/tests/salvage.rs`, and `a_device_s_salvage_without_room_keeps_the_order_of_its_starts` in the store's.
+`a_start_whose_track_is_lost_keeps_its_place_among_the_others`, in `crates/sim/tests/salvage/`, and `a_device_s_salvage_without_room_keeps_the_order_of_its_starts` in the store's.
 `a_salvage_s_last_resort_keeps_the_order_of_starts_that_no_one_has_heard_of` ended at the first start's position when the record of the starts was left out.

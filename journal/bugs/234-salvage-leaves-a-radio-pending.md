@@ -18,4 +18,4 @@ Whenever it looks at its inbox, a device gives a receipt for each entry whose or
 A look-up for each entry whose order has not been swept. It was not measured.
 
 ## Test
-`an_order_whose_own_row_is_lost_is_confirmed_and_can_be_answered`, in `crates/sim/tests/salvage.rs`.
+`an_order_whose_own_row_is_lost_is_confirmed_and_can_be_answered`, in `crates/sim/tests/salvage/`.

@@ -18,4 +18,4 @@ It numbers on from the archive too.
 None.
 
 ## Test
-`a_record_that_has_lost_all_since_its_archive_has_the_lines_that_come_next` in `crates/sim/tests/salvage.rs`.
+`a_record_that_has_lost_all_since_its_archive_has_the_lines_that_come_next` in `crates/sim/tests/salvage/`.

@@ -21,7 +21,7 @@ Nothing.
 None.
 
 ## Test
-`a_salvage_keeps_the_format_of_an_earlier_release`, in `crates/sim/tests/salvage.rs`.
+`a_salvage_keeps_the_format_of_an_earlier_release`, in `crates/sim/tests/salvage/`.
 
 ## A second reading
 We took this rest for a limit, and a second reader, a model, did not accept that. If an older store loses the row with its format before its first start on this version, a reassignment that stood under release 0.2 can miss a radio that was off.

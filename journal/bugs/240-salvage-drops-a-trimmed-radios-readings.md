@@ -23,4 +23,4 @@ Counting one event too few, as a relay does (241), was ruled out on paper. A dev
 A value that came only before the gap is missing from the snapshot, which may now replace a true one. That is [242](242-value-only-in-lost-history.md).
 
 ## Test
-`a_radio_with_a_gap_in_its_history_sends_its_last_reports`, in `crates/sim/tests/salvage.rs`.
+`a_radio_with_a_gap_in_its_history_sends_its_last_reports`, in `crates/sim/tests/salvage/`.

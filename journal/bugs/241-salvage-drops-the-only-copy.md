@@ -29,5 +29,5 @@ and so moved its position back to the call, as a model testing from outside foun
 The mark changes the wire and the row `T`. It takes about 17 B in the readings of a guessed track, and one byte in every earlier start that crosses a link. A track that is no guess is saved as before.
 
 ## Test
-In `crates/sim/tests/salvage.rs`: `a_track_that_is_made_again_from_the_only_copy_has_the_last_position`, `a_last_range_is_later_than_the_mayday_that_it_spans`, `a_range_that_spans_one_mayday_is_not_taken_to_span_the_next`,
+In `crates/sim/tests/salvage/`: `a_track_that_is_made_again_from_the_only_copy_has_the_last_position`, `a_last_range_is_later_than_the_mayday_that_it_spans`, `a_range_that_spans_one_mayday_is_not_taken_to_span_the_next`,
 `a_guess_at_the_order_of_events_gives_way_to_a_true_copy` and `an_emptied_radio_keeps_the_last_position_of_a_track_that_its_crew_made_again`.

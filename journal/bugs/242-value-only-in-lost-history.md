@@ -28,5 +28,5 @@ Keeping no snapshot after a gap lost the last reports of every trimmed radio (24
 That of 241.
 
 ## Test
-In `crates/sim/tests/salvage.rs`: `a_value_that_only_lost_history_had_outlives_a_salvage`, `a_position_from_before_a_gap_holds_unless_a_neighbour_has_a_later_one` and
+In `crates/sim/tests/salvage/`: `a_value_that_only_lost_history_had_outlives_a_salvage`, `a_position_from_before_a_gap_holds_unless_a_neighbour_has_a_later_one` and
 `a_relay_with_a_gap_in_its_history_passes_on_the_reports_that_only_it_had`.

@@ -35,6 +35,6 @@ The price is that a true `May Day` of `ab17874` that is open at the upgrade has 
 One byte on such a row, and none on the air. The first start on records 4 reads every critical event once, which was not timed.
 
 ## Test
-In `crates/sim/tests/salvage.rs`: `a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgrade`, which fails if a new row is not marked, and `a_salvage_makes_no_mayday_of_an_earlier_builds_plain_event`.
+In `crates/sim/tests/salvage/`: `a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgrade`, which fails if a new row is not marked, and `a_salvage_makes_no_mayday_of_an_earlier_builds_plain_event`.
 For the other way round, `a_salvage_finds_a_later_may_day_again_whose_own_row_is_lost` and `an_event_that_was_saved_as_plain_is_a_mayday_once_it_comes_as_one`.
 `an_upgrade_from_records_3_marks_the_plain_events_unless_a_salvage_comes_first` requires that doubt, and that a new `May Day` has none.

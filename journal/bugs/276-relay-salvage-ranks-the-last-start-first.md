@@ -21,4 +21,4 @@ Going by the order of the history was ruled out on paper. After an outage, a bac
 A salvage holds one time for each start in the history.
 
 ## Test
-`a_relay_ranks_a_start_whose_track_is_lost_after_those_that_it_had_heard_before`, in `crates/sim/tests/salvage.rs`.
+`a_relay_ranks_a_start_whose_track_is_lost_after_those_that_it_had_heard_before`, in `crates/sim/tests/salvage/`.

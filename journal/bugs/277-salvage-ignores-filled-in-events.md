@@ -21,4 +21,4 @@ Nothing.
 A salvage holds those events in memory, for the tracks that it makes again.
 
 ## Test
-`a_salvage_goes_by_the_whole_events_that_have_filled_in_a_range`, in `crates/sim/tests/salvage.rs`.
+`a_salvage_goes_by_the_whole_events_that_have_filled_in_a_range`, in `crates/sim/tests/salvage/`.
