@@ -43,11 +43,13 @@ impl Replicating<'_> {
         // A thief can sign another order under an honest one's id.
         deeds.remove(&deed);
         let Some(other) = tree.other_post(self.me).filter(|_| is_current()) else { return *others_by = self.now };
-        // A new relay can't vouch for all that an earlier one has signed.
+        // A new relay can't vouch for all that an earlier one has signed, nor a start for what another made on a lost disk.
+        let running = self.peers.get(&other).and_then(|peer| Some(peer.advert()?.incarnation));
         let is_vouched_for = matches!(deed, Key::Amendment(id) if {
             let (relays, amendment) =
                 (self.incident.keys.relays_of_post(tree, other), self.replica.amendments.records().get(&id));
             !relays.iter().skip(1).any(|(_, key)| amendment.is_none_or(|it| it.is_under(key)))
+                && amendment.and_then(|it| it.start()).is_none_or(|start| Some(start) == running)
         });
         let (now, earliest) = (self.now, self.replica.watermarks.own_of(other).filter(|_| is_vouched_for));
         if now - *pruned_at > KEPT_FOR / 24 {
