@@ -92,9 +92,17 @@ impl Saver {
         }
     }
 
-    /// All that a unit has signed. It reads every clearing of the season.
+    /// All that a unit has signed.
     pub fn clearings_by(&self, maydays: &Maydays, unit: NodeId) -> Result<BTreeMap<EventId, Clearing>, DiskError> {
-        let is_wanted = |clearing: &Clearing| clearing.by_unit().is_some_and(|(by, _)| by == unit);
+        self.clearings_where(maydays, |clearing| clearing.by_unit().is_some_and(|(by, _)| by == unit))
+    }
+
+    /// It reads every clearing of the season.
+    pub fn clearings_where(
+        &self,
+        maydays: &Maydays,
+        is_wanted: impl Fn(&Clearing) -> bool,
+    ) -> Result<BTreeMap<EventId, Clearing>, DiskError> {
         let mut all = BTreeMap::new();
         let visit = |(id, clearing): (EventId, Clearing)| {
             all.extend((is_wanted(&clearing) && self.has_saved_row(Row::Clearing(id))).then_some((id, clearing)))

@@ -11,14 +11,14 @@ mod rivals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{CommandId, Entry, EventId, SECOND, Time};
+use echelon_crdt::{Clearing, CommandId, Entry, EventId, SECOND, Time};
 use echelon_incident::{NodeId, TreeChange};
 
 use super::Replicating;
 use crate::change::Change;
 use crate::peer::{Cue, Source};
 use crate::replica::{Call, is_mayday};
-use crate::signing::is_cancelled_by_thief;
+use crate::signing::{Statement, is_cancelled_by_thief};
 use crate::wire::Forgery;
 
 /// An alarm outlasts the longest wait between two comparisons.
@@ -127,16 +127,29 @@ impl Replicating<'_> {
             return;
         }
         let thefts = self.replica.tree().changes().iter().filter(|it| it.change.tells_of_theft());
-        for unit in BTreeSet::<NodeId>::from_iter(thefts.map(|it| it.change.unit)) {
-            let clearings = self.saver.clearings_by(&self.replica.maydays, unit);
-            self.state.has_weighed_thefts &= clearings.is_ok();
-            for (id, clearing) in clearings.unwrap_or_default() {
-                let forgery = Forgery::Clearing(id, clearing);
-                if forgery.thief(&self.replica.incident).is_some() {
-                    self.reopen(id, forgery);
-                }
+        let robbed = BTreeSet::<NodeId>::from_iter(thefts.map(|it| it.change.unit));
+        if robbed.is_empty() {
+            return;
+        }
+        let is_suspect = |clearing: &Clearing| {
+            matches!(clearing, Clearing::ByRadio { .. })
+                || clearing.by_unit().is_some_and(|(by, _)| robbed.contains(&by))
+        };
+        let clearings = self.saver.clearings_where(&self.replica.maydays, is_suspect);
+        self.state.has_weighed_thefts = clearings.is_ok();
+        for (id, clearing) in clearings.unwrap_or_default() {
+            let is_by_void_radio = self.is_by_void_radio(id, &clearing);
+            let forgery = Forgery::Clearing(id, clearing);
+            if is_by_void_radio || forgery.thief(&self.replica.incident).is_some() {
+                self.reopen(id, forgery);
             }
         }
+    }
+
+    /// Its signature held when it came. It no longer does if a thief gave that radio its key.
+    fn is_by_void_radio(&self, id: EventId, clearing: &Clearing) -> bool {
+        let Clearing::ByRadio { seal, signature, copied_from } = clearing else { return false };
+        !Statement::ClearSealed(copied_from.unwrap_or(id), *seal, "").is_by_radio(&self.replica.incident, signature)
     }
 
     /// A node that lacks the event gets the mayday back from one that has it.

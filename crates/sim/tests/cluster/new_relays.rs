@@ -5,6 +5,7 @@ mod any_key;
 mod evidence;
 mod posts;
 mod rivals;
+mod voided_radios;
 
 use echelon_api::*;
 use echelon_sim::{Cluster, SECOND, StartDisk};
