@@ -27,6 +27,15 @@ impl Doubt {
         Self { code: code.to_owned(), text: text.into(), names: Vec::new() }
     }
 
+    /// For a change that shuts a key out, and that no other machine has said it has saved.
+    pub fn only_here(change: &str) -> Self {
+        let text = format!(
+            "CUT OFF: no division has confirmed {change}, so it may be on this post's disk alone. If that disk is lost first, make \
+             the change again."
+        );
+        Self::new("only_here", text)
+    }
+
     pub fn about(self, names: impl IntoIterator<Item = String>) -> Self {
         Self { names: names.into_iter().collect(), ..self }
     }

@@ -24,6 +24,9 @@ pub struct NewUnit {
     /// With `replace`: of what its earlier relays have signed, only what this post knows of is to count. The unit may then be retired.
     #[serde(default)]
     pub stolen: bool,
+    /// With `stolen`: the reply waits about 5 s for a division to save the change, and has the doubt `only_here` if none has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub confirm: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -191,6 +191,7 @@ pub(super) fn add_with_folder(
                 None => choose_address(spare.shared(), &units, place.listen).context(refusal)?.map(|at| at.to_string()),
             };
         }
+        new.confirm = new.stolen;
         call!(session, Request::AddUnit { unit: new, key } => UnitAdded)?
     };
     let folder = spare.fill_relay(&added, place.listen).with_context(|| {

@@ -13,6 +13,7 @@ mod addresses;
 mod files;
 mod incident_dir;
 mod node_folder;
+mod room;
 mod shared;
 mod spare;
 mod staging;
@@ -24,6 +25,7 @@ pub use incident_dir::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, fresh_author
 pub use node_folder::read_token;
 pub use node_folder::{Bound, Endpoints, NodeFolder};
 pub(crate) use node_folder::{make_data_folder, metrics_token};
+pub use room::require_room;
 pub use shared::SharedFiles;
 pub use spare::SpareFolder;
 

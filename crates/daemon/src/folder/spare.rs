@@ -13,6 +13,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::files::{self, At, FolderError};
 use super::node_folder::Config;
+use super::room::Room;
 use super::staging::Staging;
 use super::{Endpoints, NodeFolder, SharedFiles};
 
@@ -29,6 +30,7 @@ pub struct SpareFolder {
     /// That radio's folder, which a killed verb may have set aside already.
     former: Option<NodeFolder>,
     request: Option<String>,
+    room: Option<Room>,
 }
 
 /// Where the folders that have had this place are kept, the oldest first.
@@ -49,7 +51,7 @@ impl SpareFolder {
             old.or(out.map(|out| NodeFolder(out.to_owned()))).unwrap_or_else(|| NodeFolder::in_incident(dir, name));
         let last_aside = || places_aside(dir, folder.path()).take_while(|aside| out.is_none() && aside.exists()).last();
         let former = has_predecessor.then(|| folder.path().to_owned()).or_else(last_aside).map(NodeFolder);
-        let mut spare = Self { dir: dir.to_owned(), shared, folder, predecessor: None, former, request };
+        let mut spare = Self { dir: dir.to_owned(), shared, folder, predecessor: None, former, request, room: None };
         let path = spare.folder.path();
         if spare.first_reply::<IgnoredAny>().is_some() {
             return Ok(spare);
@@ -66,12 +68,8 @@ impl SpareFolder {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 found => return found.and(Err(ErrorKind::AlreadyExists.into())).at(path),
             }
-            let mut trial = tempfile::tempfile_in(path.with_file_name(".")).at(path)?;
-            // An empty file fits on a full disk.
-            for name in files::SHARED {
-                File::open(dir.join(name)).and_then(|mut file| std::io::copy(&mut file, &mut trial)).at(path)?;
-            }
         }
+        spare.room = Some(Room::hold(dir, path)?);
         Ok(spare)
     }
 
@@ -143,6 +141,7 @@ impl SpareFolder {
         }
         endpoints.listen = listen.unwrap_or(endpoints.listen);
 
+        self.room.iter().try_for_each(Room::release).at(path)?;
         let staging = Staging::beside(path).at(path)?;
         let draft = NodeFolder(staging.path.join("node"));
         draft.create(&credentials.name(&self.shared.incident.founding), &credentials, endpoints)?;

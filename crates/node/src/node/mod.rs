@@ -66,6 +66,8 @@ pub struct Node {
     counters: Counters,
     outputs: VecDeque<Output>,
     revocations: Vec<revocations::HeldRevocation>,
+    /// The calls to replace a stolen relay that ask to wait likewise.
+    confirming: Vec<RequestId>,
 }
 
 impl Node {
@@ -107,6 +109,7 @@ impl Node {
             counters: Counters::default(),
             outputs: VecDeque::new(),
             revocations: Vec::new(),
+            confirming: Vec::new(),
             random,
             credentials,
             incident,
@@ -133,6 +136,7 @@ impl Node {
         self.advance(now);
         self.reroute();
         self.show_unsaved_lines();
+        self.confirming.extend(matches!(&request, Request::AddUnit { unit, .. } if unit.confirm).then_some(id));
         let replies = if Own::takes(&request) {
             self.lookup().place_in(&request).into_iter().for_each(|place| self.writer().fix_was_given(id, place));
             self.own.queue(id, request).err().map(|busy| (id, Err(busy))).into_iter().collect()
@@ -243,6 +247,7 @@ impl Node {
         self.hold_revocations();
         let output = self.outputs.pop_front().or_else(|| self.release_revocation());
         if let Some(Output::Reply(id, outcome)) = &output {
+            self.confirming.retain(|other| other != id);
             self.writer().call_has_ended(*id, outcome.as_ref().err());
         }
         output

@@ -19,7 +19,7 @@ pub const NAME_WAIT: Timer = Timer::new(20 * SECOND, 6);
 
 #[derive(Default)]
 pub struct Amendments {
-    /// On `ic`: the revocations that a neighbour has said are on its disk.
+    /// On `ic`: the revocations, of radios and of relays, that a neighbour has said are on its disk.
     pub saved_elsewhere: BTreeSet<AmendmentId>,
     records: BTreeMap<AmendmentId, Arc<Amendment>>,
     /// The spare ids that have been given out, whether or not they have been retired since.

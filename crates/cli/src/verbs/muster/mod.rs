@@ -11,11 +11,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use echelon_api::{
-    CommandKind, Doubt, ErrorCode, MaydaysQuery, NewCommand, NodeState, Request, Retirement, Revocation, Stale,
-    UnitChange, UnitQuery,
+    CommandKind, Doubt, ErrorCode, MaydaysQuery, NewCommand, NodeState, Reply, Request, Retirement, Revocation,
+    Revoked, Stale, UnitChange, UnitQuery,
 };
 use echelon_daemon::CallError;
-use echelon_daemon::folder::{BASE_PORT_DEFAULT, NodeFolder, SharedFiles, SpareFolder};
+use echelon_daemon::folder::{BASE_PORT_DEFAULT, NodeFolder, SharedFiles, SpareFolder, require_room};
 use echelon_incident::{Tier, name};
 use serde::Serialize;
 
@@ -76,7 +76,12 @@ pub fn run(file: &Path, args: &MusterArgs, out: Option<&Path>, session: &Session
     }
     if let Some(mut pending) = pending {
         for step in &report.changes {
-            report.doubts.extend(muster.make(step, &mut pending).with_context(|| {
+            let made = muster.make(step, &mut pending);
+            // The next run does not repeat the steps that these doubts are about.
+            if made.is_err() && !muster.session.json {
+                crate::output::lines(crate::doubts::of(&report)?)?;
+            }
+            report.doubts.extend(made.with_context(|| {
                 format!(
                     "it stopped at `{}`. The changes before that are made; run this again for the rest",
                     show::title(step)
@@ -140,6 +145,12 @@ impl Muster<'_> {
             let refusal =
                 SpareFolder::prepare(self.dir, name, self.out.map(|_| self.folder(name)).as_deref(), None).err();
             problems.extend(refusal.map(|refusal| format!("the folder of {name:?} can't be made: {refusal}")));
+        }
+        let newcomers = Vec::from_iter(steps.iter().filter_map(Step::newcomer));
+        if let Some(first) = newcomers.first().filter(|_| problems.is_empty()) {
+            let refusal = require_room(self.dir, &self.folder(first), newcomers.len() as u64).err();
+            problems
+                .extend(refusal.map(|refusal| format!("the {} new folders can't be made: {refusal}", newcomers.len())));
         }
         let lingering = units.doubts.iter().filter(|doubt| LINGERING.contains(&&*doubt.code));
         let lingering = Vec::from_iter(lingering.flat_map(|doubt| doubt.names.iter().map(move |name| (doubt, name))));
@@ -227,7 +238,12 @@ impl Muster<'_> {
             }
             _ => return Ok(Vec::new()),
         };
-        self.session.call(request).map(|_| Vec::new())
+        Ok(match self.session.call(request)? {
+            Reply::Revoked(Revoked { device, only_here: true }) => {
+                vec![Doubt::only_here(&format!("the revocation of {device}")).about([device])]
+            }
+            _ => Vec::new(),
+        })
     }
 
     fn add(
