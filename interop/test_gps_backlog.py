@@ -1,42 +1,15 @@
 """Fixes that wait in a buffer before gpsd keep their true age."""
 
-import json
-import socketserver
-import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
-from interop.gateway import GatewayCase
+from interop.fake_gps import FakeGpsCase
 from interop.rig import DEVICE, eventually
 
 
-class BacklogTest(GatewayCase):
-    def setUp(self) -> None:
-        """Its gpsd gives a fix that is only a millisecond newer at each poll."""
-        super().setUp()
-        self.made_at, self.lat, self.is_up = datetime.now(UTC), 39.5, True
-        case = self
-
-        class Gpsd(socketserver.StreamRequestHandler):
-            def handle(self) -> None:
-                with suppress(ConnectionError):
-                    while (line := self.rfile.readline()) and case.is_up:
-                        case.made_at += timedelta(milliseconds=1)
-                        fix = {"mode": 3, "time": case.made_at.isoformat(), "lat": case.lat, "lon": -120.2}
-                        if b"POLL" in line:
-                            self.wfile.write(json.dumps({"class": "POLL", "tpv": [fix]}).encode() + b"\n")
-
-        self.gpsd = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Gpsd)
-        self.gpsd.daemon_threads = True
-        threading.Thread(target=self.gpsd.serve_forever, daemon=True).start()
-        self.addCleanup(self.gpsd.server_close)
-        self.addCleanup(self.gpsd.shutdown)
-
-    def start_radio(self) -> None:
-        address = f"gpsd://127.0.0.1:{self.gpsd.server_address[1]}"
-        self.start(DEVICE, "node", f"incident/nodes/{DEVICE}", "--gps", address)
+class BacklogTest(FakeGpsCase):
+    lags = True
 
     def break_off(self, meanwhile: Callable[[], None]) -> float:
         """Returns a time by which the last fix had been made."""

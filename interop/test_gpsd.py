@@ -57,7 +57,7 @@ class GpsdTest(GatewayCase):
         eventually(lambda: self.latitudes()[-1] == 40.5)
         self.assertIsNotNone(self.telemetry()[-1]["age_ms"])
 
-    def test_open_a_handset_s_mayday_stays_with_it_though_the_radio_has_a_receiver(self) -> None:
+    def test_a_handset_s_mayday_stays_with_it_though_the_radio_has_a_receiver(self) -> None:
         self.start(DEVICE, "node", f"incident/nodes/{DEVICE}", "--gps", "gpsd://127.0.0.1")
         self.receiver([40] * 1000)
         self.gateway()
@@ -68,8 +68,7 @@ class GpsdTest(GatewayCase):
         count = len(self.latitudes())
         eventually(lambda: len(self.latitudes()) > count + 1)
         [mayday] = self.maydays()
-        with self.assertRaisesRegex(AssertionError, "bug 2221"):
-            self.assertEqual(mayday["last_position"]["lat"], 40.503, "bug 2221")
+        self.assertEqual(mayday["last_position"]["lat"], 40.503)
 
     def test_a_unit_or_a_wrong_address_is_refused(self) -> None:
         for node, address, cause in [

@@ -1,6 +1,6 @@
-Status: open
+Status: fixed
 
-# 2221: A radio's own GPS drags a handset's mayday away from the caller
+# 2221: A radio's own GPS dragged a handset's mayday away from the caller
 
 ## Found by
 A model testing `a63f5bab` from outside, on real processes.
@@ -9,16 +9,20 @@ A model testing `a63f5bab` from outside, on real processes.
 An engine's radio had `--gps`, and a handset 330 m away raised an emergency. `ic` had its last position at the engine in 20 of 30 reads, with no doubt.
 
 ## Cause
-A device has one position. The gateway settles which handset gives it, and knows nothing of the receiver.
+A device has one position. The gateway settled which handset gives it, and knew nothing of the receiver. So a handset could also drag a mayday that the engine's crew had raised on the radio.
 
 ## Fix
-None yet. Three designs were weighed by reading:
+A radio's list of maydays gives the receiver's fixes of the last 10 s. A call follows the radio only while its caller's last point is within about 50 m of that trail, so a handset in a moving engine is still followed. Otherwise the gateway raises it apart, at once or as soon as the two have parted. Every node then draws the alert's earlier maydays at that point too.
 
-- The gateway raises every call apart when the radio has a receiver, as it does for a second handset. That is never wrong, but someone who runs with both would be followed for only eight steps of 50 m.
-- The receiver gives way while a handset's call is open, as another handset does. That misplaces a later mayday of the engine's own crew, and hides the engine's place from orders to areas.
-- The call is raised apart as soon as the handset and the receiver are over 50 m apart, and is followed until then. This is the best. It needs the status to give the receiver's last fix.
+While a mayday that was raised on the radio is open and the receiver has a fix, no handset gives the position.
 
-The third has two traps, found by reading. The gateway reads the status every 2 s, so a handset inside an engine at 25 m/s would seem 50 m from the receiver, and would stop being followed. The status must give the last few fixes. And a mayday that was raised while the two were together can't be made to stop following, so the one that is raised apart would stand beside it.
+## What failed
+Two other designs were weighed by reading. To raise every call apart would stop following an engine that flees. To let the receiver give way would hide the engine from orders to areas.
+
+## Cost
+A parting opens one more mayday, and so does an alert after a return. A caller who is apart is followed only by new alerts, for up to eight maydays, as a second handset is.
+
+An engine that drives off from a silent caller carries the mayday for about 11 s before the gateway can tell, and for as long as the gateway is down. A caller whose handset dies in the cab looks the same, and stays at the last point that it gave.
 
 ## Test
-`test_open_a_handset_s_mayday_stays_with_it_though_the_radio_has_a_receiver` in `interop/test_gpsd.py`.
+`interop/test_tak_parting.py`, and `test_a_handset_s_mayday_stays_with_it_though_the_radio_has_a_receiver` in `interop/test_gpsd.py`.

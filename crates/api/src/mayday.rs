@@ -20,19 +20,25 @@ pub struct Apart {
     pub point: Position,
     /// Whether the caller was there when the mayday was raised, and not at some time before.
     pub is_current: bool,
+    /// Whether the radio's own GPS had it elsewhere. The alert's earlier maydays then no longer follow the radio.
+    pub has_left: bool,
 }
 
 impl Apart {
+    const LEFT: &str = " Radio is elsewhere.";
+
     /// What follows the caller's own words. A gateway's `tag` is `(TAK ...)`.
     pub fn ending(self, tag: &str) -> String {
         let (verb, Position { lat, lon }) = (if self.is_current { "Is" } else { "Was" }, self.point);
-        format!(" {verb} at {lat:.5}, {lon:.5} [not followed]. {tag}")
+        let left = if self.has_left { Self::LEFT } else { "" };
+        format!("{left} {verb} at {lat:.5}, {lon:.5} [not followed]. {tag}")
     }
 
     /// Only the very end of a text counts, which a caller's own words never are.
     pub fn in_text(text: &str) -> Option<Self> {
         let (words, point) = last_point(before_mark(text, " [not followed]")?)?;
-        Some(Self { point, is_current: words.ends_with(" Is") })
+        let has_left = words.rsplit_once(' ').is_some_and(|(words, _)| words.ends_with(Self::LEFT));
+        Some(Self { point, is_current: words.ends_with(" Is"), has_left })
     }
 }
 
@@ -77,6 +83,11 @@ impl Unplaced {
                 _ => !self.radio.is_some_and(is_named),
             }
     }
+}
+
+/// The digits by which a gateway ends the texts of one alert's maydays.
+pub fn alert_tag(text: &str) -> Option<&str> {
+    Some(text.strip_suffix(')')?.rsplit_once(" (TAK ")?.1)
 }
 
 /// The rest of a text that ends in this mark and a gateway's tag.
@@ -187,6 +198,9 @@ pub struct Maydays {
     /// On a device, the last few of its own maydays that units have cleared, newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cleared: Vec<ClearedMayday>,
+    /// On a device, the fixes that its own GPS has given in the last 10 s, oldest first. Its maydays follow them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gps_fixes: Vec<Position>,
     /// With `id`, whether this node holds a clearing of that mayday. One can also leave the list because its caller has left the
     /// unit, or because every disk that held it is lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -247,8 +261,8 @@ mod tests {
 
     #[test]
     fn a_point_apart_is_read_only_from_the_end_of_a_text() {
-        for is_current in [true, false] {
-            let apart = Apart { point: Position { lat: -39.12345, lon: -120.5 }, is_current };
+        for (is_current, has_left) in [(true, false), (false, false), (true, true), (false, true)] {
+            let apart = Apart { point: Position { lat: -39.12345, lon: -120.5 }, is_current, has_left };
             let text = format!("Trapped at 1, 2{}", apart.ending("(TAK 0123abcd)"));
             assert_eq!(Apart::in_text(&text), Some(apart));
             assert_eq!(Apart::in_text(&format!("{text} (TAK 0123abcd)")), None);

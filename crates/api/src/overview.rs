@@ -107,6 +107,10 @@ pub struct Tallies {
     /// may never hear of their ends.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former: Vec<Command>,
+    /// On a device, the time since this start was last told to go on or off shift. Like an `answer_version`, it lets a client
+    /// tell whether a word that has waited is still its holder's last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub duty_age_ms: Option<u64>,
     /// How many `tallies` there are without their limit.
     pub total: u64,
     /// How many of those stand.

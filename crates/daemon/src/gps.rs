@@ -113,6 +113,7 @@ impl Follower {
                 let (class, position, uptime_ms) = (EventClass::Telemetry, Some(point), Some(asked_at.min(made_by)));
                 let event =
                     NewEvent { class, position, error_m, uptime_ms, readings: [].into(), kind: None, text: None };
+                self.node.note_gps_fix(point);
                 let saved = self.node.call(Request::Emit { event, key: None }).await;
                 self.note(saved.err().map(|refusal| refusal.message));
                 fixed_at = now;

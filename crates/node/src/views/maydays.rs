@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use echelon_api::{Apart, ClearedMayday, Doubt, Mayday, Maydays, MaydaysQuery, Unplaced};
+use echelon_api::{Apart, ClearedMayday, Doubt, Mayday, Maydays, MaydaysQuery, Unplaced, alert_tag};
 use echelon_crdt::{Clearing, EventId, Sample, Time, TrackId, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
@@ -14,6 +14,8 @@ use crate::sync::{cleared_by_old_notices, is_reopened};
 
 const LISTED_MAX: usize = 1_000;
 const CLEARED_MAX: usize = 8;
+/// How many of a radio's calls, on each side of one, are searched for a later one of its alert.
+const NEIGHBOURS_MAX: usize = 24;
 /// How many other calls a doubt names.
 const RIVALS_MAX: usize = 8;
 
@@ -147,6 +149,8 @@ impl View<'_> {
             stale,
             unheard,
             cleared,
+            // The daemon adds them.
+            gps_fixes: Vec::new(),
             is_cleared,
             partial,
             rest,
@@ -288,6 +292,22 @@ impl View<'_> {
         self.replica.dropped_crew(device).unwrap_or(self.replica.crew_of(device))
     }
 
+    /// For a call that follows the radio: where its caller was, if the newest word of its alert is that the two have parted.
+    fn parting(&self, id: EventId, text: &str) -> Option<(Apart, Option<Time>)> {
+        let (tag, maydays) = (alert_tag(text)?, &self.replica.maydays);
+        let is_own = |other: &&EventId| other.device() == id.device();
+        let before = maydays.open().range(..id).rev().map(|(id, _)| id).take_while(is_own).take(NEIGHBOURS_MAX);
+        let after = maydays.open().range(id..).map(|(id, _)| id).take_while(is_own).take(NEIGHBOURS_MAX);
+        let mut near = Vec::from_iter(before.chain(after).copied());
+        near.sort_unstable();
+        let later = self.newest_first(near.into_iter()).into_iter().take_while(|&other| other != id);
+        let events = later.filter_map(|other| Some(self.saver.mayday(maydays, other).ok()??.event));
+        let of_alert = events.filter(|event| alert_tag(event.text()) == Some(tag));
+        let mut words = of_alert.map(|event| (Apart::in_text(event.text()), event.at));
+        let (apart, at) = words.find(|(apart, _)| apart.is_none_or(|apart| apart.has_left))?;
+        Some((apart?, at))
+    }
+
     fn describe_mayday(&self, id: EventId) -> Outcome<Mayday> {
         let (event, device) =
             (self.saver.mayday(&self.replica.maydays, id)?.map(|call| call.event).unwrap_or_default(), id.device());
@@ -296,8 +316,9 @@ impl View<'_> {
         let fix = fix.filter(|fix| {
             unplaced.is_none_or(|caller| caller.is_at(position(fix.point), self.age_ms(fix.at), self.age_ms(event.at)))
         });
-        let (last_position, at) = match Apart::in_text(event.text()).filter(|_| event.point.is_none()) {
-            Some(apart) => (Some(apart.point), event.at.filter(|_| apart.is_current)),
+        let apart = Apart::in_text(event.text()).filter(|_| event.point.is_none()).map(|apart| (apart, event.at));
+        let (last_position, at) = match apart.or_else(|| self.parting(id, event.text())) {
+            Some((apart, at)) => (Some(apart.point), at.filter(|_| apart.is_current)),
             None => (fix.map(|fix| position(fix.point)), fix.and_then(|fix| fix.at)),
         };
         let elsewhere = fix.and_then(|fix| self.doubt_of_position(device, fix));

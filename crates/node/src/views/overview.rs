@@ -178,6 +178,8 @@ impl View<'_> {
         let tallies = commands.iter().map(tally).collect();
         Ok(Tallies {
             tallies,
+            // The daemon adds it.
+            duty_age_ms: None,
             former: if node == self.me { former } else { Vec::new() },
             total,
             standing,
