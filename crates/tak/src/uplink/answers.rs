@@ -124,7 +124,7 @@ pub async fn save(
     Ok(())
 }
 
-async fn tallies(node: &Node) -> Result<Tallies, CallError> {
+pub async fn tallies(node: &Node) -> Result<Tallies, CallError> {
     let query = CommandsQuery { unit: None, state: None, stale: Some(Stale::Ok) };
     ask!(node, Request::Tallies(query) => Tallies)
 }

@@ -111,6 +111,9 @@ pub struct Waiting {
     /// The version of the node's answer then, if that was known and no other answer waited.
     #[serde(default)]
     pub follows_version: Option<u32>,
+    /// Whether a related one waited when it came, and so may have been saved since.
+    #[serde(default)]
+    follows_own: bool,
     #[serde(skip)]
     pub notes: Notes,
     #[serde(default)]
@@ -256,7 +259,9 @@ impl Errands {
                 }
                 _ => {
                     *count += 1;
+                    let follows_own = queue.iter().any(|earlier| earlier.errand.is_related(&errand));
                     queue.push(Waiting {
+                        follows_own,
                         serial: *count,
                         key: new_key(),
                         errand,
@@ -407,6 +412,13 @@ pub fn lateness(heard_at: Moment) -> String {
     }
 }
 
+/// In doubt it has not, as one who is on shift is looked for.
+async fn has_gone_off_since(Attempt { gateway, waiting, .. }: &Attempt<'_>) -> Result<bool, CallError> {
+    let waited_ms = waiting.heard_at.least_age().as_millis() as u64;
+    let is_set_since = answers::tallies(&gateway.node).await?.duty_age_ms.is_some_and(|age_ms| age_ms < waited_ms);
+    Ok(is_set_since && !waiting.follows_own && ask!(gateway.node, Request::Status => Status)?.off_shift)
+}
+
 async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
     let role = gateway.role.borrow().clone();
     let device = role.ok_or_else(|| CallError::Unreachable("it has not answered yet".into()))?.name;
@@ -434,6 +446,12 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
                     "NOT SENT: your going off shift had to wait, and may be out of date. If it still holds, say it again.".into(),
                 );
             }
+            Ok(())
+        }
+        Errand::SetDuty(_) if waiting.has_waited() && has_gone_off_since(&attempt).await? => {
+            attempt.say(
+                "NOT SENT: your going on shift had to wait, and the radio has been put off shift since. If you are on shift, say it again.".into(),
+            );
             Ok(())
         }
         Errand::SetDuty(duty) => {
