@@ -2,7 +2,7 @@
 
 import xml.etree.ElementTree as ET
 
-from interop.gateway import GatewayCase
+from interop.gateway import GatewayCase, number
 from interop.handset import Handset, attributes, remarks
 from interop.rig import CREW, DEVICE, OTHER_DEVICE, eventually
 
@@ -65,13 +65,15 @@ class FormerOrderTest(GatewayCase):
         leader.expect_chat("CANCELLED")
 
     def test_an_order_that_a_moved_radio_loses_with_its_disk_is_not_said_to_have_ended(self) -> None:
-        holder, _, _ = self.evacuated(DEVICE, "ic", "d1")
+        holder, _, chat = self.evacuated(DEVICE, "ic", "d1")
         self.move("d2")
         eventually(lambda: self.read("status", "--node", DEVICE)["chain"][2]["unit"] == "d2")
         eventually(lambda: "also_under" not in str(self.read("units", "--node", DEVICE)))
         self.lose_disk()
         self.start(DEVICE)
         self.assertRegex(remarks(holder.expect_chat("from ic (evacuate)")), "^NO LONGER FOLLOWED")
+        holder.send(holder.answer(chat, f"UNABLE {number(chat)}"))
+        self.assertIn("may still stand", remarks(holder.expect_chat("NOT PASSED ON")))
 
 
 class FormerMateTest(GatewayCase):

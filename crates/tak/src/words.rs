@@ -156,12 +156,15 @@ pub fn answer<'a>(text: &str, orders: &'a Book) -> Result<(&'a Command, Answer),
         _ => return Err(unknown()),
     };
     let name = name.trim();
-    let commands = orders.orders.iter().map(|order| &order.command);
-    let named = commands.filter(|order| order.id == name || number(order) == name);
-    let (standing, ended): (Vec<_>, Vec<_>) = named.partition(|order| order.state == CommandState::Standing);
+    let named = orders.orders.iter().filter(|order| order.command.id == name || number(&order.command) == name);
+    let (standing, ended): (Vec<_>, Vec<_>) = named.partition(|order| order.stands());
+    let standing = Vec::from_iter(standing.into_iter().map(|order| &order.command));
     match standing[..] {
         [order] => Ok((order, answer)),
         [] if ended.is_empty() => Err(unknown()),
+        [] if ended.iter().any(|order| order.is_left) => Err(format!(
+            "NOT PASSED ON. This radio no longer follows order {name}, which may still stand. Answer its issuer by voice."
+        )),
         [] => Err(format!("NOT PASSED ON. Order {name} no longer stands. {}", numbers_standing(orders))),
         ref several => {
             let choices: Vec<_> = several.iter().map(|order| format!("{} for \"{}\"", order.id, order.text)).collect();
