@@ -16,3 +16,5 @@ Every receiver's report is read at each poll.
 
 ## Test
 `a_second_receivers_lag_is_known_by_the_time_that_the_first_loses_its_fix` in `crates/daemon/src/gps/reports.rs`.
+
+The tester's case now stops in its set-up, as it expects the second receiver's point within 10 s. Those fixes are older than the first receiver's last, so the node keeps that one, with its true age. With 16 s more, the second's point comes with no age. Before the fix, it had an age of 1 s then.
