@@ -16,6 +16,9 @@ The order now follows crews, as an issuer may not know their radios (`sync/liste
 
 The units from the issuer up weigh each radio of such a crew once, whichever of the order, the move and the radio they heard of last. One that is proved to have come after the crew had left is spared. One that can't be dated gets the order, or is named in `maybe_left` if the crew had already answered.
 
+An order that has expired or been cancelled before the heal goes after the crew too. Its newcomers are then named in `maybe_left`, or are `pending` for the cancellation.
+[2701](2701-no-one-weighs-a-gone-crews-newcomer.md) made the crew weigh the radios that it took along.
+
 ## What failed
 These were weighed, and not built.
 
@@ -26,7 +29,8 @@ These were weighed, and not built.
 | Take any departure with no time to be of now | A post on an old disk would send a new order after a crew that left a week ago. That time is now taken only for a crew that this start has heard |
 
 ## Cost
-One rung, and one more round trip before such a roll call is whole. Neither was measured. An order that has expired or been cancelled before the heal does not go after the crew, so it still does not name such a newcomer. The tester's script has not been rerun on real processes.
+One rung, and one more round trip before such a roll call is whole. Neither was measured. The tester's script has not been rerun on real processes.
 
 ## Test
 `a_cut_off_issuers_evacuation_follows_a_newcomer_whose_crew_is_then_moved` failed without the fix. `roll_calls::every_order` plays the issue, the newcomer, the move and the faults in every order. It has not been run without the fix.
+`roll_calls::gone_crews::no_roll_call_of_an_ended_evacuation_is_whole_without_the_newcomer` has the orders that have ended.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2624: A deputy's cancellation does not await a radio that `ic` has retired
 
@@ -9,10 +9,14 @@ The [swarm](../swarm-with-every-option.md), with seed 2620358. [This scenario](2
 The deputy added a division, evacuated an area, was cut off, and cancelled the order. `ic` retired that division meanwhile. As the partition ended, the deputy did not have one of its radios as pending the cancellation, which that radio can't have confirmed.
 
 ## Cause
-The node is at fault, though we have not found where. All four radios had been switched off before the posts met. They then went from `pending` to `outside`, and the roll call was whole. [2386](2386-revoked-radio-passes-for-outside.md) was the like for a revoked radio.
+A released radio's word that it was outside counted for a cancelled order too. [2386](2386-revoked-radio-passes-for-outside.md) had only stopped a post from making that word final
+if it knew of the cancellation. A radio that lacks the cancellation can still go in and be shown the order.
 
 ## Fix
-None has been tried.
+Once an order is cancelled, only a radio that has saved that is `outside`. A retired or revoked one that has not is `released`, without `had_cancellation`.
+
+## Cost
+`cancel --wait` now exits 3 for an order to an area if an outsider has gone home since it was given, as it does for any other target that has.
 
 ## Test
-`open_2624_a_cut_off_deputys_cancellation_awaits_the_radios_that_it_added`, which is expected to fail.
+`roll_calls::retirees::a_cut_off_deputys_cancellation_names_the_outsiders_that_ic_has_retired` plays the scenario under 16 seeds. It was an expected failure before the fix.

@@ -473,6 +473,9 @@ pub struct Released {
     /// Whether it had saved the order's cancellation.
     #[serde(default, skip_serializing_if = "is_false")]
     pub had_cancellation: bool,
+    /// It was outside the order's area when it was released, and is no longer heard. It is not among the targets.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub was_outside: bool,
 }
 
 /// But for `crews`, each list has a place for every name in `unable`, then in `left`, then in `pending`.

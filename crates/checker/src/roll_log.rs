@@ -21,9 +21,13 @@ impl RollLog {
 
     pub fn change(&mut self, node: &str, sent_us: Micros, roll: &RollCall) -> RollCallChange {
         let kept = self.0.entry((node.to_owned(), roll.command.id.clone())).or_default();
+        // A released radio's last word that it is outside is judged like any other's.
+        let (outsiders, targets): (Vec<_>, Vec<_>) = roll.released.iter().partition(|row| row.was_outside);
         let released = |is_wanted: fn(&Released) -> bool| -> Vec<String> {
-            roll.released.iter().filter(|row| is_wanted(row)).map(|row| row.device.clone()).collect()
+            targets.iter().filter(|row| is_wanted(row)).map(|row| row.device.clone()).collect()
         };
+        let mut outside = roll.outside_names.clone();
+        outside.iter_mut().for_each(|names| names.extend(outsiders.iter().map(|row| row.device.clone())));
         let maybe = [&roll.maybe_left[..], &roll.maybe_targets].concat();
         let lists = [
             (RollList::Applied, roll.applied_names.as_ref()),
@@ -36,7 +40,7 @@ impl RollLog {
             (RollList::ReleasedAccepted, Some(&released(|row| row.reply == Some(Answer::Accepted)))),
             (RollList::ReleasedUnable, Some(&released(|row| row.reply == Some(Answer::Unable)))),
             (RollList::Maybe, Some(&maybe)),
-            (RollList::Outside, roll.outside_names.as_ref()),
+            (RollList::Outside, outside.as_ref()),
         ];
         let changes = lists.into_iter().filter_map(|(list, names)| update(list, &mut kept[list as usize], names?));
         RollCallChange {
@@ -46,7 +50,7 @@ impl RollLog {
             targets: roll.targets,
             applied: roll.applied,
             accepted: roll.accepted,
-            outside: roll.outside,
+            outside: roll.outside.map(|count| count + outsiders.len() as u64),
             named: roll.applied_names.is_some(),
             stale: roll.stale,
             partial: roll.partial.clone(),

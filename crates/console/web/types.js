@@ -100,7 +100,7 @@
  * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, released?: number, maybe_left?: number, maybe_targets?: number, answer_version?: number, partial?: Sight}} Tally
  * @typedef {{tallies: Tally[], total: number, standing: number} & Caveats} Tallies
  *
- * @typedef {{device: string, had_order: boolean, reply: "accepted" | "unable" | null, had_cancellation?: boolean}} Released
+ * @typedef {{device: string, had_order: boolean, reply: "accepted" | "unable" | null, had_cancellation?: boolean, was_outside?: boolean}} Released
  *
  * @typedef {object} Names
  * @property {string} next

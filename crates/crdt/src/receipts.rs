@@ -67,7 +67,8 @@ impl Receipts {
     pub const LEFT_BEHIND: u8 = 47;
     /// Those whom an issuer on an old disk had named, and whose cards then took them out before their crews were heard.
     pub const POSSIBLE: u8 = 48;
-    /// Those of them that it has since found not to have come back. Also those whom a post enrolled after a reassignment.
+    /// Those of them that it has since found not to have come back. Also those whom a post enrolled after a reassignment,
+    /// or in a crew that had left an evacuation.
     pub const RULED_OUT: u8 = 49;
     /// The crews that were moved out of an evacuation before they had answered it. It goes after them.
     pub const CREWS_ASKED: u8 = 50;

@@ -366,6 +366,7 @@ impl Model {
             had_order: true,
             reply: None,
             had_cancellation: false,
+            was_outside: false,
         });
         let names = |applied| -> Vec<_> {
             let devices = targets.iter().filter(|&&device| (self.arrival(device, issued) < at) == applied);

@@ -231,7 +231,7 @@ fn a_retired_radio_stays_pending_until_it_can_have_saved_its_retirement() {
     let mut history = with_hidden_crew_retired();
     alter!(history, "ic", s(150)..s(200), RollCall(roll) => {
         give_up_on(roll, "o4", HIDDEN);
-        roll.released.push(Released { device: HIDDEN.into(), had_order: false, reply: None, had_cancellation: false });
+        roll.released.push(Released { device: HIDDEN.into(), had_order: false, reply: None, had_cancellation: false, was_outside: false });
     });
     history.breaks(&[Promise::TrueAcknowledgments], "can't have said that it has saved its retirement");
 }

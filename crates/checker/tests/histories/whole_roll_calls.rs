@@ -29,7 +29,7 @@ fn revocation(at: Micros, device: &str) -> [Record; 2] {
 }
 
 fn released(device: &str) -> Released {
-    Released { device: device.into(), had_order: false, reply: None, had_cancellation: false }
+    Released { device: device.into(), had_order: false, reply: None, had_cancellation: false, was_outside: false }
 }
 
 fn doubting_mover(record: Record) -> Record {

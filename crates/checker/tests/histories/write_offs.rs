@@ -33,6 +33,7 @@ fn an_untold_radio_is_released_once_it_is_said_to_be_gone_and_no_sooner() {
                     had_order: false,
                     reply: None,
                     had_cancellation: false,
+                    was_outside: false,
                 });
             }
         }

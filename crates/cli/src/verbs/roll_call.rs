@@ -239,9 +239,10 @@ fn list_released(roll_call: &RollCall) -> Result<()> {
         return Ok(());
     }
     let is_cancelled = roll_call.command.state == CommandState::Cancelled;
-    let row = |Released { device, had_order, reply, had_cancellation }: &Released| {
+    let row = |Released { device, had_order, reply, had_cancellation, was_outside }: &Released| {
         let state = match (had_order, is_cancelled && !had_cancellation) {
             (_, true) => "NEVER CONFIRMED the cancellation",
+            (false, false) if *was_outside => "was outside the area, and is NO LONGER HEARD",
             (false, false) => "NEVER CONFIRMED the order",
             (true, false) => "had the order",
         };

@@ -65,13 +65,15 @@ function wordsFor({ kind, state }, part) {
  * @param {Command} order
  * @param {Released} radio
  */
-const wasUntold = ({ state }, radio) => (state === "cancelled" ? !radio.had_cancellation : !radio.had_order);
+const wasUntold = ({ state }, radio) =>
+  state === "cancelled" ? !radio.had_cancellation : !radio.had_order && !radio.was_outside;
 
 /**
  * @param {Command} order
  * @param {Released} radio
  */
 function fate(order, radio) {
+  if (radio.was_outside) return "was outside the area, and is no longer heard";
   if (wasUntold(order, radio)) return order.state === "cancelled" ? "may still obey it" : "never confirmed it";
   return order.state === "cancelled" ? "had the cancellation" : `had it, ${radio.reply ?? "no answer"}`;
 }

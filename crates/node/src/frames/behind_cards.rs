@@ -1,6 +1,8 @@
 //! A crew's word says that the cards of its people have come: its own receipt of an order or a message, and its word that it has saved
 //! its move. So on each link such a word waits until the peer has acknowledged the card of everyone who is in that crew, or has been.
 //! Watermarks and presence are made afresh for each link, and go by [`Outbox::owed_cards`] too. No order or mayday waits.
+//!
+//! A radio's word that it has saved its retirement waits likewise for its receipts of evacuations.
 
 use std::collections::BTreeMap;
 
@@ -31,8 +33,15 @@ fn speakers(replica: &Replica, key: Key) -> Option<&IdSet> {
     }
 }
 
+fn owes_retirees_receipts(key: Key, replica: &Replica, outbox: &Outbox) -> bool {
+    let Key::TreeSaved(id) = key else { return false };
+    let Some(held) = replica.tree().change(id) else { return false };
+    let rungs = replica.standing_evacuations().flat_map(|(id, _)| [(id, Receipts::APPLIED), (id, Receipts::OUTSIDE)]);
+    rungs.filter_map(|(id, rung)| outbox.owed_receipts(id, rung)).any(|radios| radios.meets(&held.saved_by))
+}
+
 fn must_wait(key: Key, waiting: &dyn Fn() -> IdSet, replica: &Replica, outbox: &Outbox) -> bool {
-    let Some(nodes) = speakers(replica, key) else { return false };
+    let Some(nodes) = speakers(replica, key) else { return owes_retirees_receipts(key, replica, outbox) };
     // Until its sender hears that a message follows a crew, only the unsaved move makes it await that crew.
     let follows_them = |owed| match owed {
         Key::MemoReceipts(id) => replica.memos.open.get(&id).is_some_and(|open| open.memo.followed.meets(nodes)),
@@ -44,7 +53,7 @@ fn must_wait(key: Key, waiting: &dyn Fn() -> IdSet, replica: &Replica, outbox: &
 /// The crews whose receipts of a command may not go yet. That of a gone crew also follows the names of those who left with it.
 pub fn crews_held_for(id: CommandId, rung: u8, replica: &Replica, outbox: &Outbox) -> IdSet {
     let owes_names = [Receipts::CARRIED_OFF, Receipts::MAYBE].iter().any(|&it| outbox.owed_receipts(id, it).is_some());
-    let gone = (owes_names && rung == Receipts::CREWS).then(|| replica.rung_of(id, Receipts::CREWS_ASKED));
+    let gone = (owes_names && rung != Receipts::CREWS_ASKED).then(|| replica.rung_of(id, Receipts::CREWS_ASKED));
     IdSet::union(gone.into_iter().chain([crews_of_owed_cards(replica, outbox)]))
 }
 

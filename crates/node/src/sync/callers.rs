@@ -17,7 +17,7 @@ impl Replica {
     }
 
     /// Its own, and those of its team that have taken it along.
-    fn moves_of_crew(&self, crew: NodeId) -> impl Iterator<Item = &Held> {
+    pub(super) fn moves_of_crew(&self, crew: NodeId) -> impl Iterator<Item = &Held> {
         let tree = self.tree();
         let changes = tree.lineage(crew).take_while(move |_| tree.is_crew(crew)).flat_map(|unit| tree.changes_of(unit));
         let moves = changes.filter(move |change| change.is_move() && (change.unit == crew || change.takes_along(crew)));

@@ -50,6 +50,7 @@ mod reopening;
 mod repair;
 mod replicator;
 mod resync;
+mod retirees;
 mod roll_call_crews;
 pub mod shared;
 mod spread;

@@ -197,6 +197,7 @@ impl Replicating<'_> {
         self.confirm_tree_changes();
         self.review_gone_crews();
         self.review_possible_targets();
+        self.list_untold_retirees();
         self.list_unconfirmed_movers();
         self.release_held_answers();
         self.review_unconfirmed();
@@ -252,7 +253,10 @@ impl Replicating<'_> {
                 self.introduce_to_deputy(id);
             }
             Change::Tree(_) => self.answer_all_as_crew(),
-            Change::Amendment(ref amendment) => self.note_arrival_of(crate::peer::Key::Amendment(amendment.id())),
+            Change::Amendment(ref amendment) => {
+                self.note_arrival_of(crate::peer::Key::Amendment(amendment.id()));
+                amendment.newcomer().into_iter().for_each(|_| self.note_enrolment(amendment.id().device));
+            }
             Change::Twin(id) => self.raise_clash(id),
             Change::Compared(Section::Orders, _) => {
                 self.state.arrival = None;

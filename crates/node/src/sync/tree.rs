@@ -11,7 +11,6 @@ use crate::change::{Change, Reshaping};
 use crate::disk::Row;
 use crate::peer::{Class, Cue, Key, Source};
 use crate::replica::{AGES_KEPT_FOR, Departures, Interest, Nearness};
-use crate::signing::is_genuine;
 
 /// No card waits behind the changes of other divisions.
 pub(super) fn class_for(side: &Interest, tree: &Topology, change: &TreeChange) -> Class {
@@ -250,6 +249,9 @@ impl Replicating<'_> {
             due.extend((parent == me).then(|| change.id()));
             ours.extend(is_our_turn.then(|| change.id()));
         }
+        if self.is_device && !due.is_empty() && !self.has_answered_evacuations() {
+            return;
+        }
         if !ours.is_empty() && (!tree.is_crew(me) || self.give_old_orders()) {
             due.extend(ours);
         }
@@ -273,14 +275,7 @@ impl Replicating<'_> {
         let radios = Vec::from_iter(in_touch().filter(|&id| replica.parent_of(id) == Some(self.me)));
         let waits_for = |id: CommandId, radio: NodeId| {
             let entry = &replica.commands()[&id];
-            replica.binds(id, entry, radio)
-                && !replica.plainly_binds(id, entry, radio)
-                && !replica.has_outgrown(id, entry, radio)
-                && ![Receipts::APPLIED, Receipts::SHOWN, Receipts::OUTSIDE]
-                    .iter()
-                    .any(|&rung| replica.has_receipt(id, rung, radio))
-                // No radio that has heard of a theft takes the thief's.
-                && is_genuine(&replica.incident, id, entry, None)
+            !replica.plainly_binds(id, entry, radio) && self.awaits_radio(id, entry, radio)
         };
         let lacking = |id| radios.iter().filter(|&&radio| waits_for(id, radio)).map(|radio| radio.0).collect::<IdSet>();
         let owed = Vec::from_iter(replica.standing().map(|id| (id, lacking(id))).filter(|(_, it)| !it.is_empty()));

@@ -25,6 +25,8 @@ pub(super) struct Roll {
     pub shown_unsaved: IdSet,
     /// Those whose word that they are outside its area still holds. They are in no other list.
     pub outside: IdSet,
+    /// Those who were outside it when they were released, and are no longer heard. They are in no other list.
+    pub were_outside: IdSet,
 }
 
 impl Roll {
@@ -50,6 +52,7 @@ impl Roll {
             maybe_targets,
             shown_unsaved,
             outside,
+            were_outside,
         } = self;
         for list in [
             applied,
@@ -63,6 +66,7 @@ impl Roll {
             maybe_targets,
             shown_unsaved,
             outside,
+            were_outside,
         ] {
             *list = list.intersection(devices);
         }
@@ -144,10 +148,9 @@ impl View<'_> {
             let said = rung(Receipts::OUTSIDE).intersection(&unshown);
             let stayed = IdSet::union([rung(Receipts::STAYED_OUTSIDE), replica.confirmed_retirees(&said)])
                 .minus(&replica.staying_on());
-            // Until it has a cancellation, it may still go in and be shown the order.
-            let beyond_it = IdSet::union([rung(Receipts::ENDED), stayed.intersection(&released)]);
             roll.outside = match entry.cancel {
-                Some(_) => said.intersection(&beyond_it).minus(&replica.amendments.contested()),
+                // Until it has the cancellation, even a released radio may go in and be shown the order.
+                Some(_) => said.intersection(&rung(Receipts::ENDED)).minus(&replica.amendments.contested()),
                 None => replica.still_outside(entry, &said, &stayed),
             };
             (bound, named) = (bound.minus(&roll.outside), named.minus(&roll.outside));
@@ -187,6 +190,11 @@ impl View<'_> {
         roll.released = released.intersection(&roll.targets);
         roll.maybe_left =
             IdSet::union([maybe, possible]).minus(&roll.targets).minus(&roll.maybe_targets).minus(&roll.outside);
+        if entry.cancel.is_none() && roll.outside.meets(&released) {
+            let heard = replica.still_outside(entry, &roll.outside, &IdSet::default());
+            roll.were_outside = roll.outside.intersection(&released).minus(&heard);
+            roll.outside = roll.outside.minus(&roll.were_outside);
+        }
         if !replica.own_interest().holds_roll_call(replica, id) {
             roll.keep_only(&replica.placed_in(self.me));
         }
@@ -227,7 +235,9 @@ impl View<'_> {
     /// The last radios of the revoked call signs that have been listed, or have had the command.
     fn released(&self, receipts: &Receipts) -> IdSet {
         let amendments = &self.replica.amendments;
-        let may_have = |&(rung, _): &(u8, &IdSet)| rung < Receipts::LADDER || Receipts::MAY_HAVE.contains(&rung);
+        let may_have = |&(rung, _): &(u8, &IdSet)| {
+            rung < Receipts::LADDER || rung == Receipts::OUTSIDE || Receipts::MAY_HAVE.contains(&rung)
+        };
         let retired = receipts.rungs().filter(may_have).map(|(_, radios)| radios.intersection(amendments.retired()));
         let retired = IdSet::union(retired);
         let last = retired.iter().map(|radio| amendments.current_radio(NodeId(radio)));

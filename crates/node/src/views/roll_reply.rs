@@ -106,10 +106,12 @@ impl View<'_> {
                 had_order: roll.applied.contains(radio.0) || has(Receipts::APPLIED),
                 reply: answers.iter().find_map(|(devices, answer)| devices.contains(radio.0).then_some(*answer)),
                 had_cancellation: has(Receipts::ENDED),
+                was_outside: roll.were_outside.contains(radio.0),
             }
         };
         let named = |radio| self.replica.names_on_roll(radio).into_iter().map(move |name| (radio, name));
-        let mut released = Vec::from_iter(roll.released.iter().map(NodeId).flat_map(named).map(show));
+        let radios = IdSet::union([&roll.released, &roll.were_outside]);
+        let mut released = Vec::from_iter(radios.iter().map(NodeId).flat_map(named).map(show));
         released.sort_by(|a, b| a.device.cmp(&b.device));
         released
     }

@@ -1,6 +1,7 @@
 //! No target vanishes from a roll call, and none is added that was not one.
 
 mod every_order;
+mod gone_crews;
 mod lasting;
 mod new_orders;
 mod newcomers;
@@ -8,6 +9,7 @@ mod on_the_ground;
 mod released;
 mod reshaped;
 mod retired_meanwhile;
+mod retirees;
 mod sight;
 mod unreadable;
 mod visitors;

@@ -14,21 +14,6 @@ fn assert_never_shows(symptom: &str, text: &str) {
 }
 
 #[test]
-#[should_panic(expected = "having named it before")]
-fn open_2623_a_cut_off_retired_radio_stays_in_the_roll_call_of_a_post_that_swaps_disks() {
-    assert_never_shows("having named it before", include_str!("../../../../journal/bugs/2623-2620200.toml"));
-}
-
-#[test]
-#[should_panic(expected = "0 times as pending its cancellation")]
-fn open_2624_a_cut_off_deputys_cancellation_awaits_the_radios_that_it_added() {
-    assert_never_shows(
-        "0 times as pending its cancellation",
-        include_str!("../../../../journal/bugs/2624-2620358.toml"),
-    );
-}
-
-#[test]
 #[should_panic(expected = "as the roster digest of")]
 fn open_2625_a_newcomer_to_a_retired_crew_has_its_true_summary_after_a_restart() {
     assert_never_shows("as the roster digest of", include_str!("../../../../journal/bugs/2625-2620487.toml"));

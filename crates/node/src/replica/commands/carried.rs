@@ -18,17 +18,27 @@ impl Replica {
         self.standing().map(|id| (id, &self.commands[&id])).filter(|(_, entry)| entry.is_evacuation())
     }
 
+    /// Those that have ended too, as their roll calls go on.
+    pub fn evacuations(&self) -> impl Iterator<Item = (CommandId, &Entry)> {
+        self.commands.iter().filter(|(_, entry)| entry.is_evacuation()).map(|(&id, entry)| (id, entry))
+    }
+
+    /// Whether a crew has answered a command, or its cancellation.
+    pub fn has_word_of_crew(&self, id: CommandId, crew: NodeId) -> bool {
+        self.has_receipt(id, Receipts::CREWS, crew) || self.has_receipt(id, Receipts::CREWS_ENDED, crew)
+    }
+
     /// The crews that were moved out of an evacuation, and have yet to answer it.
     pub fn awaited_gone_crews(&self, id: CommandId) -> IdSet {
         let asked = self.rung_of(id, Receipts::CREWS_ASKED);
-        asked.iter().filter(|&crew| !self.has_receipt(id, Receipts::CREWS, NodeId(crew))).collect()
+        asked.iter().filter(|&crew| !self.has_word_of_crew(id, NodeId(crew))).collect()
     }
 
-    /// Whether a crew has been moved out of an evacuation that still stands.
+    /// Whether a crew has been moved out of an evacuation that it may have had a radio for. One that confirmed a cancellation in time had not.
     pub fn is_gone_from(&self, id: CommandId, crew: NodeId) -> bool {
-        let entry = self.commands.get(&id).filter(|entry| entry.standing().is_some());
-        [Receipts::CREWS, Receipts::CREWS_ASKED].iter().any(|&rung| self.has_receipt(id, rung, crew))
-            && entry.is_some_and(|entry| !self.binds_anyone_in(id, entry, crew))
+        let has = |rung| self.has_receipt(id, rung, crew);
+        (has(Receipts::CREWS_ASKED) || (has(Receipts::CREWS) && !has(Receipts::CREWS_ENDED)))
+            && self.commands.get(&id).is_some_and(|entry| !self.binds_anyone_in(id, entry, crew))
     }
 }
 

@@ -35,7 +35,7 @@ impl Replica {
             let bound = crews.iter().filter(|&crew| self.binds_anyone_in(id, entry, NodeId(crew)));
             IdSet::from_iter(bound.chain(is_in_place.then_some(unit.0)))
         };
-        let gone = entry.standing().map(|_| self.awaited_gone_crews(id));
+        let gone = [self.awaited_gone_crews(id)];
         let all = IdSet::union(self.units_named_by(entry).filter(|_| !entry.is_reassignment()).map(parts).chain(gone));
         all.iter().map(NodeId).filter(|&unit| !tree.lineage(unit).skip(1).any(|it| all.contains(it.0))).collect()
     }

@@ -43,7 +43,9 @@ impl Replicating<'_> {
             let left_by = |crew| self.replica.departure_from(id, &self.replica.commands()[&id], crew);
             let is_lacking =
                 |radio| !is_settled(radio) && !self.is_from_after(id, left_by(self.replica.crew_of(radio)));
-            let lacking = gone.iter().filter(|&radio| is_lacking(NodeId(radio))).collect();
+            // An issuer that hears of a move late may first list those who have come since.
+            let is_late = |radio| !self.incident.tree.is_crew(self.me) && self.is_latecomer_to_gone_crew(id, radio);
+            let lacking = gone.iter().filter(|&radio| is_lacking(NodeId(radio)) && !is_late(NodeId(radio))).collect();
             self.merge_receipts(id, Receipts::CARRIED_OFF, &lacking, None);
         }
     }

@@ -75,7 +75,7 @@ impl Replicating<'_> {
         was_always_there || (card.crew.version > 0 && Some(replica.last_move(device).by) < stood_until)
     }
 
-    fn expired_by(&self, id: CommandId, entry: &Entry) -> Option<Time> {
+    pub(super) fn expired_by(&self, id: CommandId, entry: &Entry) -> Option<Time> {
         let by_its_age = self.replica.span_of(id, self.now).latest + Time::from(entry.header.expires_s?) * SECOND;
         // A time of issue that is not known is the latest that it can be.
         Some(entry.expires_at().filter(|_| entry.issued.known().is_none()).map_or(by_its_age, |at| at.min(by_its_age)))

@@ -81,7 +81,7 @@ fn a_fix_spares_a_radio_only_beyond_its_stated_error() {
 }
 
 #[test]
-fn an_outsider_that_is_released_stays_outside_only_if_it_was_in_contact() {
+fn an_outsider_that_is_released_is_no_target_only_if_it_was_in_contact() {
     for (release, is_in_contact) in [retirement(CREW, false), retirement(CREW, true), revocation(DEVICE)]
         .into_iter()
         .flat_map(|release| [(release.clone(), true), (release, false)])
@@ -96,8 +96,9 @@ fn an_outsider_that_is_released_stays_outside_only_if_it_was_in_contact() {
         cluster.kill(DEVICE);
         cluster.run_for(2 * MINUTE);
         let roll = cluster.at("ic").roll_call(&id);
-        let expected = if is_in_contact { (1, 1) } else { (2, 0) };
-        assert_eq!((roll.targets, outside(&roll).len()), expected, "{release:?}");
+        let were_outside = roll.released.iter().filter(|it| it.was_outside).count();
+        let expected = if is_in_contact { (1, 0, 1) } else { (2, 0, 0) };
+        assert_eq!((roll.targets, outside(&roll).len(), were_outside), expected, "{release:?}");
     }
 }
 
@@ -152,9 +153,12 @@ fn an_outsider_that_was_said_to_be_gone_and_serves_on_is_pending_when_it_falls_s
 }
 
 #[test]
-#[should_panic(expected = "bug 2309")]
-fn open_a_retired_outsider_that_goes_in_unheard_is_not_counted_as_outside() {
+fn a_retired_outsider_that_goes_in_unheard_is_not_counted_as_outside() {
     let (mut cluster, id) = after_a_retired_outsider_has_gone_in();
     stay(&mut cluster, DEVICE, INSIDE, 2 * MINUTE);
-    assert_eq!(outside(&cluster.at("ic").roll_call(&id)).len(), 0, "bug 2309");
+    let roll = cluster.at("ic").roll_call(&id);
+    assert_eq!(outside(&roll).len(), 0, "bug 2309");
+    assert!(roll.released.iter().any(|it| it.device == DEVICE && it.was_outside));
+    cluster.heal();
+    cluster.expect("its receipt has come", |cluster| cluster.at("ic").roll_call(&id).applied == 2);
 }

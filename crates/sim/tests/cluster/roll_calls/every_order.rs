@@ -9,7 +9,6 @@ use crate::support::*;
 
 const SENDER: &str = "d1-s1-c2-u1";
 const WALKER: &str = "d2-s1-c2-u1";
-const ONE_TOO_MANY: &str = "it followed one too many";
 const ADDED: &str = "d1-s1-c3";
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -209,7 +208,7 @@ fn judge(plot: Plot, events: &[Event], seed: u64) -> Result<(), String> {
     let has_times = !events.iter().any(|event| matches!(event, Event::Restart(_)));
     match (run.is_bound, run.newcomer_has_word()) {
         (true, false) => return Err("the newcomer never got it".into()),
-        (false, true) if has_times && plot.word == Word::Evacuation => return Err(ONE_TOO_MANY.into()),
+        (false, true) if has_times && plot.word == Word::Evacuation => return Err("it followed one too many".into()),
         _ => {}
     }
     let waiting = [plot.giver(), "ic"].into_iter().find(|node| !run.is_all_clear_on(node));
@@ -235,34 +234,12 @@ fn wrong_orders(word: Word, newcomer: Newcomer, moves_team: bool, faults: &[Even
     orders.filter_map(|(events, seed)| judge(plot, &events, seed).err().map(|wrong| (events, wrong))).collect()
 }
 
-/// Bug 2500, which has a test of its own.
-fn is_latecomer_of_cut_off_issuer((events, wrong): &(Vec<Event>, String)) -> bool {
-    wrong == ONE_TOO_MANY && comes_before(events, Event::Cut, Event::Move)
-}
-
-#[test]
-#[should_panic(expected = "bug 2500")]
-fn open_a_cut_off_issuers_evacuation_spares_one_who_joined_after_the_move() {
-    use {Event::*, Newcomer::*};
-    for (newcomer, moves_team, faults) in [
-        (Walker, true, &[Cut][..]),
-        (InNewCrew("ic"), true, &[Cut]),
-        (Walker, false, &[Cut, Retire]),
-        (Walker, true, &[Cut, Heal]),
-    ] {
-        let wrong = wrong_orders(Word::Evacuation, newcomer, moves_team, faults);
-        assert!(!wrong.iter().any(is_latecomer_of_cut_off_issuer), "bug 2500: {wrong:?}");
-    }
-}
-
 macro_rules! cases {
     ($($name:ident: $word:ident, $newcomer:expr, $moves_team:literal, [$($fault:expr),*];)*) => {$(
         #[test]
         fn $name() {
             use {Event::*, Newcomer::*};
-            let mut wrong = wrong_orders(Word::$word, $newcomer, $moves_team, &[$($fault),*]);
-            wrong.retain(|it| !is_latecomer_of_cut_off_issuer(it));
-            assert_eq!(wrong, []);
+            assert_eq!(wrong_orders(Word::$word, $newcomer, $moves_team, &[$($fault),*]), []);
         }
     )*};
 }
@@ -273,6 +250,7 @@ cases! {
     an_evacuation_and_the_deputys_added_crew: Evacuation, InNewCrew("ic2"), false, [Cut];
     an_evacuation_and_a_walker: Evacuation, Walker, false, [Cut];
     an_evacuation_and_a_walker_in_a_moved_team: Evacuation, Walker, true, [Cut];
+    an_evacuation_and_a_walker_in_a_moved_team_through_a_heal: Evacuation, Walker, true, [Cut, Heal];
     an_evacuation_and_an_heir: Evacuation, Heir, false, [Cut];
     an_evacuation_and_a_restart_of_its_issuer: Evacuation, InNewCrew("ic"), false, [Cut, Restart("d1")];
     an_evacuation_and_a_restart_of_the_post: Evacuation, InNewCrew("ic"), false, [Cut, Restart("ic")];

@@ -6,7 +6,7 @@ use echelon_sim::{Cluster, SECOND, StartDisk};
 use crate::support::*;
 
 fn released(device: &str, had_order: bool, reply: Option<Answer>) -> Released {
-    Released { device: device.to_owned(), had_order, reply, had_cancellation: false }
+    Released { device: device.to_owned(), had_order, reply, had_cancellation: false, was_outside: false }
 }
 
 /// Of three targets, `DEVICE` is unable and `MATE` is missing.
