@@ -21,3 +21,10 @@ class OrderWordsTest(GatewayCase):
             self.assertIn("no order was given", self.attempt("order", "evacuate", CREW, *words).stderr)
         self.run_verb("order", "evacuate", CREW, "--and", DEVICE, "Leave", "now", "--expires", "600")
         self.assertEqual([it["text"] for it in self.read("orders", "--stale")["commands"]], ["Leave now"])
+
+    def test_a_name_with_a_joint_in_it_does_not_pass_for_words(self) -> None:
+        self.start_all()
+        for number, name in enumerate(["Search & Rescue", "Fish And Game", "Parks and Rec"]):
+            self.run_verb("enrol", name, "--crew", CREW, "--out", f"radio-{number}")
+            words = [*name.split(), "leave", "now"]
+            self.assertIn("no order was given", self.attempt("order", "evacuate", DEVICE, *words).stderr)

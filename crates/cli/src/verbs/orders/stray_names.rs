@@ -1,5 +1,7 @@
 //! An order's words need no quotes, so a target that lacks its `--and` would pass for them, and be left out.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
 use echelon_api::{CommandKind, ErrorCode, NewCommand, Request};
 use echelon_daemon::CallError;
@@ -80,9 +82,13 @@ pub fn refuse(session: &Session, command: &NewCommand, words: &[String]) -> Resu
     let pieces = pieces_of(words);
     let Some(&first) = pieces.first() else { return Ok(()) };
     let has_quotes = words.iter().any(|word| word.contains(' '));
-    // A name may have spaces.
-    let beginnings = (1..=pieces.len()).map(|count| pieces[..count].join(" "));
-    let beginnings = Vec::from_iter(beginnings.take_while(|words| words.len() <= name::BYTES_MAX));
+    // A name may have spaces, and joints too.
+    let as_typed = Vec::from_iter(words.iter().map(String::as_str).skip_while(|word| !is_piece(word)));
+    let beginnings = [&pieces, &as_typed].map(|parts| {
+        let all = (1..=parts.len()).map(|count| parts[..count].join(" ").trim_end_matches([',', ';']).to_owned());
+        all.take_while(|words| words.len() <= name::BYTES_MAX)
+    });
+    let beginnings = BTreeSet::from_iter(beginnings.into_iter().flatten());
     let stray = if pieces.iter().all(is_name) {
         Some(first)
     } else if let [quoted] = words {
