@@ -53,6 +53,11 @@ impl Replica {
         self.rollup.borrow().member(device)?.heard
     }
 
+    /// Whether a unit is retired and its relay out of reach. Radios may be left in it, so the units above give its summary.
+    pub fn has_stopped_publishing(&self, unit: NodeId) -> bool {
+        self.tree().is_retired(unit) && !self.reach().contains(unit.0)
+    }
+
     /// `None` unless the unit is this node or below it.
     pub fn summarise(&self, unit: NodeId, now: Time) -> Option<Published> {
         let mut summary = self.summarise_rows(unit, now)?;

@@ -27,6 +27,7 @@ impl Routing<'_> {
         let from_above: IdSet = self.route.interest.units_above(tree).map(|unit| unit.0).collect();
         let is_at_hand = |unit: NodeId| {
             from_above.contains(unit.0)
+                || (self.replica.has_stopped_publishing(unit) && tree.contains(self.me, unit))
                 || (below.contains(unit.0) && (tree.contains(self.me, unit) || tree.tier(unit) <= Tier::Division))
         };
         let way_to = |unit: NodeId| {
@@ -34,7 +35,8 @@ impl Routing<'_> {
             let (&id, peer) = live().find(|(_, peer)| leads_there(peer))?;
             (!peer.advert()?.summaries.contains(unit.0)).then_some((unit, id))
         };
-        let lacked = needed.filter(|&unit| !is_at_hand(unit) && self.replica.reach().contains(unit.0));
+        let can_be_had = |unit: NodeId| self.replica.reach().contains(unit.0) || tree.is_retired(unit);
+        let lacked = needed.filter(|&unit| !is_at_hand(unit) && can_be_had(unit));
         lacked.filter_map(way_to).collect()
     }
 }

@@ -151,7 +151,11 @@ impl Replicating<'_> {
     }
 
     pub(crate) fn merge_summary(&mut self, unit: NodeId, summary: Published) {
-        if unit != self.me && self.replica.summaries.get(&unit).is_none_or(|known| known.at < summary.at) {
+        // One that is given in a unit's place is dated by that unit's last word, however its rows have changed since.
+        let is_news = |known: &Published| {
+            known.at < summary.at || (self.replica.has_stopped_publishing(unit) && known.totals != summary.totals)
+        };
+        if unit != self.me && self.replica.summaries.get(&unit).is_none_or(is_news) {
             let adrift = |replica: &Replica| replica.tree().is_top(unit) && replica.has_radios_in_void_units();
             let before = adrift(self.replica);
             self.replica.summaries.insert(unit, summary);

@@ -60,10 +60,8 @@ impl Replicating<'_> {
         let tree = &self.incident.tree;
         let sides = self.peers.values().flat_map(|peer| &peer.exchange);
         let is_bypassed = |&unit: &NodeId| {
-            unit != self.me
-                && tree.tier(unit) > Tier::Division
-                && self.progress.ready
-                && self.route.below.contains(unit.0)
+            let is_gone_round = tree.tier(unit) > Tier::Division && self.route.below.contains(unit.0);
+            unit != self.me && self.progress.ready && (is_gone_round || self.replica.has_stopped_publishing(unit))
         };
         for unit in sides.flat_map(|side| side.summaries_needed(tree)).filter(is_bypassed).collect::<BTreeSet<_>>() {
             if let Some(summary) = self.replica.summarise(unit, self.now) {

@@ -126,3 +126,28 @@ fn the_names_of_those_who_have_gone_home_can_be_given_again() {
         assert_eq!(cluster.at(node).roster(STRIKE).members.len(), 2);
     }
 }
+
+/// Bug 2625.
+#[test]
+fn a_radio_that_is_left_in_a_retired_unit_has_its_true_summary() {
+    for (unit, host) in [(CREW, "d1-s1-c2"), (STRIKE, "d1-s2-c1")] {
+        let mut cluster = Cluster::ready("1x2x2x1", 1);
+        let newcomer = "d1-s2-c2-u1";
+        cluster.cut_uplink("d1", echelon_scenario::CutDirection::Both);
+        cluster.at(newcomer).call(place(CREW)).unwrap();
+        cluster.walk(newcomer, CREW);
+        cluster.run_for(MINUTE);
+        cluster.call("ic", retirement(unit, false)).unwrap();
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        cluster.walk(newcomer, host);
+        cluster.switch_off(unit);
+        cluster.run_for(MINUTE);
+        cluster.at(newcomer).call(Request::SetCapabilities([("medic".to_owned(), 7)].into())).unwrap();
+        cluster.run_for(MINUTE);
+        for unit in [CREW, STRIKE] {
+            let [ours, true_one] = [newcomer, "d1"].map(|node| cluster.at(node).summary(unit));
+            assert_eq!((ours.capabilities, ours.roster_digest), (true_one.capabilities, true_one.roster_digest));
+        }
+    }
+}
