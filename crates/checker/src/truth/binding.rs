@@ -14,6 +14,7 @@ use super::orders::Order;
 use crate::facts::{Call, Fate};
 use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
+use crate::time::AGE_ERROR_MAX;
 
 impl Truth<'_> {
     /// The parts of an order that can ever be for this device, or crew.
@@ -94,9 +95,8 @@ impl Truth<'_> {
             // An evacuation comes to a team for as long as it binds any of its crews.
             let is_evacuation = order.issue.command.kind == CommandKind::Evacuate;
             let by_all = self.saved_by_all(moved);
-            let was_unaware =
-                || order.sent <= self.heard_by(unit, order.issuer, by_all) && self.first_awaited(order, unit);
-            let has_crossed = order.sent <= saved || (is_evacuation && (order.sent <= by_all || was_unaware()));
+            let has_crossed =
+                order.sent <= saved || (is_evacuation && (order.sent <= by_all || self.was_unaware(order, moved)));
             let there = || self.placements.maybe_in(device, part).within(saved, self.heard_by(device, unit, saved));
             (has_crossed && saved != NEVER).then(there)
         };
@@ -104,11 +104,12 @@ impl Truth<'_> {
         moves.filter_map(unheard).fold(followed.or(&bound), |all, unheard| all.or(&unheard))
     }
 
-    /// Whether the issuer's first roll call awaited a unit, or a crew of it.
-    fn first_awaited(&self, order: &Order, unit: NodeId) -> bool {
+    /// Whether the issuer need not have heard that a move was saved, and its first roll call awaited that unit or a crew of it.
+    fn was_unaware(&self, order: &Order, moved @ &Transfer { unit, .. }: &Transfer) -> bool {
         let first = self.facts.commands.rolls.get(&(order.id, order.issuer)).and_then(|rolls| rolls.first());
         let awaited = self.facts.setup.unseen(first.and_then(|roll| roll.partial.as_ref()));
-        awaited.into_iter().any(|it| self.units_above(it).contains(&unit))
+        order.sent <= self.heard_by(unit, order.issuer, self.saved_by_all(moved))
+            && awaited.into_iter().any(|it| self.units_above(it).contains(&unit))
     }
 
     /// From when an evacuation may bind a radio wherever it is, or else [`NEVER`]. It does so if a move on paper took the
@@ -129,11 +130,14 @@ impl Truth<'_> {
                 self.tree.tier(above) >= self.tree.tier(moved.unit)
                     || self.chains().under(moved.unit, above, Certainty::Surely).covers(made, self.facts.now)
             };
+            let by_all = self.saved_by_all(moved);
+            let is_too_close_to_tell =
+                || order.sent <= by_all.saturating_add(AGE_ERROR_MAX) && self.was_unaware(order, moved);
             made < confirmed
                 && !(order.list.is_empty()
                     && is_kept_by(self.reach(order))
                     && is_kept_by(self.tree.scope(order.issuer)))
-                && order.sent <= self.saved_by_all(moved)
+                && (order.sent <= by_all || is_too_close_to_tell())
                 && there.iter().any(|(came, left)| came <= saved && made <= self.heard_by(device, moved.unit, left))
                 && self.tree.tier(order.issuer) < self.tree.tier(moved.unit)
         };
