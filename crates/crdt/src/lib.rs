@@ -33,7 +33,7 @@ pub use gaps::{Gap, Gaps};
 pub use guess::Guess;
 pub use lineage::{Lineage, Ruling};
 pub use mayday::{Clearing, Location, Sighting, Witness};
-pub use memo::{Memo, MemoId};
+pub use memo::{Memo, MemoId, Rulings};
 pub use moves::{LOST_WRITES_MAX, Mark, Movers, OWN_MOVE, Precedence, Span, load_version, store_version};
 pub use order::{Doubt, Holdings, Inbox, Issuing, Next, Numbers, Turn, turns};
 pub use packed::{Packed, PackedMap};

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use echelon_incident::{NodeId, Tier, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Incarnation, Time};
+use crate::{IdSet, Incarnation, Join, Time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MemoId {
@@ -31,6 +31,24 @@ pub struct Memo {
     pub received: IdSet,
     /// The crews that have been moved out of `to` since it was sent, and those of their radios that lacked it.
     pub followed: IdSet,
+    pub rulings: Rulings,
+}
+
+/// Which changes to the tree a memo's receipts take account of. They say nothing of any other.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rulings {
+    /// The crews that are proved to have been moved out of its unit before it was sent.
+    pub spared: IdSet,
+    /// How many thefts of its unit's relays were known to the last one that saved it.
+    pub thefts: u32,
+}
+
+impl Join for Rulings {
+    fn join(&mut self, other: &Self) -> bool {
+        let knows_more = other.thefts > self.thefts;
+        self.thefts = self.thefts.max(other.thefts);
+        self.spared.join(&other.spared) || knows_more
+    }
 }
 
 impl Memo {
@@ -44,5 +62,6 @@ impl Memo {
             && tree.is_unit(self.to)
             && tree.are_nodes(&self.received)
             && tree.are_nodes(&self.followed)
+            && tree.are_nodes(&self.rulings.spared)
     }
 }

@@ -135,7 +135,10 @@ impl<'a> Case<'a> {
         if shown.received == Some(true) {
             let deputy = truth.tree.deputy().filter(|_| truth.tree.is_post(self.to));
             let is_true = deputy.into_iter().chain([self.to]).any(|unit| self.may_have_saved(unit, read));
-            findings.check(Promise::TrueAcknowledgments, is_true, || self.what(read, "had a false receipt for"));
+            let may_be_thiefs = || truth.last_deceived(read.node, self.to, read.at) == Some(read.at);
+            findings.check(Promise::TrueAcknowledgments, is_true || may_be_thiefs(), || {
+                self.what(read, "had a false receipt for")
+            });
         }
         if shown.is_delivered() && self.goes_to_devices() {
             let lacks_it = |&device: &NodeId| {

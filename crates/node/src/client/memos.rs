@@ -53,6 +53,9 @@ impl Lookup<'_> {
     fn sight_of_memo(&self, memo: &Memo) -> Option<Partial> {
         let ground = self.replica.ground_of_memo(memo);
         let (tree, mut awaited) = (&self.incident.tree, self.yet_to_answer(&ground, &memo.received));
+        // A team may have dropped the history of a retired crew.
+        let is_unruled = !self.replica.crews_to_rule_on(memo).minus(tree.retired()).is_empty();
+        awaited.extend((is_unruled && !awaited.contains(&memo.to)).then_some(memo.to));
         // Word that it follows a radio can overtake that radio's enrolment.
         let followed = memo.followed.minus(&memo.received).intersection(&tree.devices());
         awaited.extend(followed.iter().any(|radio| self.replica.lacks_enrolment(NodeId(radio))).then(|| tree.top()));

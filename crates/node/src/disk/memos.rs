@@ -1,6 +1,6 @@
 //! The rows of memos: each one by its id, their log, and which are open. A start reads only those.
 
-use echelon_crdt::{IdSet, Memo, MemoId};
+use echelon_crdt::{IdSet, Memo, MemoId, Rulings};
 use echelon_incident::layout::{self, Decode, Encode, layouts};
 use echelon_incident::{NodeId, Topology};
 
@@ -12,16 +12,21 @@ use crate::{Disk, DiskError, Write};
 layouts! { Stored:
     struct MemoId { from: NodeId, start: [u8; 4], number: u32 }
     struct LogPoint { count: u32, chain: u64 }
+    struct Rulings { spared: IdSet, thefts: u32 }
 }
 
-/// Those whom it follows end the row, if there are any.
+/// Those whom it follows and its rulings end the row, if there are any.
 impl Encode<Stored> for Filed {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { memo: Memo { id, to, text, at, received, followed }, point, start, since, is_shown, is_closed } =
-            self;
+        let Self { memo, point, start, since, is_shown, is_closed } = self;
+        let Memo { id, to, text, at, received, followed, rulings } = memo;
         Encode::<Stored>::encode(&((id, to, text, at, received), (point, start, since, is_shown, is_closed)), out);
-        if !followed.is_empty() {
+        let has_rulings = *rulings != Rulings::default();
+        if has_rulings || !followed.is_empty() {
             Encode::<Stored>::encode(followed, out);
+        }
+        if has_rulings {
+            Encode::<Stored>::encode(rulings, out);
         }
     }
 }
@@ -31,7 +36,9 @@ impl Decode<Stored> for Filed {
         let ((id, to, text, at, received), (point, start, since, is_shown, is_closed)) =
             Decode::<Stored>::decode(bytes)?;
         let followed = if bytes.is_empty() { IdSet::default() } else { Decode::<Stored>::decode(bytes)? };
-        Ok(Self { memo: Memo { id, to, text, at, received, followed }, point, start, since, is_shown, is_closed })
+        let rulings = if bytes.is_empty() { Rulings::default() } else { Decode::<Stored>::decode(bytes)? };
+        let memo = Memo { id, to, text, at, received, followed, rulings };
+        Ok(Self { memo, point, start, since, is_shown, is_closed })
     }
 }
 

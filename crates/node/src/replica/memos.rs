@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{IdSet, Incarnation, Memo, MemoId, Time, fingerprint};
+use echelon_crdt::{IdSet, Incarnation, Memo, MemoId, Rulings, Time, fingerprint};
 use echelon_incident::NodeId;
 
 use super::{Interest, Replica};
@@ -91,6 +91,10 @@ impl Interest {
             false => IdSet::union(self.served().cloned().chain(units)).intersection(nodes),
         }
     }
+
+    pub fn rulings_of(&self, replica: &Replica, memo: &Memo) -> Rulings {
+        if self.holds_receipts_of(replica, memo) { memo.rulings.clone() } else { Rulings::default() }
+    }
 }
 
 impl Replica {
@@ -108,9 +112,41 @@ impl Replica {
         gone.filter(|crew| !memo.followed.contains(crew.0))
     }
 
+    /// The crews that have been moved out of a memo's team, before it was sent or since.
+    pub fn crews_gone_from(&self, memo: &Memo) -> IdSet {
+        let moved = if memo.is_for_devices(self.tree()) { self.tree().moved_crews() } else { IdSet::default() };
+        moved.iter().filter(|&crew| self.has_left(memo.to, NodeId(crew))).collect()
+    }
+
+    /// Those of them that an open memo neither follows nor spares yet.
+    pub fn crews_to_rule_on(&self, memo: &Memo) -> IdSet {
+        let gone = if self.memos.open.contains_key(&memo.id) { self.crews_gone_from(memo) } else { IdSet::default() };
+        gone.minus(&memo.followed).minus(&memo.rulings.spared)
+    }
+
+    pub fn has_left(&self, team: NodeId, crew: NodeId) -> bool {
+        self.tree().has_ever_held(team, crew) && !self.tree().may_contain(team, crew)
+    }
+
+    /// How many of the relays that answer for a memo's unit are known to have been stolen.
+    pub fn thefts_for(&self, memo: &Memo) -> u32 {
+        let (tree, host) = (self.tree(), self.tree().host_of(memo.to));
+        let changes = [host].into_iter().chain(tree.other_post(host)).flat_map(|unit| tree.changes_of(unit));
+        changes.filter(|change| change.tells_of_theft()).count() as u32
+    }
+
+    /// Whether its unit's receipt may be a stolen relay's. No relay gives another for a memo that is closed.
+    pub fn may_be_with_thief(&self, memo: &Memo) -> bool {
+        memo.rulings.thefts < self.thefts_for(memo) && self.memos.open.contains_key(&memo.id)
+    }
+
     /// A hosted unit goes by the name of its host, for which either post may answer.
+    pub fn addressees_of(&self, memo: &Memo) -> IdSet {
+        IdSet::from_iter([memo.to.0, self.tree().host_of(memo.to).0])
+    }
+
     pub fn is_received(&self, memo: &Memo) -> bool {
-        [memo.to, self.tree().host_of(memo.to)].iter().any(|unit| memo.received.contains(unit.0))
+        memo.received.meets(&self.addressees_of(memo)) && !self.may_be_with_thief(memo)
     }
 
     /// The devices that a memo is for, and that have no receipt.

@@ -5,7 +5,7 @@
 
 mod following;
 
-use echelon_crdt::{IdSet, Memo, MemoId, SECOND, Time};
+use echelon_crdt::{IdSet, Join, Memo, MemoId, Rulings, SECOND, Time};
 
 use super::Replicating;
 use crate::change::Change;
@@ -25,12 +25,13 @@ const URGENT_MAX: usize = 4;
 
 /// A device speaks only for itself.
 pub fn memo_item(replica: &Replica, now: Time, id: MemoId) -> Option<Item> {
-    let Memo { to, text, at, .. } = &replica.memos.open.get(&id)?.memo;
+    let Memo { to, text, at, rulings, .. } = &replica.memos.open.get(&id)?.memo;
     (!replica.is_of_device() || replica.speaks_for(id.from)).then(|| Item::Memo {
         id,
         to: *to,
         text: text.clone(),
         age: at.map(|at| Age::at_least(now - at)),
+        spared: rulings.spared.clone(),
     })
 }
 
@@ -44,7 +45,13 @@ pub fn memo_receipts_item(replica: &Replica, side: Option<&Interest>, id: MemoId
         }
         None => [memo.received.clone(), memo.followed.clone()],
     };
-    (!nodes.is_empty() || !followed.is_empty()).then_some(Item::MemoReceipts(id, nodes, followed))
+    let rulings = match side {
+        Some(side) => side.rulings_of(replica, memo),
+        None if replica.is_of_device() => Rulings::default(),
+        None => memo.rulings.clone(),
+    };
+    let has_any = !nodes.is_empty() || !followed.is_empty() || rulings != Rulings::default();
+    has_any.then_some(Item::MemoReceipts(id, nodes, followed, rulings))
 }
 
 impl Replicating<'_> {
@@ -117,7 +124,10 @@ impl Replicating<'_> {
     fn file(&self, mut memo: Memo, earlier: Option<Filed>) -> Filed {
         let is_shown = self.shows(&memo);
         let (point, was_shown) = earlier.as_ref().map_or((LogPoint::default(), false), |it| (it.point, it.is_shown));
-        (memo.received, memo.followed) = earlier.map(|it| (it.memo.received, it.memo.followed)).unwrap_or_default();
+        if let Some(Filed { memo: Memo { received, followed, rulings, .. }, .. }) = earlier {
+            memo.rulings.join(&rulings);
+            memo = Memo { received, followed, ..memo };
+        }
         Filed {
             memo,
             point,
@@ -139,13 +149,21 @@ impl Replicating<'_> {
         self.saver.save_soon(self.now);
     }
 
-    pub(super) fn merge_memo_receipts(&mut self, id: MemoId, nodes: &IdSet, followed: &IdSet, source: Source) {
+    pub(super) fn merge_memo_receipts(
+        &mut self,
+        id: MemoId,
+        nodes: &IdSet,
+        followed: &IdSet,
+        rulings: &Rulings,
+        source: Source,
+    ) {
         let Some(Filed { memo, .. }) = self.replica.memos.open.get_mut(&id) else {
             let exchange = source.and_then(|id| self.peers.exchange_mut(id));
             return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
         };
         let new = IdSet::union([nodes.minus(&memo.received), followed.minus(&memo.followed)]);
-        if new.is_empty() {
+        let has_new_rulings = memo.rulings.join(rulings);
+        if new.is_empty() && !has_new_rulings {
             return;
         }
         let before = memo.clone();
@@ -159,7 +177,11 @@ impl Replicating<'_> {
         self.changes.push_back(Change::Memos);
         self.spread(
             source,
-            |replica, side| side.wants_memo(replica, &memo) && !side.share_of_memo(replica, &memo, &new).is_empty(),
+            |replica, side| {
+                let needs_rulings = has_new_rulings && side.holds_receipts_of(replica, &memo);
+                side.wants_memo(replica, &memo)
+                    && (needs_rulings || !side.share_of_memo(replica, &memo, &new).is_empty())
+            },
             |outbox| outbox.mark(Class::Roster, Key::MemoReceipts(id)),
         );
     }
@@ -176,14 +198,19 @@ impl Replicating<'_> {
     /// A crew's receipt also says that it has passed on its newcomers, as with an order (`roll_call_crews.rs`).
     fn confirm_memo(&mut self, id: MemoId) {
         let Some(Filed { memo, since, .. }) = self.replica.memos.open.get(&id) else { return };
-        let Some(node) = self.replica.receives_as(memo).filter(|node| !memo.received.contains(node.0)) else { return };
+        let Some(node) = self.replica.receives_as(memo) else { return };
+        let is_addressee = self.replica.addressees_of(memo).contains(node.0);
+        if memo.received.contains(node.0) && !(is_addressee && self.replica.may_be_with_thief(memo)) {
+            return;
+        }
         let has_placed_all = || self.progress.ready && self.unplaced_since().is_none_or(|at| *since < at);
-        let gone = self.gone_without(memo);
+        let (gone, spared) = self.gone_without(memo);
+        let rulings = Rulings { spared, thefts: if is_addressee { self.replica.thefts_for(memo) } else { 0 } };
         // A start that is catching up may yet get back the receipt that it gave when it knew the times.
         let may_answer =
             if self.incident.tree.is_crew(self.me) { has_placed_all() } else { gone.is_empty() || self.progress.ready };
         if may_answer {
-            self.merge_memo_receipts(id, &IdSet::of(node.0), &gone, None);
+            self.merge_memo_receipts(id, &IdSet::of(node.0), &gone, &rulings, None);
         }
     }
 
@@ -203,7 +230,10 @@ impl Replicating<'_> {
     }
 
     fn put_away(&mut self, id: MemoId, is_closed: bool) -> Option<Memo> {
-        let filed = self.replica.memos.open.remove(&id)?;
+        let memo = &self.replica.memos.open.get(&id)?.memo;
+        let doubted = self.replica.may_be_with_thief(memo).then(|| self.replica.addressees_of(memo));
+        let mut filed = self.replica.memos.open.remove(&id)?;
+        filed.memo.received = filed.memo.received.minus(&doubted.unwrap_or_default());
         self.replica.memos.leaving.insert(id, Filed { is_closed, ..filed.clone() });
         [MemoRow::Whole, MemoRow::Open].into_iter().for_each(|row| self.saver.mark(self.now, Row::Memo(id, row)));
         Some(filed.memo)
@@ -213,6 +243,7 @@ impl Replicating<'_> {
     pub(super) fn review_memos(&mut self) {
         self.show_memos_of_newcomers();
         self.confirm_saved_memos();
+        self.rule_on_gone_crews();
         self.review_followed();
         if self.now < self.state.memos_review_at {
             return;

@@ -110,12 +110,14 @@ impl Replicating<'_> {
                 }
             }
             Item::Verdict(verdict) => self.receive_verdict(peer, verdict),
-            Item::Memo { id, to, text, age } => {
+            Item::Memo { id, to, text, age, spared } => {
                 let at = age.map(|age| built_at - age.span());
-                let (received, followed) = Default::default();
-                self.merge_memo(echelon_crdt::Memo { id, to, text, at, received, followed }, source);
+                let ((received, followed), rulings) = (Default::default(), echelon_crdt::Rulings { spared, thefts: 0 });
+                self.merge_memo(echelon_crdt::Memo { id, to, text, at, received, followed, rulings }, source);
             }
-            Item::MemoReceipts(id, nodes, followed) => self.merge_memo_receipts(id, &nodes, &followed, source),
+            Item::MemoReceipts(id, nodes, followed, rulings) => {
+                self.merge_memo_receipts(id, &nodes, &followed, &rulings, source)
+            }
             Item::MemoClosed(id) => self.close_memo(id, source),
             Item::AskForMates => self.peers.queue(peer, crate::peer::Class::Roster, Key::Mates),
             Item::Mates(all) => self.receive_mates(all.fixes(built_at)),

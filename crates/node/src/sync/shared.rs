@@ -236,7 +236,9 @@ impl Listing<'_> {
                 self.add(place, Key::Memo(id), || Some(fingerprint(&id)));
                 self.add(place + 1, Key::MemoReceipts(id), || {
                     let shares = [&memo.received, &memo.followed].map(|all| interest.share_of_memo(replica, memo, all));
-                    shares.iter().any(|share| !share.is_empty()).then(|| fingerprint(&(id, shares)))
+                    let rulings = interest.rulings_of(replica, memo);
+                    let has_any = shares.iter().any(|share| !share.is_empty()) || rulings != Default::default();
+                    has_any.then(|| fingerprint(&(id, shares, rulings)))
                 });
             }
         }

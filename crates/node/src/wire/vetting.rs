@@ -82,10 +82,12 @@ impl Item {
             Self::Mayday { id, background, .. } => {
                 id.fits(tree) && background.maybe_cleared_by.is_none_or(|unit| tree.is_unit(unit))
             }
-            Self::Memo { id, to, text, .. } => {
-                tree.has(id.from) && tree.is_unit(*to) && text.len() <= MESSAGE_BYTES_MAX
+            Self::Memo { id, to, text, spared, .. } => {
+                tree.are_nodes(spared) && tree.has(id.from) && tree.is_unit(*to) && text.len() <= MESSAGE_BYTES_MAX
             }
-            Self::MemoReceipts(_, nodes, followed) => tree.are_nodes(nodes) && tree.are_nodes(followed),
+            Self::MemoReceipts(_, nodes, followed, rulings) => {
+                [nodes, followed, &rulings.spared].iter().all(|all| tree.are_nodes(all))
+            }
             Self::MemoClosed(_) => true,
             Self::AskForMates => true,
             Self::Mates(all) => all.fixes(0).all(|(device, _)| tree.is_device(device)),
@@ -157,7 +159,9 @@ impl Item {
                 track.device == sender
             }
             Self::Memo { id, .. } => id.from == sender,
-            Self::MemoReceipts(_, nodes, followed) => *nodes == IdSet::of(sender.0) && followed.is_empty(),
+            Self::MemoReceipts(_, nodes, followed, rulings) => {
+                *nodes == IdSet::of(sender.0) && followed.is_empty() && *rulings == Default::default()
+            }
             Self::MemoClosed(_) => false,
             Self::AskForMates => true,
             Self::Mates(_) => false,

@@ -40,14 +40,16 @@ impl Drafting<'_> {
         }
         let id =
             MemoId { from: self.me, start: self.incarnation, number: self.replica.memos.sent + 1 + drafted as u32 };
-        let memo = Memo {
+        let mut memo = Memo {
             id,
             to,
             text: message.text.clone(),
             at: Some(self.now),
             received: IdSet::default(),
             followed: IdSet::default(),
+            rulings: Default::default(),
         };
+        memo.rulings.spared = self.replica.crews_gone_from(&memo);
         let (point, start, since) = (LogPoint::default(), self.incarnation, self.now);
         let filed = Filed { memo, point, start, since, is_shown: true, is_closed: false };
         let reply = self.show_memo(&filed.memo);

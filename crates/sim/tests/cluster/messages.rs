@@ -1,6 +1,8 @@
 //! Messages from the fireline, and reasons for answers.
 
-use echelon_api::{Answer, CursorQuery, ErrorCode, Message, Messages, NewAnswer, NewMessage, Reply, Request};
+mod moved_crews;
+
+use echelon_api::{Answer, CursorQuery, ErrorCode, Message, Messages, NewAnswer, NewMessage, NewUnit, Reply, Request};
 use echelon_scenario::StartDisk;
 use echelon_sim::{Cluster, SECOND};
 use rand::seq::IndexedRandom;
@@ -265,4 +267,27 @@ fn a_message_is_listed_from_the_first_moment_of_a_start_that_follows_its_fsync()
         cluster.restart(DEVICE, StartDisk::Kept);
         assert_eq!(texts(&mut cluster, DEVICE), ["Snag"], "seed {seed}");
     }
+}
+
+/// Bug 2626.
+#[test]
+fn a_stolen_relays_receipt_counts_for_no_one_who_knows_of_the_theft() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    cluster.steal(STRIKE);
+    let id = say(&mut cluster, DEVICE, STRIKE, "Spot fire");
+    cluster.expect("the thief confirms it", |cluster| read(cluster, DEVICE, &id).received == Some(true));
+    let unit = NewUnit { unit: STRIKE.into(), replace: true, stolen: true, ..NewUnit::default() };
+    let key = key_from(&mut cluster, "ic", Request::AddUnit { unit, key: None });
+    cluster.run_for(MINUTE);
+    let receipts = |cluster: &mut Cluster| [DEVICE, CREW, "ic"].map(|node| read(cluster, node, &id).received);
+    assert_eq!(receipts(&mut cluster), [Some(false); 3]);
+
+    cluster.start_new(STRIKE, &key);
+    cluster.expect("the new relay confirms it", |cluster| receipts(cluster) == [Some(true); 3]);
+    cluster.run_for(MINUTE);
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.restart(CREW, StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    assert_eq!(receipts(&mut cluster), [Some(true); 3]);
 }
