@@ -14,18 +14,6 @@ fn assert_never_shows(symptom: &str, text: &str) {
 }
 
 #[test]
-#[should_panic(expected = "as the roster digest of")]
-fn open_2625_a_newcomer_to_a_retired_crew_has_its_true_summary_after_a_restart() {
-    assert_never_shows("as the roster digest of", include_str!("../../../../journal/bugs/2625-2620487.toml"));
-}
-
-#[test]
-#[should_panic(expected = "had a false receipt for")]
-fn open_2626_a_message_is_not_received_before_its_units_new_relay_has_it() {
-    assert_never_shows("had a false receipt for", include_str!("../../../../journal/bugs/2626-2621254.toml"));
-}
-
-#[test]
 #[should_panic(expected = "which did not bind it then")]
 fn open_2628_an_old_chains_evacuation_of_an_area_does_not_bind_a_crew_long_after_its_move() {
     assert_never_shows("which did not bind it then", include_str!("../../../../journal/bugs/2628-2621030.toml"));
