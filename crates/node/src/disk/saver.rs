@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use echelon_crdt::{EventId, Incarnation, SECOND, Sample, Time, Track, TrackId};
+use echelon_crdt::{EventId, Incarnation, MemoId, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::layout::Decode;
 use echelon_incident::{NodeId, Tier};
 
@@ -44,6 +44,8 @@ pub struct Saver {
     pub unread: Option<String>,
     /// Whether a row may be missing from the store unnoticed.
     pub is_unchecked: bool,
+    /// The memos that came while the disk could not say whether it has them. Their rows are not written until it has.
+    pub unread_memos: BTreeSet<MemoId>,
     /// Whether the last batch was refused though it was vital.
     pub(super) has_refused_vital: bool,
     /// The rows of orders and maydays that the disk has refused as they now are, and that are shown all the same.
@@ -85,6 +87,7 @@ impl Saver {
             cannot_save: false,
             unread: None,
             is_unchecked: false,
+            unread_memos: BTreeSet::new(),
             has_refused_vital: false,
             refused: BTreeSet::new(),
             has_held_back: false,
@@ -116,7 +119,14 @@ impl Saver {
         self.due = self.due.min(now);
     }
 
+    fn awaits_a_read(&self, row: Row) -> bool {
+        matches!(row, Row::Memo(id, _) if self.unread_memos.contains(&id))
+    }
+
     pub fn mark(&mut self, now: Time, row: Row) {
+        if self.awaits_a_read(row) {
+            return;
+        }
         if let Row::Track(id) = row
             && self.attic.recalled.remove(&id)
         {
@@ -147,7 +157,9 @@ impl Saver {
     }
 
     pub fn has_saved_row(&self, row: Row) -> bool {
-        !self.is_dirty(row) && !self.out.as_ref().is_some_and(|batch| batch.rows.contains(&row))
+        !self.is_dirty(row)
+            && !self.awaits_a_read(row)
+            && !self.out.as_ref().is_some_and(|batch| batch.rows.contains(&row))
     }
 
     /// Those of a unit's streams that are saved.

@@ -4,6 +4,7 @@
 //! closes it once all whom it is for have long had it. It then stays on disk alone.
 
 mod following;
+mod unread;
 
 use echelon_crdt::{IdSet, Join, Memo, MemoId, Rulings, SECOND, Time};
 
@@ -67,18 +68,22 @@ impl Replicating<'_> {
             return self.counters.items_unauthorised += 1;
         }
         let is_open = memos.open.contains_key(&id);
-        // What is not taken now comes again with a comparison. Our own new one would not, and needs no read.
+        // Our own new one needs no read.
         let filed = match source.map_or(Ok(None), |_| self.saver.memo(memos, &self.incident.tree, id)) {
-            Err(_) => return self.counters.disk_errors += 1,
             Ok(Some(filed)) if filed.is_closed => {
                 return self.answer_source(source, Key::MemoClosed(id), !self.is_device);
             }
             _ if is_open => return self.answer_source(source, Key::Memo(id), false),
             _ if memos.open_of(id.from).count() >= 2 * OPEN_MEMOS_MAX => return self.counters.records_over_limit += 1,
             Ok(earlier) => self.file(memo, earlier),
+            Err(_) => {
+                self.note_unread_memo(id);
+                self.file(memo, None)
+            }
         };
         let (memo, recent) = (filed.memo.clone(), self.now - URGENT_FOR);
-        let is_in_flood = memos.open_of(id.from).filter(|other| other.since > recent).count() >= URGENT_MAX;
+        let is_in_flood =
+            self.replica.memos.open_of(id.from).filter(|other| other.since > recent).count() >= URGENT_MAX;
         let class = if memo.at > Some(recent) && !is_in_flood { Class::Urgent } else { Class::Repair };
         self.replica.memos.leaving.remove(&id);
         self.replica.memos.open.insert(id, filed);
@@ -139,7 +144,7 @@ impl Replicating<'_> {
     }
 
     fn log_memo(&mut self, id: MemoId) {
-        if self.replica.memos.log(id).is_some() {
+        if !self.saver.unread_memos.contains(&id) && self.replica.memos.log(id).is_some() {
             let Memo { to, text, .. } = &self.replica.memos.open[&id].memo;
             self.saver.note(self.now, id.from, || Fact::Message { to: *to, text: text.clone() });
             self.saver.mark(self.now, Row::Memo(id, MemoRow::InLog));
@@ -241,6 +246,7 @@ impl Replicating<'_> {
 
     /// At every tick.
     pub(super) fn review_memos(&mut self) {
+        self.look_up_unread_memos();
         self.show_memos_of_newcomers();
         self.confirm_saved_memos();
         self.rule_on_gone_crews();

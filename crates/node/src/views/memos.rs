@@ -1,6 +1,6 @@
 //! Clients' messages, in the order in which this node learned them.
 
-use echelon_api::{ApiError, CursorQuery, ErrorCode, Message, Messages};
+use echelon_api::{ApiError, CursorQuery, Doubt, ErrorCode, Message, Messages};
 
 use super::View;
 use crate::client::{Outcome, bad_request};
@@ -42,7 +42,14 @@ impl View<'_> {
             next = point;
         }
         let (next, more) = (format!("{}.{:x}", next.count, next.chain), entries.next().is_some());
-        Ok(Messages { messages, next, more, rewound, doubts: self.doubts_of_store() })
+        let doubts = self.doubts_of_store().into_iter().chain(self.doubt_of_unread_memos()).collect();
+        Ok(Messages { messages, next, more, rewound, doubts })
+    }
+
+    fn doubt_of_unread_memos(&self) -> Option<Doubt> {
+        let text = "This node has passed on messages that it can't list until its disk can be read. Ask another node, and check the disk.";
+        let mut unread = self.saver.unread_memos.iter().filter_map(|&id| self.replica.memos.get(id));
+        unread.any(|filed| filed.is_shown).then(|| Doubt::new("messages_unread", text))
     }
 
     pub(super) fn message(&self, name: &str) -> Outcome<Message> {

@@ -2,6 +2,7 @@
 
 mod orders;
 mod revocations;
+mod unreadable;
 
 use echelon_api::*;
 use echelon_node::{DiskError, Output};
