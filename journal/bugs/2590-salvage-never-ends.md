@@ -17,7 +17,7 @@ Once the disk was full, the commit that ends the move had only 64 KiB. It failed
 ## Fix
 The move cuts the log back after each batch, and takes the rows in the order of their keys (`store/src/salvage/moving.rs`). It empties the damaged store before its last commit.
 The record stops where it would leave less than half of the reserve, and its lines go before its index.
-If the node can't be mended or started on the moved rows, those are salvaged in turn, with no move. So every salvage ends.
+If the node can't be mended or started on the moved rows, those are salvaged in turn, with no move. So every move ends. A salvage that has no room to begin one is [2740](2740-many-criticals-block-a-salvage.md).
 
 ## What failed
 An earlier rewrite listed 452 of 500 orders in its own test, and was dropped.

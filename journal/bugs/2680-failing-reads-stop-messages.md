@@ -19,3 +19,4 @@ A closed message that comes again while reads fail travels once more, as far as 
 
 ## Test
 `crates/sim/tests/cluster/slow_disks/unreadable.rs`. Its first two tests fail without the fix, and the third guards against a message that is listed twice.
+`a_relay_whose_reads_fail_passes_messages_on` in `crates/cli/tests/failing_disks.rs` shows it on real processes, and fails without the fix.

@@ -473,3 +473,24 @@ fn a_read_that_never_returns_does_not_stop_a_running_node() {
     fs::remove_file(incident.path("hang")).unwrap();
     assert_eq!(whole_events(&incident), 301);
 }
+
+/// Bug 2680.
+#[test]
+fn a_relay_whose_reads_fail_passes_messages_on() {
+    let (mut incident, crew) = (Incident::whole(), "d1-s1-c1");
+    let [listen, team] = [crew, "d1-s1"].map(|unit| incident.folder(unit).bound().unwrap().listen);
+    incident.stop(crew, Signal::TERM);
+    let line = format!("node incident/nodes/{crew} --listen {listen} --api 127.0.0.1:0 --peer=d1-s1={team}");
+    let mut command = with_shim(&incident, &line);
+    command.env("FAULT", incident.path("fault"));
+    incident.start_with(crew, command);
+    incident.until(&format!("status --node {crew}"), |status| status["state"] == "ready");
+    fs::write(incident.path("fault"), "0 1000000000").unwrap();
+    // Reads come from a cache until the store has been written, or has failed to be.
+    incident.run(&format!("order notice {crew} earlier --node {crew}"));
+    let said = incident.http(DEVICE, "POST /v1/messages", &[], r#"{"to": "ic", "text": "wind shift"}"#);
+    assert_eq!(said.status(), 201);
+    incident.until("messages", |list| list["messages"][0]["text"] == "wind shift");
+    fs::remove_file(incident.path("fault")).unwrap();
+    incident.until(&format!("messages --node {crew}"), |list| list["messages"][0]["text"] == "wind shift");
+}

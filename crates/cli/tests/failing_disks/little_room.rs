@@ -1,13 +1,14 @@
 //! A post with many orders, whose store is salvaged on a disk that has too little room for a copy.
 
 use std::fs;
+use std::io::Write as _;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
 use super::{Device, may_mount, mount_small_disk, take_all_room};
-use crate::common::Incident;
+use crate::common::{DEVICE, Incident};
 
 const HEADER: &[u8] = b"SQLite format 3\0";
 const ORDERS: usize = 1_500;
@@ -125,4 +126,24 @@ fn the_record_gives_way_to_evacuations_if_the_reserve_was_nearly_spent() {
         restore(&incident, room_kib);
         assert_commands(&mut incident, &format!("{room_kib} KiB"));
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 2740")]
+fn open_2740_a_node_takes_maydays_after_a_salvage_though_its_critical_events_outweigh_the_reserve() {
+    // Outside the namespace, this only passes on that the run inside has failed as expected.
+    let is_inside = std::panic::catch_unwind(may_mount).expect("the run inside did not fail as expected");
+    assert!(is_inside, "bug 2740");
+    let mut incident = Incident::new();
+    mount_small_disk(&incident, DEVICE);
+    incident.start(DEVICE);
+    let report = format!(r#"{{"class": "critical", "text": "{}"}}"#, "spot".repeat(200));
+    (0..800).for_each(|_| assert_eq!(incident.http(DEVICE, "POST /v1/events", &[], &report).status(), 201));
+    incident.stop(DEVICE, Signal::TERM);
+    let path = incident.folder(DEVICE).data().join("store/node.sqlite");
+    fs::File::options().write(true).open(path).unwrap().write_all(&[0; 16]).unwrap();
+    take_all_room(&incident, DEVICE);
+    incident.start(DEVICE);
+    let mayday = incident.run(&format!("mayday trapped --node {DEVICE}"));
+    assert!(!mayday.err.contains("the disk is full"), "bug 2740: {}", mayday.err);
 }

@@ -1,0 +1,20 @@
+Status: open
+
+# 2740: Critical events that outweigh the reserve block a salvage on a full disk
+
+## Found by
+A model that tested the fix of [2590](2590-salvage-never-ends.md) on real processes. The build before that fix does the same.
+
+## How it showed
+`ic` had more bytes of critical events than its reserve of 640 KiB. Its disk filled, and its store was damaged. In 3 of 3 runs it stayed `store_unread`, listed nothing and refused every evacuation until room was made. Nothing was lost.
+On a large disk a unit's reserve is 4 MiB, which is some 10,000 such events.
+
+## Cause
+A move begins only after a copy of the last resort has fitted, and that has every critical event (`daemon/src/boot.rs`, `salvage`). The copy that failed also stays in `data/salvage`, where it holds the reserve's room.
+
+## Fix
+None has been tried, as it was found too late. Free some room on the disk, and the salvage ends by itself.
+A smaller first copy should do: only the rows that say whose disk it is and what its values mean. The move would then have to take critical events and clearings from old versions of pages too, as the copy does now.
+
+## Test
+`open_2740_a_node_takes_maydays_after_a_salvage_though_its_critical_events_outweigh_the_reserve` in `crates/cli/tests/failing_disks/little_room.rs` is an expected failure. It shows the same on a radio.
