@@ -22,3 +22,4 @@ One more entry of readings up the tree, after such a start.
 
 ## Test
 `last_word_positions::the_start_that_a_crew_is_talking_to_is_the_last_however_soon_it_followed_the_one_before` failed without the fix. The case was right in 12 of 12 runs with it.
+`open_2301_that_start_is_the_last_though_its_first_frame_is_lost` shows what is left, and is expected to fail.

@@ -25,4 +25,4 @@ Of 182 further random histories, two left a cleared mayday in some node's memory
 Nothing beyond that of 2385.
 
 ## Test
-None shows it.
+None shows it. `maydays::moved_crews::a_clearing_reaches_the_team_that_its_callers_crew_has_left` moves the caller's crew, and then the caller, with and without restarts of the old team's relays. It passes with no fix.

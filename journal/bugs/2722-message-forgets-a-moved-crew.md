@@ -24,4 +24,4 @@ Nothing else was tried.
 By count, 2 B more in each message's receipts on the wire, and the spared crews if there are any.
 
 ## Test
-`messages::moved_crews::it_follows_a_crew_past_the_loss_of_its_teams_disk` failed without the fix. `a_sender_that_hears_of_a_move_before_its_team_does_goes_on_waiting` has the second way.
+`messages::moved_crews::it_follows_a_crew_past_the_loss_of_its_teams_disk` failed without the fix. `a_sender_that_hears_of_a_move_before_its_team_does_goes_on_waiting` has the second way, but was not seen to fail. Both of the tester's scripts now pass on real processes.

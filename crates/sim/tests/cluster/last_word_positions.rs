@@ -150,9 +150,7 @@ fn a_caller_is_not_shown_at_another_disks_position_without_a_doubt() {
     }
 }
 
-/// Bug 2301. No age can tell these two starts apart.
-#[test]
-fn the_start_that_a_crew_is_talking_to_is_the_last_however_soon_it_followed_the_one_before() {
+fn lose_disk_and_then_radio(loss: f64, delay: u64) {
     let mut cluster = after_starts(3);
     cluster.heal();
     cluster.restart(DEVICE, StartDisk::Kept);
@@ -162,17 +160,30 @@ fn the_start_that_a_crew_is_talking_to_is_the_last_however_soon_it_followed_the_
     cluster.restart(DEVICE, StartDisk::Empty);
     call_mayday(&mut cluster);
     // Clocks may drift by more than the time between the two.
-    cluster.run_for(2 * MINUTE);
+    cluster.run_for(2 * MINUTE + delay);
     cluster.heal();
-    // The advert that names the start can be lost (bug 1700).
-    cluster.change_uplink(DEVICE, LinkOverride { loss: Some(0.0), ..LinkOverride::default() });
+    cluster.change_uplink(DEVICE, LinkOverride { loss: Some(loss), ..LinkOverride::default() });
     run_until_crew_counts(&mut cluster, 5);
     cluster.kill(DEVICE);
     cluster.run_for(MINUTE);
     for node in [CREW, STRIKE, "ic"] {
-        assert_eq!(cluster.at(node).latitude(DEVICE), Some(NEW), "{node}");
+        assert_eq!(cluster.at(node).latitude(DEVICE), Some(NEW), "{node} shows the old place");
         assert_ne!(callers_latitude(&mut cluster, node), Some(OLD), "{node}");
     }
+}
+
+/// Bug 2301. No age can tell these two starts apart.
+#[test]
+fn the_start_that_a_crew_is_talking_to_is_the_last_however_soon_it_followed_the_one_before() {
+    lose_disk_and_then_radio(0.0, 0);
+}
+
+/// The advert that names the start can be lost, as in bug 1700.
+#[test]
+#[should_panic(expected = "shows the old place")]
+fn open_2301_that_start_is_the_last_though_its_first_frame_is_lost() {
+    (0..60_u32)
+        .for_each(|draw| lose_disk_and_then_radio(0.3 + f64::from(draw) / 200.0, u64::from(draw) * 100 * MILLISECOND));
 }
 
 fn run_until_crew_counts(cluster: &mut Cluster, events: u64) {

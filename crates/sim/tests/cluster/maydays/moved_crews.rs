@@ -100,3 +100,43 @@ fn asking_after_a_silent_caller_is_not_taken_for_a_mayday_that_is_held_back() {
     let is_behind = |cluster: &mut Cluster| list(cluster, "ic").partial.is_some_and(|it| !it.behind.is_empty());
     assert!(!cluster.run_until(MINUTE, is_behind), "bug 2345");
 }
+
+/// Bug 2450. A new session does not remember which maydays have crossed its link.
+#[test]
+fn a_clearing_reaches_the_team_that_its_callers_crew_has_left() {
+    let relays = ["d1", STRIKE, "d1-s1-c2"];
+    for (joins, restarts) in [None, Some("d2-s2-c1")].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::changing("2x2x2x2", false, &[], 1);
+        let id = cluster.at(DEVICE).emit(critical("mayday", "Broken leg"));
+        cluster.run_for(30 * SECOND);
+        cluster.relink(CREW, "d2-s1");
+        cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+        cluster.run_for(20 * SECOND);
+        if let Some(crew) = joins {
+            cluster.walk(DEVICE, crew);
+            cluster.at(DEVICE).call(place(crew)).unwrap();
+        }
+        relays.iter().filter(|_| restarts).for_each(|relay| cluster.restart(relay, StartDisk::Kept));
+        cluster.run_for(20 * SECOND);
+        clear(&mut cluster, "ic", &id);
+        cluster.run_for(MINUTE);
+        for node in relays.into_iter().chain(["d1-s1-c2-u1"]) {
+            assert_eq!(cluster.at(node).counter("held_maydays"), 0, "{node}, {joins:?}, {restarts}");
+        }
+    }
+}
+
+/// The team that the caller has left keeps them, and asks after them every ten minutes.
+#[test]
+#[should_panic(expected = "bug 2627")]
+fn open_2627_asking_after_many_maydays_of_a_leaver_keeps_no_list_partial() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    (0..100).for_each(|_| _ = cluster.at(DEVICE).emit(critical("mayday", "Broken leg")));
+    cluster.run_for(MINUTE);
+    cluster.walk(DEVICE, "d1-s2-c1");
+    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.run_for(5 * MINUTE);
+    assert_eq!(list(&mut cluster, STRIKE).partial, None);
+    let is_behind = |cluster: &mut Cluster| list(cluster, STRIKE).partial.is_some_and(|it| !it.behind.is_empty());
+    assert!(!cluster.run_until(20 * MINUTE, is_behind), "bug 2627");
+}

@@ -98,3 +98,21 @@ fn answers_a_move_with_a_move(division: &str, neighbour: &str) -> bool {
 fn the_ends_of_a_spare_link_do_not_both_answer_a_change_with_another() {
     assert!(!(answers_a_move_with_a_move("d1", "d2") && answers_a_move_with_a_move("d2", "d1")));
 }
+
+/// It holds the notice from its time in that crew's old team, and has yet to hear of the move.
+#[test]
+#[should_panic(expected = "bug 2099")]
+fn open_2099_a_newcomer_to_a_moved_crew_takes_no_notice_of_its_old_chain() {
+    let (mut cluster, newcomer) = (Cluster::changing("2x1x2x1", false, &[], 1), "d1-s1-c2-u1");
+    let id = cluster.at("d1").issue(notice(CREW));
+    cluster.run_for(30 * SECOND);
+    cluster.cut(newcomer);
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.relink(CREW, "d2-s1");
+    cluster.run_for(MINUTE);
+    cluster.at(newcomer).call(place(CREW)).unwrap();
+    cluster.walk(newcomer, CREW);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(newcomer).entries_for(&id), [], "bug 2099");
+}
