@@ -31,17 +31,16 @@ impl Replicating<'_> {
         }
     }
 
-    /// For a body that is new here, and genuine.
-    pub(super) fn bar_as_ordered(&mut self, body: &Body) {
-        let since = self.now - SPREADS_WITHIN.at(self.replica.path_period);
-        let may_be_void = self.replica.post_distrusted_at.is_some_and(|at| at > since);
+    /// For a body that is new here, and genuine. It was given no earlier than `given_from`.
+    pub(super) fn bar_as_ordered(&mut self, body: &Body, given_from: Time) {
+        let may_be_void = self.replica.post_distrusted_at.is_some_and(|at| at > given_from);
         for &radio in body.shuts_out.iter().filter(|_| !self.is_device && !may_be_void) {
             self.replica.amendments.barred.insert(radio, self.now);
             self.changes.push_back(Change::Barred(radio));
         }
     }
 
-    /// The orders that are on their way may name a thief's victims too.
+    /// The orders that were given until now may name a thief's victims too.
     pub(super) fn lift_bars(&mut self) {
         self.replica.amendments.barred.clear();
         self.replica.post_distrusted_at = Some(self.now);

@@ -236,7 +236,11 @@ impl Replicating<'_> {
             if known.zip(entry.body.as_ref()).is_some_and(|(known, body)| known != body) {
                 self.note_arrival_of(Key::Command(id, crate::peer::Part::Body));
             }
-            entry.body.iter().filter(|_| is_new).for_each(|body| self.bar_as_ordered(body));
+            entry
+                .body
+                .iter()
+                .filter(|_| is_new)
+                .for_each(|body| self.bar_as_ordered(body, origin.built_at - age.span()));
             self.merge_entry(id, &entry, Some(origin.peer));
             self.weigh_copy(id, &signed, origin.peer, is_new);
             if is_new && entry.body.is_some() {

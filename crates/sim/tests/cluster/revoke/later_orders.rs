@@ -87,6 +87,23 @@ fn an_order_does_not_keep_out_a_radio_whose_revocation_was_voided() {
     }
 }
 
+/// Bug 2802.
+#[test]
+fn an_old_theft_of_a_post_does_not_let_a_later_order_overtake_a_revocation() {
+    for seed in 1..=20 {
+        let mut cluster = Cluster::changing("1x1x1x2", true, &[], seed);
+        cluster.kill("ic2");
+        for part in cluster.authority().revoke_post(cluster.id("ic2"), 0, &[]) {
+            cluster.call("ic", warrant(&part)).unwrap();
+        }
+        cluster.run_for(2 * MINUTE);
+        cluster.restart(CREW, StartDisk::Kept);
+        cluster.run_for(20 * SECOND);
+        revoke(&mut cluster, DEVICE);
+        assert_reaches_only_the_mate(cluster, "ic", seed);
+    }
+}
+
 #[test]
 fn a_captured_relays_order_shuts_no_one_out() {
     let mut cluster = Cluster::ready("1x1x1x2", 1);
