@@ -3,6 +3,7 @@
 import json
 import re
 import time
+from collections.abc import Callable
 from datetime import timedelta
 
 from interop.gateway import GatewayCase
@@ -53,3 +54,26 @@ class FixQualityTest(GatewayCase):
 
     def test_so_is_one_that_was_held_up(self) -> None:
         self.assert_ages(self.alone(), "start|time")
+
+    def slow_handset(self) -> Handset:
+        self.start(DEVICE)
+        self.gateway()
+        eventually(lambda: self.read("status", "--node", DEVICE)["uptime_ms"] > 9000)
+        return self.nameless(skew_s=-8)
+
+    def assert_follows_another_source(self, handset: Handset, event: Callable[[], bytes]) -> None:
+        self.run_verb("emit", "--node", DEVICE, "--position", "39.9,-121.5")
+        # The gateway's reading of the node's uptime may be a little low.
+        time.sleep(2)
+        handset.send(event())
+        eventually(lambda: NEAR[0] in self.latitudes())
+
+    def test_a_slow_clock_loses_no_point_placed_by_hand(self) -> None:
+        handset = self.slow_handset()
+        self.assert_follows_another_source(handset, lambda: handset.position(NEAR, how="h-e"))
+
+    def test_nor_the_new_point_of_an_emergency(self) -> None:
+        handset = self.slow_handset()
+        handset.send(handset.alert())
+        handset.expect_chat("MAYDAY saved")
+        self.assert_follows_another_source(handset, lambda: handset.alert(at=NEAR))

@@ -69,6 +69,12 @@ struct Unsaved {
     battery_pct: Option<f64>,
 }
 
+/// The lag of a point that no fix may follow. The node drops one that is dated before its last, from whatever source, and
+/// a slow clock must not lose it for good.
+fn by_arrival(lag: Option<Duration>) -> Option<Duration> {
+    lag.and(Some(Duration::ZERO))
+}
+
 #[derive(Default)]
 pub struct Positions {
     /// A device is in one place, so one handset speaks for it. Once that has lost its fix, left or fallen silent, another takes
@@ -122,7 +128,7 @@ impl Positions {
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
                 unsaved.position = Some((at, Moment::now(), notes.clone()));
-                (unsaved.lag, unsaved.error_m) = (lag, error_m);
+                (unsaved.lag, unsaved.error_m) = (if is_by_hand { by_arrival(lag) } else { lag }, error_m);
                 unsaved.is_callers = right == Right::Sole;
                 unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
             }
@@ -134,7 +140,7 @@ impl Positions {
     /// For the new point of an alert whose mayday is open.
     pub fn offer(&self, point: Position, error_m: Option<f64>, lag: Option<Duration>, notes: &Notes) {
         self.unsaved.send_modify(|unsaved| {
-            (unsaved.lag, unsaved.error_m) = (lag, error_m);
+            (unsaved.lag, unsaved.error_m) = (by_arrival(lag), error_m);
             (unsaved.position, unsaved.is_new) = (Some((point, Moment::now(), notes.clone())), true);
         });
     }
