@@ -15,7 +15,7 @@ With no `--node`, a feed took the folder of `ic` for its node's. Its memory is n
 A feed takes that folder only if its token is that node's. It also locks its memory, so a second feed that would share it is refused at its start.
 
 ## Cost
-Two feeds to one server that share a node's folder or `--certs` now need a folder each. One that wrongly used the folder of `ic` starts once with no memory.
+Two feeds to one server that share a node's folder or `--certs` now need a folder each. One that wrongly used the folder of `ic` takes its memory along (2767).
 
 ## Test
 `interop/test_tak_two_feeds.py`.

@@ -87,8 +87,9 @@ pub fn serve(TakArgs { listen, tls, server, server_cert, server_ca, unit, gatewa
     let is_anothers = agency.is_some() && gateway.certs.is_none() && gateway.target.is_apart_from_folder();
     let folder =
         gateway.folder().ok().filter(|_| !is_anothers).or_else(|| agency.as_ref().and_then(|_| gateway.users_folder()));
+    let former_folder = gateway.folder().ok().filter(|_| is_anothers);
     let find_node = Box::new(gateway.target);
-    echelon_tak::run(Options { listen, certificates, folder, unit, find_node, agency })
+    echelon_tak::run(Options { listen, certificates, folder, former_folder, unit, find_node, agency })
 }
 
 #[derive(clap::Args)]

@@ -18,7 +18,7 @@ use tracing::{info, warn};
 use crate::feeds::{Board, Book};
 use crate::files;
 use crate::handset::{Addressees, Marks, Receptions};
-use crate::node::{Owner, RETRY};
+use crate::node::{Node, Owner, RETRY};
 use crate::server::Gateway;
 use crate::uplink::{Call, Claim, Placing, Presence, Queue, SavedReport};
 
@@ -65,7 +65,7 @@ pub struct Memory {
 impl Memory {
     /// Gateways that share a folder are told apart by their ports.
     pub fn open(folder: Option<&Path>, label: impl std::fmt::Display) -> (Self, Kept) {
-        let file = folder.map(|folder| folder.join(format!("memory-{label}.json")));
+        let file = folder.map(|folder| file_in(folder, &label));
         let kept = match &file {
             Some(file) => read(file).unwrap_or_else(|error| {
                 let (aside, error) = (file.with_added_extension("damaged"), format!("{error:#}"));
@@ -178,6 +178,22 @@ pub fn claim(folder: &Path, label: &str) -> Result<Option<fs::File>> {
         folder.display()
     );
     Ok(lock)
+}
+
+/// Takes over the memory that an earlier release kept for this node in another's folder.
+pub fn inherit(former: &Path, folder: &Path, label: &str, node: &Node) {
+    let (old, new) = (file_in(former, label), file_in(folder, label));
+    let is_ours = || read(&old).is_ok_and(|kept| kept.owner.is_some_and(|owner| node.has_token_of(&owner)));
+    if !new.exists() && is_ours() {
+        match fs::read(&old).map_err(Into::into).and_then(|bytes| write(&new, &bytes, true)) {
+            Ok(_) => _ = fs::remove_file(old),
+            Err(error) => warn!(error = format!("{error:#}"), "can't move the feed's memory, so it starts with none"),
+        }
+    }
+}
+
+fn file_in(folder: &Path, label: impl std::fmt::Display) -> PathBuf {
+    folder.join(format!("memory-{label}.json"))
 }
 
 fn read(file: &Path) -> Result<Kept> {

@@ -66,6 +66,11 @@ impl Node {
         Ok(Self { access: Mutex::new(connect(&find)?), find, owner: Mutex::default(), successor: Sender::new(None) })
     }
 
+    /// Whether calls bear this one's token. The node need not have answered.
+    pub fn has_token_of(&self, owner: &Owner) -> bool {
+        self.access.lock().expect("no holder panics").token == owner.token
+    }
+
     /// A call must have succeeded.
     pub fn owner(&self) -> Owner {
         self.owner.lock().expect("no holder panics").clone().expect("the node has answered")

@@ -39,6 +39,8 @@ pub struct Options {
     pub certificates: Option<Certificates>,
     /// Where it keeps what it must remember across a restart.
     pub folder: Option<PathBuf>,
+    /// Where an earlier release kept that, if elsewhere.
+    pub former_folder: Option<PathBuf>,
     /// The unit whose markers are sent, if not all that the node holds.
     pub unit: Option<String>,
     pub find_node: Finder,
@@ -97,7 +99,8 @@ pub fn run(options: Options) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(options))
 }
 
-async fn serve(Options { listen, certificates, folder, unit, find_node, agency }: Options) -> Result<()> {
+async fn serve(options: Options) -> Result<()> {
+    let Options { listen, certificates, folder, former_folder, unit, find_node, agency } = options;
     let node = Node::new(find_node)?;
     let attempt = timeout(FIRST_ANSWER_WAIT, first_status(&node, &unit)).await;
     let attempt = attempt.unwrap_or_else(|_| Ok(Err(CallError::Unreachable("it has not answered yet".into()))))?;
@@ -115,6 +118,9 @@ async fn serve(Options { listen, certificates, folder, unit, find_node, agency }
     let label = agency.as_ref().map_or(listen.port().to_string(), |agency| fingerprint(agency.name()));
     let _claim =
         folder.as_deref().filter(|_| agency.is_some()).map(|folder| memory::claim(folder, &label)).transpose()?;
+    if let (Some(former), Some(folder)) = (&former_folder, &folder) {
+        memory::inherit(former, folder, &label, &node);
+    }
     let (memory, mut kept) = Memory::open(folder.as_deref(), label);
     let uplink = Uplink::new(&mut kept);
     let Kept { orders, maydays, addressees, marks, receptions, .. } = kept;
