@@ -13,6 +13,8 @@ from interop.rig import DEVICE
 class FakeGpsCase(GatewayCase):
     # Whether each poll's fix is only a millisecond newer than the last.
     lags = False
+    # How far the clock of a prompt receiver is ahead of the machine's.
+    ahead = timedelta()
 
     def setUp(self) -> None:
         super().setUp()
@@ -24,7 +26,7 @@ class FakeGpsCase(GatewayCase):
                 with suppress(ConnectionError):
                     while (line := self.rfile.readline()) and case.is_up:
                         next_in_backlog = case.made_at + timedelta(milliseconds=1)
-                        case.made_at = next_in_backlog if case.lags else datetime.now(UTC)
+                        case.made_at = next_in_backlog if case.lags else datetime.now(UTC) + case.ahead
                         fix = {"mode": 3, "time": case.made_at.isoformat(), "lat": case.lat, "lon": -120.2}
                         if b"POLL" in line:
                             self.wfile.write(json.dumps({"class": "POLL", "tpv": [fix]}).encode() + b"\n")
