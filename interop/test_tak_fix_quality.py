@@ -20,9 +20,12 @@ def with_error(event: bytes, metres: int) -> bytes:
 
 
 class FixQualityTest(GatewayCase):
-    def assert_is_bound(self) -> None:
+    def evacuation(self) -> tuple[str, ...]:
         (self.home / "area.json").write_text(json.dumps({"type": "Polygon", "coordinates": [RING]}))
-        order = self.order("evacuate", "ic", "Leave the drainage", "--area", "area.json", "--wait")
+        return ("order", "evacuate", "ic", "Leave the drainage", "--area", "area.json", "--wait")
+
+    def assert_is_bound(self) -> None:
+        order = self.read(*self.evacuation())["id"]
         self.assertEqual(self.read("orders", order)["applied"], 1)
 
     def test_an_emergency_s_point_keeps_its_error(self) -> None:
@@ -38,6 +41,16 @@ class FixQualityTest(GatewayCase):
         handset.send(with_error(handset.alert(at=NEAR), 9999))
         eventually(lambda: NEAR[0] in self.latitudes())
         self.assert_is_bound()
+
+    def test_open_2768_an_emergency_that_repeats_a_fix_keeps_the_error_of_that(self) -> None:
+        handset = self.in_contact()
+        handset.send(with_error(handset.position(NEAR), 9999))
+        eventually(self.latitudes)
+        handset.send(handset.alert(at=NEAR))
+        handset.expect_chat("MAYDAY saved")
+        outcome = self.attempt(*self.evacuation(), "--json").stdout
+        with self.assertRaisesRegex(AssertionError, "bug 2768"):
+            self.assertFalse(self.read("orders", json.loads(outcome)["id"])["outside"], "bug 2768")
 
     def assert_ages(self, handset: Handset, keys: str) -> None:
         eventually(lambda: self.read("status", "--node", DEVICE)["uptime_ms"] > 6000)
