@@ -329,3 +329,31 @@ The author's answers to those rejections:
   So the old check blamed a right answer. The test now allows 2 s from the agreement, in place of a minute from the start.
 - **`later_orders`** watches for 20 s more after the radio is told, and **`passes_for_earlier`** issues its old order only if `reuses_id`.
 - **2037 and 2370** have expected failures, and the limit covers only starts that no unit heard.
+
+## Changes to existing tests after `b305e18f`
+
+A model that wrote none of them read the diff, up to `3fdf8ecc`. It ran nothing. No existing scenario's text changed, nor did `docs/promises.md` or `audit/`.
+
+| change | verdict | why |
+| --- | --- | --- |
+| the expected failures of 2622 to 2626 in `open_seeds` are deleted | **rejected** | Each played 64 seeds, so that a change of timing could not hide its bug. 2623 and 2624 now play 16, and the others one. Keep all five as plain tests on 64 |
+| any receipt passes while its reader need not have heard of a theft (2626) | **rejected** | A thief's receipt must be allowed. But `heard_of` is never if the reader or the post loses a disk, even after the read, so the excuse can last a whole run. Count only disks lost before the read, and add a history that still fails |
+| a stolen relay's replacement waits only with `confirm`, and 2593 is called fixed | **rejected** | `1580430.toml` failed with the wait, and that was not traced. The verb always sends `confirm` and the simulator never does, so the scenario no longer plays what operators run. Send it there and trace the failure, or list that as open |
+| 2724 is called fixed | **rejected** | A crew that came back and left again can miss a warning, and is not awaited. Nothing else was tried, so it is no limit. It is partly fixed, and needs a README line and an expected failure |
+| 2410 is called fixed | **rejected** | After a restart of the node, an `on shift` that has waited still overrules a later `off`. It is partly fixed, and needs the same |
+| 2761 and 2765 are called fixed | **rejected** | A point placed by hand, or an alert's, can still look 10 s newer than it is, against promise 11. 2761 is partly fixed, and needs the same |
+| 2221 is called fixed | **rejected** | An engine still carries a silent caller's mayday away for about 11 s, and for as long as the gateway is down. It is partly fixed, and needs the same |
+| 2065 and 2590 are called fixed | accepted, if the rest is listed | Earlier attempts failed, and the loss is told. But a salvage can still drop the end of the record, which the known issues must say |
+| 2701 and 2802 are called fixed | accepted, if the rest is listed | A radio that joined between two moves can get a needless evacuation, as in 2628. After a post's theft an order can overtake a revocation, as in 2370. Their README lines must say so |
+| a retired radio may drop out of a cancelled roll call (2721) | accepted | It needs all three conditions, and a standing order already had that allowance. A radio that the issuer surely listed is still required on a whole roll call. No history pins what it does not excuse |
+| an evacuation may follow if it was issued within 20 s after the move was saved (2628) | accepted | `docs/tree.md` already says so, and 20 s is the checker's existing bound on ages. It needs an unaware issuer that awaited the unit. The expected failure stays, on 64 seeds |
+| `was_outside` is judged as outside, and the outsider's test is renamed (2309) | accepted | Those radios were under `outside`, and meet the same checks. The test's cases and counts of targets are the same. The checker can't tell the two lists apart, so only the directed tests guard this fix |
+| 2375's expected failure sets the unchecked flag, and accepts its gap | accepted | It is the form that the last review accepted, and now shows only that the flag gives a gap. Real processes show that the daemon sets it, also on a read-only store |
+| `deputy` allows 2 s from the agreement | accepted | The failing case is traced, and the check before `6c00bc3d` blamed a right answer. It replaces a minute from the start |
+| `later_orders` watches for 20 s, and `passes_for_earlier` has its old workload | accepted | The last review asked for both |
+| 2661's test of a restart accepts a null age | accepted | A null age is not fresh. The new expected failure uses the same assertion, and shows that it catches a start with no memory of the lag |
+| 2410's test waits for `NOT SENT YET`, and then for the refusal | accepted | The steps and the last assertion are the same, and the words have now surely waited |
+| `every_order` excuses nothing (2500) | accepted | Stricter, and it has all four plots of the deleted expected failure |
+| the expected failures of 2221, 2309 and 2343 are plain tests | accepted | Their cases and assertions are kept |
+| `salvage.rs` is split, `record_move` uses new calls, and set-ups are shared (2301, namesakes, the fake gpsd) | accepted | No check is lost |
+| known issues: the limit of 2037 covers only starts that no unit heard | accepted | It is narrower, and the rest has an expected failure |
