@@ -61,7 +61,8 @@ impl Receipts {
     pub const OUTSIDE: u8 = 44;
     /// Those who were still outside it when they saw it expire, or when a post released them.
     pub const STAYED_OUTSIDE: u8 = 45;
-    /// Those whom a move of their unit took out of an evacuation's target before they had it. It follows them.
+    /// Those whom a move of their unit took out of an evacuation's target before they had it. It follows them. So does any
+    /// order but a reassignment, if it names a void radio whose name they have again.
     pub const CARRIED_OFF: u8 = 46;
     /// Those who were in a reassignment's target when it was given, unknown to its issuer. It does not move them.
     pub const LEFT_BEHIND: u8 = 47;

@@ -264,7 +264,9 @@ impl PublicKeys {
 
     /// Whether a relay that was stolen from the unit has signed it, unknown to the post that said so.
     pub fn is_by_thief(&self, tree: &Topology, unit: NodeId, statement: &[u8], signature: &Signature) -> bool {
-        let mut stolen = self.all_of(tree, unit).filter(|key| !tree.trusts(unit, key.as_bytes(), signature));
+        let voided = tree.voided_keys(unit).filter_map(|key| VerifyingKey::from_bytes(key).ok());
+        let known = self.all_of(tree, unit).chain(voided);
+        let mut stolen = known.filter(|key| !tree.trusts(unit, key.as_bytes(), signature));
         tree.was_robbed(unit) && stolen.any(|key| key.verify_strict(statement, signature).is_ok())
     }
 

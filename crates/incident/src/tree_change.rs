@@ -224,6 +224,12 @@ impl TreeChange {
         unsigned.signed_with(relay, &[])
     }
 
+    /// For a void change that gave its unit a key, the word that all which this key has signed is a thief's.
+    pub fn disown(&self, by: NodeId, secret: &SigningKey) -> Option<Self> {
+        let act = Act::Distrust { key: *self.key()?, kept: Vec::new(), part: Part::WHOLE };
+        Some(Self { unit: self.unit, by, act, seen: Vec::new(), signature: [0; 64].into() }.signed_with(secret, &[]))
+    }
+
     fn signed_bytes(&self) -> Vec<u8> {
         layout::to_bytes::<Signed>(&("echelon 1 tree change", self.unit, self.by, &self.act, &self.seen))
     }

@@ -92,6 +92,7 @@ impl Directory for Incident {
         let unit = self.tree.host_of(unit);
         let has_it = |change: &Arc<TreeChange>| change.is_replacement() && change.key().map(|key| key[0]) == initial;
         match initial {
+            _ if self.tree.last_replacement(unit).is_some_and(|change| self.tree.awaits_ruling(change)) => Some(true),
             None => Some(self.tree.last_replacement(unit).is_none()),
             Some(_) => self.tree.changes_of(unit).any(has_it).then(|| self.tree.serving_replacements(unit).any(has_it)),
         }

@@ -30,6 +30,8 @@ const TERMS_PERIOD: Time = 20 * SECOND;
 /// A peer of an older wire can't read our resets, and so never dials. After so many, every fourth gives way to our terms.
 const RESETS_UNHEEDED: u32 = 32;
 const UNHEEDING_MAX: usize = 64;
+/// After this, a dialler asks an old relay that answers whether it is still replaced.
+const SUCCESSOR_SILENT_FOR: Time = 20 * SECOND;
 /// With this, a request for a key is as long as the smallest radio allows.
 const KEY_WANTED_PADDING: [u8; 207] = [0; 207];
 
@@ -312,12 +314,11 @@ impl<T> Endpoint<T> {
         self.enquiries = Hails::new(now, asked, &Packet::Enquiry(enquiry, padding));
     }
 
-    /// Several answers take turns, in an order that no period of the asker's can match.
     fn answer_enquiry(&self, now: Time, to: Address, enquiry: Enquiry, sent: &[u8]) -> Option<Transmit> {
         let answers = self.identity.directory.answers_to(enquiry);
         let longest = answers.iter().map(|news| Packet::NewKey(news).to_bytes().len()).max()?;
         let answer = match longest <= sent.len() {
-            true => Packet::NewKey(&answers[usize::from(digest(&now.to_be_bytes())[0]) % answers.len()]),
+            true => Packet::NewKey(in_turn(now, &answers)?),
             false => Packet::Tip(Tip { from: self.identity.node, bytes: longest.try_into().ok()? }),
         };
         self.hint(to, answer, sent)
@@ -354,7 +355,7 @@ impl<T> Endpoint<T> {
             Packet::Dismissal(sealed) => self.receive_piece(sealed, Incoming::Dismissed),
             Packet::Summons(sealed) => self.receive_piece(sealed, Incoming::Summoned),
             Packet::NewKey(proof) => self.receive_new_key(now, proof),
-            Packet::KeyWanted(_) => self.answer_with_key(from, bytes).map_or(Incoming::Ignored, Incoming::Answer),
+            Packet::KeyWanted(_) => self.answer_with_key(now, from, bytes).map_or(Incoming::Ignored, Incoming::Answer),
             Packet::Tip(tip) => Incoming::Tipped(tip),
             Packet::Enquiry(enquiry, _) => {
                 self.answer_enquiry(now, from, enquiry, bytes).map_or(Incoming::Ignored, Incoming::Answer)
@@ -377,10 +378,11 @@ impl<T> Endpoint<T> {
         })
     }
 
-    fn answer_with_key(&self, to: Address, sent: &[u8]) -> Option<Transmit> {
-        let me = self.identity.node;
-        let proof = self.proof_of_new_key().or_else(|| self.identity.directory.proof_of_addition(me))?;
-        self.hint(to, Packet::NewKey(&proof), sent)
+    fn answer_with_key(&self, now: Time, to: Address, sent: &[u8]) -> Option<Transmit> {
+        let mut proofs = self.identity.directory.revocations_of_posts();
+        proofs
+            .extend(self.proof_of_new_key().or_else(|| self.identity.directory.proof_of_addition(self.identity.node)));
+        self.hint(to, Packet::NewKey(in_turn(now, &proofs)?), sent)
     }
 
     /// Frames carry no session id. The address nearly always tells; if not, every key is tried.
@@ -451,20 +453,21 @@ impl<T> Endpoint<T> {
         };
         let is_from_peer = self.has_heard_at(from);
         match self.links.iter_mut().find(|(_, link)| is_meant(link)) {
-            Some((&peer, link)) => match self.identity.directory.serves(peer, relay) {
+            Some((&peer, link)) => {
                 // An old relay that runs on hears the frames for its successor, and can read none of them.
-                Some(false) => Incoming::Ignored,
-                serves => {
-                    if link.doubt(now) {
-                        Incoming::Reset(peer)
-                    } else if serves.is_none() && link.may_ask_for_key(now) {
-                        // The session that seems sound may be with a thief.
-                        Incoming::Answer(self.transmit(peer, Packet::KeyWanted(&KEY_WANTED_PADDING).to_bytes()))
-                    } else {
-                        Incoming::Ignored
-                    }
+                let serves = self.identity.directory.serves(peer, relay);
+                // A session that seems sound may be with a thief. And a successor that is silent may be a stolen post's.
+                let is_silent =
+                    link.session.as_ref().is_some_and(|session| now - session.heard_at() > SUCCESSOR_SILENT_FOR);
+                let may_lack_news = serves.is_none_or(|serves| !serves && is_silent);
+                if serves != Some(false) && link.doubt(now) {
+                    Incoming::Reset(peer)
+                } else if may_lack_news && link.may_ask_for_key(now) {
+                    Incoming::Answer(self.transmit(peer, Packet::KeyWanted(&KEY_WANTED_PADDING).to_bytes()))
+                } else {
+                    Incoming::Ignored
                 }
-            },
+            }
             // We may have forgotten that peer since it was sent.
             None if !is_from_peer => Incoming::Ignored,
             None => Incoming::Refused(Refusal::Replayed, None),
@@ -534,4 +537,9 @@ impl<T> Endpoint<T> {
         let answer = Transmit { peer: self.identity.node, heard_at: Some(from), bytes };
         Incoming::Refused(Refusal::Stranger, (!theirs.is_answer).then_some(answer))
     }
+}
+
+/// Several answers take turns, in an order that no period of the asker's can match.
+fn in_turn(now: Time, answers: &[Vec<u8>]) -> Option<&[u8]> {
+    Some(&answers[usize::from(digest(&now.to_be_bytes())[0]).checked_rem(answers.len())?])
 }

@@ -114,9 +114,26 @@ impl Enquiry {
 
     /// The next change that the asker lacks, and the warrants that it may need to check that.
     pub(crate) fn answers(self, incident: &Incident) -> Vec<Vec<u8>> {
-        let Some(news) = self.news(incident) else { return self.other_ways(incident) };
-        let warrants = incident.tree.keys_of_signer(news);
-        [&**news].into_iter().chain(warrants).flat_map(postcard::to_stdvec).collect()
+        let mut answers = match self.news(incident) {
+            Some(news) => {
+                let warrants = incident.tree.keys_of_signer(news);
+                [&**news].into_iter().chain(warrants).flat_map(postcard::to_stdvec).collect()
+            }
+            None => self.other_ways(incident),
+        };
+        if incident.tree.may_name_void_changes() && self.may_rest_on_void_change(incident) {
+            answers.extend(incident.revocations_of_posts());
+        }
+        answers
+    }
+
+    /// Whether the asker has a key or an address that this node lacks.
+    fn may_rest_on_void_change(self, Incident { tree, keys, .. }: &Incident) -> bool {
+        let is_key_known = || keys.link_keys_ever(tree, self.unit).any(|key| digest(&key) == self.key);
+        let address = tree.last_address_change(self.unit).map(|it| (it.version().generation, it.version().tag));
+        tree.is_unit(self.unit)
+            && self.key != Digest::default()
+            && (!is_key_known() || self.address > address.unwrap_or_default())
     }
 
     fn other_ways(self, incident: &Incident) -> Vec<Vec<u8>> {

@@ -83,6 +83,14 @@ impl Topology {
         self.kept_of(unit, key).next().is_some()
     }
 
+    /// The keys of which nothing is kept. The changes that gave them may be void, and so be gone.
+    pub(crate) fn voided_keys(&self, unit: NodeId) -> impl Iterator<Item = &Key> {
+        self.changes_of(unit).filter_map(|change| match &change.act {
+            Act::Distrust { key, kept, part: Part::WHOLE } if kept.is_empty() => Some(key),
+            _ => None,
+        })
+    }
+
     fn is_kept(&self, unit: NodeId, key: &Key, signature: &Signature) -> bool {
         let mut lists =
             self.kept_of(unit, key).filter(|(part, _)| part.covers(&signature_digest(signature))).peekable();

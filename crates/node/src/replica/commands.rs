@@ -113,7 +113,7 @@ impl Replica {
         }
         let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
         if !entry.is_reassignment() {
-            return is_within;
+            return is_within || self.has_receipt(id, Receipts::CARRIED_OFF, device);
         }
         let follows = || {
             let card = self.card_in_contest(device);
@@ -316,7 +316,7 @@ impl Replica {
         let follows = move |&id: &CommandId| {
             let entry = &self.commands[&id];
             let may_follow = entry.is_reassignment() || self.carried_off(id).contains(device.0);
-            may_follow && self.tree().is_unit(entry.header.target) && self.binds(id, entry, device)
+            may_follow && self.amendments.current_radio(entry.header.target) != device && self.binds(id, entry, device)
         };
         self.standing_for(device).chain(self.standing().filter(follows))
     }

@@ -11,7 +11,9 @@ use crate::peer::Cue;
 impl Replicating<'_> {
     pub(super) fn is_within_authority(&self, id: CommandId, header: &Header) -> bool {
         let tree = &self.incident.tree;
-        tree.is_device(header.target) || tree.has_ever_commanded(id.issuer(), header.target)
+        // A void unit has no key, so all that can hold of its order is a post's cancellation.
+        let is_void = || tree.was_robbed(id.issuer()) && self.incident.keys.unit(tree, id.issuer()).is_none();
+        tree.is_device(header.target) || tree.has_ever_commanded(id.issuer(), header.target) || is_void()
     }
 
     pub(super) fn ask_for_units_of(&mut self, id: CommandId, header: &Header, sender: NodeId) {

@@ -5,6 +5,7 @@ mod any_key;
 mod evidence;
 mod posts;
 mod rivals;
+mod voided;
 mod voided_radios;
 
 use echelon_api::*;

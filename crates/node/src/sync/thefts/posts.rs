@@ -1,5 +1,7 @@
 //! Takes back what a revoked post did to the tree and the roster. Its orders and clearings fare as a stolen relay's do.
 
+mod made;
+
 use std::sync::Arc;
 
 use echelon_crdt::IdSet;
@@ -15,7 +17,7 @@ use crate::peer::Cue;
 impl Replicating<'_> {
     pub(super) fn follow_warrant(&mut self, change: &TreeChange) {
         match change.act {
-            _ if !self.incident.tree.is_post(change.unit) => {}
+            _ if !self.incident.tree.is_post(change.unit) => self.disown_relay_if_void(change),
             Act::Distrust { part, ref key, .. } => {
                 self.lift_bars();
                 let resting = self.distrusted_at_rest(change.unit, key, part.count);
@@ -67,7 +69,7 @@ impl Replicating<'_> {
         let records = self.replica.amendments.records().values().filter(|it| amendments(it)).chain(resting);
         let records = Vec::from_iter(records.filter(|it| !it.is_genuine(&incident)));
         let amendments = Vec::from_iter(records.iter().map(|it| it.id()));
-        let newcomers = Vec::from_iter(records.iter().filter_map(|it| Some(it.newcomer()?.device)));
+        let newcomers = Vec::from_iter(records.iter().filter_map(|it| it.newcomer().cloned()));
         if changes.is_empty() && amendments.is_empty() {
             return;
         }
@@ -79,7 +81,7 @@ impl Replicating<'_> {
             [Row::Resting(id.device), Row::OldEnrolment(id)].into_iter().for_each(|row| self.saver.mark(self.now, row));
         }
         let units = changes.iter().filter(|it| it.name().is_some()).map(|it| it.unit);
-        for node in units.chain(newcomers) {
+        for node in units.chain(newcomers.iter().map(|it| it.device)) {
             let (name, parent) = (self.replica.name(node), before.parent(node).unwrap_or(before.top()));
             self.saver.note(self.now, node, || Fact::Voided { name, parent });
         }
@@ -96,5 +98,6 @@ impl Replicating<'_> {
         self.changes.extend(IdSet::union([back, moved]).iter().map(NodeId).map(Change::Placed));
         let cue = Cue::TreeChanged { is_of_chain: true };
         self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, cue));
+        newcomers.iter().for_each(|radio| self.pass_orders_back(radio));
     }
 }
