@@ -152,7 +152,8 @@ impl Replicating<'_> {
     fn weigh(&self, id: CommandId, crew: NodeId, radio: NodeId, has_answered: bool) -> Verdict {
         let (replica, entry) = (&*self.replica, &self.replica.commands()[&id]);
         let has = |rung| replica.has_receipt(id, rung, radio);
-        let left_by = replica.departure_from(id, entry, crew).unwrap_or(replica.undated_departures_by(self.now));
+        let departure = replica.departure_from(id, entry, crew);
+        let left_by = departure.unwrap_or(replica.undated_departures_by(self.now));
         if self.is_from_after(id, Some(left_by)) || !self.is_lacking(id, radio) || replica.binds(id, entry, radio) {
             return Verdict::Spared;
         }
@@ -161,7 +162,10 @@ impl Replicating<'_> {
             return named;
         }
         match self.weigh_arrival(id, radio, has_answered) {
-            Verdict::Spared if self.is_only_enrolled_by(self.me, radio) => Verdict::Goes(Receipts::RULED_OUT),
+            // A verdict that rests on a guess at the departure must not bind the other units.
+            Verdict::Spared if departure.is_some() && self.is_only_enrolled_by(self.me, radio) => {
+                Verdict::Goes(Receipts::RULED_OUT)
+            }
             Verdict::Goes(_) if entry.standing().is_none() => named,
             Verdict::LeftToPost if has(Receipts::MAYBE) || (entry.standing().is_none() && has(Receipts::LISTED)) => {
                 Verdict::Spared
