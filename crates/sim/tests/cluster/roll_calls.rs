@@ -6,6 +6,7 @@ mod lasting;
 mod new_orders;
 mod newcomers;
 mod on_the_ground;
+mod open_moves;
 mod released;
 mod reshaped;
 mod retired_meanwhile;
