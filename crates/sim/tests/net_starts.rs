@@ -37,6 +37,16 @@ fn a_teams_new_relay_catches_up_while_the_stolen_one_calls_its_crews() {
 }
 
 #[test]
+fn a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net() {
+    let text = "shape = '1x6x5x20'
+        duration_s = 15
+        net = { tiers = ['strike'], kbps = 9.6 }
+        load = { events_per_s = 0.1 }
+        step = [{ at_s = 5, do = 'command', nodes = 'ic' }, { at_s = 10, do = 'replace_relay', nodes = 'd1-s2' }]";
+    play_text(text, 1);
+}
+
+#[test]
 fn a_crews_new_relay_catches_up_while_the_stolen_one_is_on_both_its_nets() {
     (1..=3).for_each(|seed| _ = play("1x2x3x3", seed, "{ at_s = 10, do = 'replace_relay', nodes = 'd1-s1-c1' }"));
 }

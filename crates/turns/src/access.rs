@@ -476,8 +476,11 @@ impl Access {
             if self.role == Role::Head && is_passed_over && (is_ours || self.random.random_ratio(odds, 8)) {
                 self.floor.take_at(until - self.timing.door() - 2 * self.timing.delay);
             }
-            // Whoever has cut in, the rest of the last round is void.
-            self.turn = None;
+            // Whoever has cut in, the rest of the last round is void. But no one takes turns from a replaced head, and one that
+            // can't hear its successor calls into every round.
+            if is_ours || !is_on_our_net {
+                self.turn = None;
+            }
             if is_ours && self.role != Role::Head {
                 self.follow(now, frame.from, call);
             }

@@ -1,8 +1,8 @@
 //! A division's roster takes 15 s of a link, so it crosses only those whose far end lacks it.
 //!
-//! A unit on an empty disk takes a *slice* from each child at once, and then asks its upstream for the rest. What a node
-//! fetches so, it passes on only to those that are empty too. All this is for the cards of devices that have never moved,
-//! which decide nothing about orders. Each one that is not pushed is covered by a later mark or comparison.
+//! A unit on an empty disk takes a *slice* from each child at once, unless they share a net, and then asks its upstream for the
+//! rest. What a node fetches so, it passes on only to those that are empty too. All this is for the cards of devices that have
+//! never moved, which decide nothing about orders. Each one that is not pushed is covered by a later mark or comparison.
 
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier};
@@ -43,11 +43,18 @@ impl Replicating<'_> {
         !self.saver.meta.filled && !self.progress.readiness.can_answer(Section::Roster)
     }
 
+    /// On a net the slices would cross one after another, several times slower than the roster comes from above, and hold up the
+    /// very comparisons that the unit is waiting for.
+    fn takes_slices(&self, unit: NodeId) -> bool {
+        !self.incident.settings.net.as_ref().is_some_and(|net| net.runs(self.incident.tree.tier(unit)))
+    }
+
     /// Whether to wait for more slices before asking this upstream for the roster.
     pub(super) fn is_gathering(&mut self, upstream: NodeId) -> bool {
         let (tree, now) = (&self.incident.tree, self.now);
         if !self.is_refilling()
             || !matches!(tree.tier(self.me), Tier::Division | Tier::Strike)
+            || !self.takes_slices(self.me)
             || tree.listed_in(tree.division_of(self.me)).len() < SLICED_ROSTER_MIN
         {
             return false;
@@ -62,7 +69,7 @@ impl Replicating<'_> {
     /// The children of a unit divide their division's listed devices evenly, in order.
     pub(super) fn is_in_our_slice(&self, upstream: NodeId, device: NodeId) -> bool {
         let tree = &self.incident.tree;
-        if self.is_device || !self.saver.meta.filled || tree.is_post(upstream) {
+        if self.is_device || !self.saver.meta.filled || tree.is_post(upstream) || !self.takes_slices(upstream) {
             return false;
         }
         let listed = tree.listed_in(tree.division_of(upstream));
