@@ -52,6 +52,9 @@ Four seeds on overloaded nets still awaited a radio that had left. In the two th
 **Two are still wrong.** In both, every radio moves about every 18 s, the modems take 100 ms, and the net runs at 9.6 kbps or has a key-up of 150 ms. Rounds then last 3 to 6 s, and a card needs at least three.
 On the usual radios, with crews of ten that move as often, one seed of four is wrong, where two were. Next, try a knock that carries the hello where the key-up is long, and a hello that carries the card.
 
+One radio was traced on those slow nets. In 60 s it changed nets at least five times. Calls came about every 5 s, and it knocked after only some of them, as a newcomer expects rivals. Only one hello reached the head that it was for, and no session opened.
+Bolder knocks were tried, on 12 seeds of the test below. As it is, 10 were wrong. With three other series of odds, two of which make the first knock certain, 8, 9 and 12 were. None was kept.
+
 ## Test
 `roll_calls::sight::a_roll_call_says_that_a_silent_radio_may_have_left_before_the_order`, and `roll_calls::newcomers::a_roll_call_doubts_each_radio_that_had_long_left_until_its_card_has_come`, which failed without the gate, and the checker's `to_await_one_that_had_long_left_is_wrong_whatever_the_roll_call_doubts`.
 

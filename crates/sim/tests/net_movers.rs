@@ -19,8 +19,7 @@ fn some_seeds_on_nets_show_nothing_wrong() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2560")]
-fn open_no_whole_roll_call_lacks_a_radio_when_a_division_crowds_onto_one_net() {
+fn no_whole_roll_call_lacks_a_radio_when_a_division_crowds_onto_one_net() {
     let text = on_nets(96_000_010, &scenario_text(96_000_010));
     for seed in 1..=6 {
         let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();

@@ -60,7 +60,7 @@ impl Node {
         };
         if net.access.net() != before {
             net.served_at = now + JOINING_FOR;
-            self.router().choose_neighbours();
+            self.router().join_net();
         }
         if has_restarted {
             self.framer().seek_new_session(from);
@@ -78,6 +78,9 @@ impl Node {
             self.take_incoming(incoming);
             peer.into_iter().for_each(|peer| self.framer().note_letter(role, peer));
             self.pass_on_changes();
+        }
+        if role == Role::Head {
+            self.peers.note_station(now, from, self.me, &self.replica);
         }
     }
 }

@@ -7,6 +7,7 @@ use echelon_incident::{Incident, NodeId, Role};
 use echelon_link::RadioId;
 use echelon_turns::{Access, Letter};
 
+use super::unplaced::Knocking;
 use super::{Exchange, Key, Peers, Sessions};
 use crate::replica::Replica;
 use crate::wire::Item;
@@ -45,6 +46,7 @@ pub struct Net {
     pub seeks_at: Time,
     /// Whether this standby has begun to call its head's children.
     pub stands_in: bool,
+    pub(super) knocking: Knocking,
 }
 
 impl Net {
@@ -68,6 +70,7 @@ impl Net {
             joining_since: None,
             seeks_at: LONG_AGO,
             stands_in: false,
+            knocking: Knocking::default(),
         }
     }
 
@@ -156,7 +159,9 @@ impl Peers {
 pub struct OnNet {
     /// The radio that its last frame came on.
     pub heard_on: Option<Role>,
-    /// When its first came.
+    /// The version of its advert when it was last heard on another net than our own.
+    pub advert_elsewhere: Option<u32>,
+    /// When its first frame came.
     pub opened_at: Option<Time>,
     /// How many bursts have carried orders since it last had none to send, and the last whose roll was called.
     pub order_bursts: u8,

@@ -1,9 +1,12 @@
 //! A crew hears a radio before it has that radio's card, and on a busy net the card can be many seconds behind. Such a radio is
 //! *unplaced*. What the crew says of who is where holds only up to when it first heard one.
 
+mod knocking;
+
 use echelon_crdt::Time;
 use echelon_incident::NodeId;
 
+pub use self::knocking::Knocking;
 use super::{DEAD_AFTER, Peer, Peers, Sessions};
 use crate::replica::Replica;
 
@@ -52,6 +55,6 @@ impl Peers {
     pub fn unplaced_since(&self, now: Time, me: NodeId, replica: &Replica, sessions: &Sessions) -> Option<Time> {
         let counts =
             |&(&id, peer): &(&NodeId, &Peer)| peer.is_unplaced(id, me, replica) && self.hears(now, id, sessions);
-        self.iter().filter(counts).map(|(_, peer)| peer.placing.since).min()
+        self.iter().filter(counts).map(|(_, peer)| peer.placing.since).chain(self.knocking_since(me, replica)).min()
     }
 }

@@ -4,7 +4,7 @@
 use echelon_incident::{NodeId, Role};
 
 use super::Routing;
-use crate::peer::share_net;
+use crate::peer::{Class, Key, share_net};
 
 impl Routing<'_> {
     pub(super) fn is_child_on_net(&self) -> bool {
@@ -16,6 +16,16 @@ impl Routing<'_> {
         let head = self.peers.nets.as_ref().and_then(|nets| nets.get(Role::Child)).map(|net| net.access.net());
         let standby = head.and_then(|head| self.incident.tree.ring_next(head));
         head.into_iter().chain(standby.filter(|_| self.incident.settings.neighbours))
+    }
+
+    /// For a child whose radio has come to another net. A head that was its standby waits for a new advert, to learn why it is there.
+    pub fn join_net(&mut self) {
+        self.choose_neighbours();
+        let head = self.units_on_net().next().filter(|_| self.is_device);
+        if let Some(exchange) = head.and_then(|head| self.peers.exchange_mut(head)).filter(|with| with.ours.0 > 0) {
+            exchange.ours.0 += 1;
+            exchange.outbox.mark(Class::Roster, Key::Advert);
+        }
     }
 
     /// Whether it is the head of this child's net, and only its standby calls there now, or it is on a net that the radio has left.

@@ -75,7 +75,9 @@ impl Framing<'_> {
             }
             sending.peers.extend(waiting);
         }
-        if let Some(called) = sending.net.access.plan(self.now, &mut sending.grant).filter(|_| !is_fresh) {
+        let Some(called) = sending.net.access.plan(self.now, &mut sending.grant) else { return };
+        sending.net.note_called(self.now, &called);
+        if !is_fresh {
             self.add_acknowledgments(sending, &called);
         }
     }

@@ -2,6 +2,8 @@
 //! acknowledgment is not heard, is sent the same cards again by itself. It needs several turns to join, and has only one or two
 //! between broadcasts. So each waits a little for such *stragglers*, and rounds are short meanwhile.
 
+use std::collections::BTreeMap;
+
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Role};
 
@@ -42,7 +44,8 @@ impl Framing<'_> {
     pub(super) fn try_mates_of_newcomers(&self, net: &mut Net) {
         let (tree, head) = (&self.incident.tree, net.access.net());
         let devices = net.access.openings().filter(|&id| tree.is_device(id));
-        let mut crews = Vec::from_iter(devices.map(|id| self.replica.crew_of(id)));
+        let all = BTreeMap::from_iter(devices.map(|id| (id, self.replica.crew_of(id))).chain(net.arrivals()));
+        let mut crews = Vec::from_iter(all.into_values());
         crews.sort_unstable();
         for together in crews.chunk_by(NodeId::eq).filter(|all| all.len() > 1 && all[0] != head) {
             self.replica.members(together[0]).iter().for_each(|mate| net.access.try_briefly(NodeId(mate)));

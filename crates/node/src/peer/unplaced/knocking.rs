@@ -1,0 +1,98 @@
+//! On a net, a crew hears a radio knock long before that has a session, or has said in an old one where it now belongs. In a crowd
+//! the turns for that can take a minute. It is unplaced from the first frame.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{IdSet, Time};
+use echelon_incident::{NodeId, Role};
+
+use crate::peer::{DEAD_AFTER, Net, Peer, Peers};
+use crate::period::Period;
+use crate::replica::Replica;
+
+/// Anyone can claim any name in a knock, and a radio may never hear its calls. So each counts only until it has been given this
+/// many turns. It needs three.
+const TURNS_MAX: u8 = 30;
+/// Fewer newcomers seldom spoil each other's knocks.
+const CROWD_MIN: usize = 4;
+
+struct Newcomer {
+    since: Time,
+    heard_at: Time,
+    turns: u8,
+}
+
+/// The radios of other crews that a crew has heard on its own net, until it can place them.
+#[derive(Default)]
+pub struct Knocking {
+    radios: BTreeMap<NodeId, Newcomer>,
+    /// Those that were first heard lately, each with when, and the crew that its card then named.
+    arrivals: BTreeMap<NodeId, (Time, NodeId)>,
+}
+
+impl Net {
+    /// For each call.
+    pub fn note_called(&mut self, now: Time, called: &[NodeId]) {
+        let remembered_for = 2 * DEAD_AFTER.at(Period::at_least(self.access.period()));
+        self.knocking.radios.retain(|id, newcomer| {
+            newcomer.turns = newcomer.turns.saturating_add(called.contains(id).into());
+            now - newcomer.heard_at < remembered_for
+        });
+        self.knocking.arrivals.retain(|_, &mut (at, _)| now - at < remembered_for);
+    }
+
+    /// The radios that have lately come to this net, each with the crew that it came from.
+    pub fn arrivals(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.knocking.arrivals.iter().map(|(&radio, &(_, crew))| (radio, crew))
+    }
+
+    /// Knocks that collide are not heard at all. So while a crowd is coming in by few doors, any of it may still be outside.
+    fn crowd_since(&self) -> Option<Time> {
+        let arrivals = &self.knocking.arrivals;
+        arrivals.values().map(|&(at, _)| at).min().filter(|_| self.access.is_crowded() && arrivals.len() >= CROWD_MIN)
+    }
+}
+
+impl Peer {
+    /// Whether its advert is from its present stay on our net.
+    fn has_introduced_itself(&self) -> bool {
+        let Some(exchange) = self.exchange.as_ref().filter(|_| self.is_alive) else { return false };
+        let outdated = self.placing.outdated_advert.max(exchange.on_net.as_ref().and_then(|it| it.advert_elsewhere));
+        exchange.theirs.as_ref().is_some_and(|&(version, _)| Some(version) > outdated)
+    }
+}
+
+impl Peers {
+    fn awaits_word_of(&self, id: NodeId, me: NodeId, replica: &Replica) -> bool {
+        replica.tree().is_device(id)
+            && replica.crew_of(id) != me
+            && self.get(&id).is_none_or(|peer| !peer.has_introduced_itself() || peer.is_unplaced(id, me, replica))
+            && replica.on_roster(&IdSet::of(id.0)).contains(id.0)
+    }
+
+    /// After each frame that our own net's radio hears.
+    pub fn note_station(&mut self, now: Time, id: NodeId, me: NodeId, replica: &Replica) {
+        let is_awaited = replica.tree().is_crew(me) && self.awaits_word_of(id, me, replica);
+        let Some(net) = self.nets.as_mut().and_then(|nets| nets.get_mut(Role::Head)) else { return };
+        if is_awaited && net.access.misses(id).is_some() {
+            let since = net.crowd_since().unwrap_or(now);
+            let Knocking { radios, arrivals } = &mut net.knocking;
+            let newcomer = radios.entry(id).or_insert_with(|| {
+                arrivals.insert(id, (now, replica.crew_of(id)));
+                Newcomer { since, heard_at: now, turns: 0 }
+            });
+            newcomer.heard_at = now;
+        } else {
+            net.knocking.radios.remove(&id);
+        }
+    }
+
+    /// When the first was heard of those that still seem to be there.
+    pub(super) fn knocking_since(&self, me: NodeId, replica: &Replica) -> Option<Time> {
+        let net = self.nets.as_ref()?.get(Role::Head)?;
+        let counts = |&(&id, newcomer): &(&NodeId, &Newcomer)| {
+            newcomer.turns < TURNS_MAX && net.access.misses(id).is_some() && self.awaits_word_of(id, me, replica)
+        };
+        net.knocking.radios.iter().filter(counts).map(|(_, newcomer)| newcomer.since).chain(net.crowd_since()).min()
+    }
+}
