@@ -28,4 +28,5 @@ A small `together.toml`, at `3x3x3x6`, broke three promises on each of three see
 [Later mends](../net-openings.md) shortened the handshake. The bug stays open because neither the full incident nor the run with long outages has been repeated with these mends. The three devices of the full run were not traced.
 
 ## Test
-`net_starts::a_whole_division_that_starts_at_once_is_ready_in_two_minutes`, and `cards_that_overtake_a_verdict_are_not_searched_for`. The full incident has none.
+`net_starts::a_whole_division_that_starts_at_once_is_ready_in_two_minutes`, and `cards_that_overtake_a_verdict_are_not_searched_for`.
+`net_starts::open_a_whole_division_that_starts_at_once_is_ready_in_a_minute` shows that the start still takes longer than the 60 s of every other deadline. The full incident and the long outages have no test.

@@ -25,4 +25,7 @@ Not traced. The same changes settle in time on private links. It may be one with
 One likely cause is mended, [2041](2041-quick-modem-idles-the-net.md), and so is [2043](2043-a-crew-that-arrives-misses-the-minute.md). On [ten fresh seeds](../net-checks.md), `nets` now passes every time, and `nets-tree` is late in four.
 
 ## Test
-`python3 -m audit.field --binary target/release/echelon --seed 2 --plans nets-tree` fails. CI has none.
+`python3 -m audit.field --binary target/release/echelon --seed 2 --plans nets-tree` has shown it on real processes.
+
+`net_starts::open_nets_are_current_a_minute_after_lost_disks_and_two_moves_in_the_tree` plays the like in the simulator: a team and its crew return on empty disks, a crew moves into that team, and the team moves to another division.
+With four crews of ten in each team, all of six seeds had partial replies after a quiet minute, and four had a node still catching up. With three crews of four, 12 of 12 kept every promise. These were not traced.

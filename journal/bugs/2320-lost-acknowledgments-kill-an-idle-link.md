@@ -19,14 +19,21 @@ The same symptom had a second cause: nine lost turns in a row, after which a hea
 That is `a_station_that_has_missed_several_turns_has_room_to_answer_twice`, in `crates/turns`, which fails without it.
 
 **It still happens.** On two of 20 seeds of [1703](1703-movers-on-nets-are-slow-to-be-current.md)'s smaller scenario, a reply was `partial` at the check. In the one that was traced, the head heard none of a radio's turns for over 15 s, and the radio knocked only every 5 s.
-`net_movers::open_no_reply_is_partial_after_a_quiet_minute_on_nets` shows that.
+`net_movers::no_reply_is_partial_after_a_quiet_minute_on_nets` plays that scenario.
 
 Fades of a second on average show why. Quick rounds use up a station's nine tries in under 4 s, and the next comes 8 s later.
-A head now tries it twice a second for 20 s while there is air to spare, and a station knocks when it lacks an acknowledgment. With it, that open test no longer finds the fault in its 74 seeds, and the tests of nets and the swarm pass.
+A head now tries it twice a second for 20 s while there is air to spare, and a station knocks when it lacks an acknowledgment. With it, that test no longer finds the fault in its 74 seeds, and the tests of nets and the swarm pass.
 On a quiet incident with such fades, 8 of 60 seeds still fail, against 9, with 16 findings against 49. `a_station_whose_fade_used_up_its_tries_has_a_turn_soon_after_that_ends`, in `crates/turns`, passes with the change, and was not run without it.
+
+On the scenario of the open test below, 2 of 60 seeds fail. Both were traced, and no mend was tried.
+
+- In one, a radio heard only two of its head's frames in the last 7.5 s, and the head none of its own. It was called 14 times meanwhile. Its reply was true, as its link was out.
+- In the other, the radio's own link was sound. Its head sent it two new adverts in the last 4 s, and it began a comparison. The head's uplink was not traced.
 
 ## Cost
 One short turn after some lost acknowledgments.
 
 ## Test
-That test failed before this fix and passes with it. It rests on one draw of losses, so it is no certain test of this bug.
+The test that found it failed before the first fix and passes with it. It rests on one draw of losses, so it is no certain test of this bug.
+
+`net_movers::open_no_reply_is_partial_after_a_quiet_minute_on_nets_that_fade` shows what is left.

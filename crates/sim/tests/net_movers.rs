@@ -67,3 +67,18 @@ fn no_reply_is_partial_after_a_quiet_minute_on_nets() {
         }
     });
 }
+
+/// About one seed in 30 shows it, and the first that does ends the test.
+#[test]
+#[should_panic(expected = "bug 2320")]
+fn open_no_reply_is_partial_after_a_quiet_minute_on_nets_that_fade() {
+    let text = "shape = '2x1x3x5'
+        duration_s = 10
+        link = { fade_ms = 1000 }
+        net = { tiers = ['crew', 'strike'] }";
+    for seed in 1..=400 {
+        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+        let examples = &report.promises[&Promise::Converged].examples;
+        assert_eq!(examples.iter().find(|it| it.contains("still partial")), None, "bug 2320, seed {seed}");
+    }
+}

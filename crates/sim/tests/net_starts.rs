@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::sync::LazyLock;
 
 use echelon_incident::Tier;
 use echelon_scenario::{Promise, Report, Scenario};
@@ -19,8 +20,8 @@ fn play_text(text: &str, seed: u64) -> Report {
     report
 }
 
-#[test]
-fn a_whole_division_that_starts_at_once_is_ready_in_two_minutes() {
+/// How long a whole division takes to be ready, and the report of that run.
+static DIVISION_START: LazyLock<(f64, Report)> = LazyLock::new(|| {
     let text = "shape = '1x40x5x10'\nstartup_s = 150\nduration_s = 1\nnet = { tiers = ['crew', 'strike'] }";
     let file = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("division-starts.jsonl");
     let report = run(&text.parse().unwrap(), &Options { history: Some(file.clone()), ..Options::default() }).unwrap();
@@ -28,7 +29,20 @@ fn a_whole_division_that_starts_at_once_is_ready_in_two_minutes() {
     let mut lines = lines.map(|line| serde_json::from_str::<serde_json::Value>(&line.unwrap()).unwrap());
     let ready_s = lines.find(|line| line["phase"] == "load").unwrap()["at_us"].as_f64().unwrap() / 1e6;
     std::fs::remove_file(file).unwrap();
-    assert!(ready_s < 120.0 && report.ok, "ready after {ready_s} s\n{report}");
+    (ready_s, report)
+});
+
+#[test]
+fn a_whole_division_that_starts_at_once_is_ready_in_two_minutes() {
+    let (ready_s, report) = &*DIVISION_START;
+    assert!(*ready_s < 120.0 && report.ok, "ready after {ready_s} s\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "bug 1130")]
+fn open_a_whole_division_that_starts_at_once_is_ready_in_a_minute() {
+    let ready_s = DIVISION_START.0;
+    assert!(ready_s < 60.0, "bug 1130: ready after {ready_s} s");
 }
 
 #[test]
@@ -135,4 +149,20 @@ fn open_the_head_of_a_crew_of_twenty_is_current_a_minute_after_it_returns() {
             { at_s = 40, do = 'kill', nodes = 'd1-s1-c1', for_s = 70 },
         ]";
     assert_caught_up("1550", text);
+}
+
+#[test]
+#[should_panic(expected = "bug 1833")]
+fn open_nets_are_current_a_minute_after_lost_disks_and_two_moves_in_the_tree() {
+    let text = "shape = '2x2x4x10'
+        duration_s = 70
+        net = { tiers = ['crew', 'strike'] }
+        step = [
+            { at_s = 2, every_s = 4, times = 16, do = 'command', nodes = 'ic' },
+            { at_s = 4, every_s = 8, times = 8, do = 'burst', kind = 'mayday', nodes = { tier = 'device', count = 1 } },
+            { at_s = 60, do = 'kill', nodes = ['d1-s1', 'd1-s1-c1'], for_s = 2, disk = 'empty' },
+            { at_s = 65, do = 'move_unit', nodes = 'd2-s1-c1', to = 'd1-s1' },
+            { at_s = 69, do = 'move_unit', nodes = 'd1-s1', to = 'd2' },
+        ]";
+    assert_caught_up("1833", text);
 }
