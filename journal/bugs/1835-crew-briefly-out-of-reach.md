@@ -19,4 +19,4 @@ Lists above that crew then had it as `behind` for about 3 s. No key had worn out
 None yet.
 
 ## Test
-None.
+`open_deadlines::bad_days::open_a_crew_that_many_radios_have_passed_through_keeps_lists_whole`, which is expected to fail. After 19 radios have left a crew, a list at `ic` turns `partial` within 20 quiet minutes.

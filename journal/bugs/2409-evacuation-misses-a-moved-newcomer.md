@@ -33,4 +33,4 @@ One rung, and one more round trip before such a roll call is whole. Neither was 
 
 ## Test
 `a_cut_off_issuers_evacuation_follows_a_newcomer_whose_crew_is_then_moved` failed without the fix. `roll_calls::every_order` plays the issue, the newcomer, the move and the faults in every order. It has not been run without the fix.
-`roll_calls::gone_crews::no_roll_call_of_an_ended_evacuation_is_whole_without_the_newcomer` has the orders that have ended.
+`roll_calls::gone_crews::no_roll_call_of_an_ended_evacuation_is_whole_without_the_newcomer` has the orders that have ended, and was not run without the fix either.

@@ -24,3 +24,4 @@ A few bytes of receipts for each radio that is enrolled in a gone crew while the
 
 ## Test
 `roll_calls::gone_crews::a_gone_crew_names_its_newcomer_though_the_post_that_enrolled_it_is_off` and `a_newcomer_that_only_a_dead_deputy_can_date_is_named_and_one_that_came_later_is_not`.
+Neither was run without the fix. Both of the tester's cases failed before it on real processes, and passed in one run each after it.

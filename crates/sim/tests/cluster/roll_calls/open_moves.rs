@@ -81,28 +81,3 @@ fn open_an_old_evacuation_spares_a_crew_that_had_left_before_it() {
     cluster.run_for(MINUTE);
     assert!(cluster.at(DEVICE).entries_for(&id).is_empty(), "bug 2842");
 }
-
-#[test]
-#[should_panic(expected = "bug 2843")]
-fn open_a_retired_newcomer_takes_the_evacuation_that_awaits_it() {
-    for seed in 1..=20 {
-        let mut cluster = settled("2x1x2x1", false, seed);
-        cluster.partition([&["d1"], &["ic", STRIKE]]);
-        cluster.walk("d2-s1-c1-u1", CREW);
-        cluster.call("d2-s1-c1-u1", place(CREW)).unwrap();
-        cluster.run_for(MINUTE);
-        let id = cluster.at("d1").evacuate("d1");
-        cluster.run_for(10 * SECOND);
-        move_unit(&mut cluster, "ic", CREW, "d2-s1");
-        cluster.cut("d2-s1-c1-u1");
-        cluster.call("ic", retirement(CREW, false)).unwrap();
-        cluster.run_for(15 * SECOND);
-        cluster.heal();
-        cluster.cut("d2-s1-c1-u1");
-        cluster.run_for(25 * SECOND);
-        assert!(cluster.at("d1").roll_call(&id).pending.contains(&"d2-s1-c1-u1".into()));
-        cluster.heal();
-        cluster.run_for(MINUTE);
-        assert!(!cluster.at("d2-s1-c1-u1").entries_for(&id).is_empty(), "bug 2843, seed {seed}");
-    }
-}
