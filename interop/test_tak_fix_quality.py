@@ -90,3 +90,17 @@ class FixQualityTest(GatewayCase):
         handset.send(handset.alert())
         handset.expect_chat("MAYDAY saved")
         self.assert_follows_another_source(handset, lambda: handset.alert(at=NEAR))
+
+    def test_open_2765_a_point_placed_by_hand_that_was_held_up_is_not_new(self) -> None:
+        handset = self.alone()
+        eventually(lambda: self.read("status", "--node", DEVICE)["uptime_ms"] > 6000)
+        made = f"{handset.now() - timedelta(seconds=5):%Y-%m-%dT%H:%M:%S.%fZ}"
+        point = handset.position(NEAR, how="h-e").decode()
+        sent_at = time.monotonic()
+        handset.send(re.sub(' (start|time)="[^"]*"', rf' \1="{made}"', point).encode())
+        eventually(lambda: NEAR[0] in self.latitudes())
+        age_ms = self.telemetry()[-1]["age_ms"]
+        # Taken after the read, so that a slow one can't make the point look old enough.
+        since_sent_ms = (time.monotonic() - sent_at) * 1000
+        with self.assertRaisesRegex(AssertionError, "bug 2765"):
+            self.assertTrue(age_ms is None or age_ms > since_sent_ms + 4000, "bug 2765")

@@ -57,3 +57,13 @@ class PartingTest(FakeGpsCase):
         handset.send(handset.position(AWAY))
         self.assert_all_are_at(ENGINE[0], 1)
         self.assertNotIn(AWAY[0], self.latitudes())
+
+    def test_open_2221_a_silent_caller_is_not_carried_off_while_the_gateway_is_down(self) -> None:
+        self.calling().socket.close()
+        self.stop(f"tak-{DEVICE}")
+        self.lat = 39.52
+        eventually(lambda: self.latitudes().count(self.lat) > 2)
+        places = {mayday["last_position"]["lat"] for mayday in self.maydays()}
+        self.assertTrue(places)
+        with self.assertRaisesRegex(AssertionError, "bug 2221"):
+            self.assertEqual(places, {ENGINE[0]}, "bug 2221")

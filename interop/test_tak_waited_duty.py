@@ -1,6 +1,7 @@
 """A change of duty that has waited for the node."""
 
 from interop.gateway import GatewayCase
+from interop.handset import remarks
 from interop.rig import DEVICE
 
 
@@ -28,3 +29,21 @@ class WaitedDutyTest(GatewayCase):
         self.resume(DEVICE)
         handset.expect_chat("Saved on the radio")
         self.assertFalse(self.read("status", "--node", DEVICE).get("off_shift"))
+
+    def test_open_2410_a_later_going_off_stands_after_a_restart_of_the_node(self) -> None:
+        handset = self.alone()
+        chat = handset.expect("b-t-f")
+        self.stop(DEVICE)
+        handset.send(handset.answer(chat, "on shift"))
+        handset.expect_chat("NOT SENT YET")
+        self.pause(f"tak-{DEVICE}")
+        self.start(DEVICE)
+        self.run_verb("duty", "off", "--node", DEVICE)
+        self.stop(DEVICE)
+        self.start(DEVICE)
+        self.assertTrue(self.read("status", "--node", DEVICE).get("off_shift"))
+        self.resume(f"tak-{DEVICE}")
+        while not any(outcome in remarks(chat) for outcome in ("Saved on the radio", "NOT SENT:")):
+            chat = handset.expect("b-t-f")
+        with self.assertRaisesRegex(AssertionError, "bug 2410"):
+            self.assertTrue(self.read("status", "--node", DEVICE).get("off_shift"), "bug 2410")

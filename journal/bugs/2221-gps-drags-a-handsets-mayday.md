@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2221: A radio's own GPS dragged a handset's mayday away from the caller
 
@@ -20,9 +20,10 @@ While a mayday that was raised on the radio is open and the receiver has a fix, 
 Two other designs were weighed by reading. To raise every call apart would stop following an engine that flees. To let the receiver give way would hide the engine from orders to areas.
 
 ## Cost
-A parting opens one more mayday, and so does an alert after a return. A caller who is apart is followed only by new alerts, for up to eight maydays, as a second handset is.
+A parting opens one more mayday, and so does an alert after a return. A caller who is apart is followed only by new alerts, for up to eight maydays, as a second handset is. A caller whose handset dies in the cab looks like one who was left behind, and stays at the last point that it gave.
 
-An engine that drives off from a silent caller carries the mayday for about 11 s before the gateway can tell, and for as long as the gateway is down. A caller whose handset dies in the cab looks the same, and stays at the last point that it gave.
+## Still open
+An engine that drives off from a silent caller carries the mayday for about 11 s before the gateway can tell, and for as long as the gateway is down.
 
 ## Test
-`interop/test_tak_parting.py`, and `test_a_handset_s_mayday_stays_with_it_though_the_radio_has_a_receiver` in `interop/test_gpsd.py`.
+`interop/test_tak_parting.py`, and `test_a_handset_s_mayday_stays_with_it_though_the_radio_has_a_receiver` in `interop/test_gpsd.py`. In the first, `test_open_2221_a_silent_caller_is_not_carried_off_while_the_gateway_is_down` is the expected failure.
