@@ -27,14 +27,14 @@ The other eleven passed. Nine of those had kept over 20 steps, so they probably 
 | 2620866, 2621259 | At `ic`, a team's notice stays `partial` | right | not traced |
 | 2620059 | A division lists a notice that does not bind it | right | not traced |
 
-None of the second run's wrong seeds is shrunk or traced.
+Of the second run's wrong seeds, only those with a link are traced.
 
 | seeds | symptom |
 | --- | --- |
-| 2622046, 2622209 | A cancellation does not await a radio that can't have confirmed it. Neither order has an area |
-| 2622138 | A radio no longer had its own message |
+| 2622046, 2622209 | A cancellation does not await a radio that can't have confirmed it. The checker was wrong ([2721](bugs/2721-checker-and-a-retired-radio-that-was-no-target.md)) |
+| 2622138 | A radio no longer had its own message ([2720](bugs/2720-own-message-missing-after-a-start.md)) |
 | 2622445 | A summary at `ic` looked fresher than it was |
-| 2622470, 2622507 | A message has a false receipt |
+| 2622470, 2622507 | A message has a false receipt ([2626](bugs/2626-stolen-relay-confirms-a-message.md)) |
 | 2622092 | Maydays stay `partial` |
 | 2622109 | A lost move has no alarm |
 | 2622130 | A division lists a reassignment that does not bind it |
