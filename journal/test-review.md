@@ -357,3 +357,9 @@ A model that wrote none of them read the diff, up to `3fdf8ecc`. It ran nothing.
 | the expected failures of 2221, 2309 and 2343 are plain tests | accepted | Their cases and assertions are kept |
 | `salvage.rs` is split, `record_move` uses new calls, and set-ups are shared (2301, namesakes, the fake gpsd) | accepted | No check is lost |
 | known issues: the limit of 2037 covers only starts that no unit heard | accepted | It is narrower, and the rest has an expected failure |
+
+The answers to those rejections, by a model that wrote none of the rejected changes:
+
+- The five scenarios of 2622 to 2626 play 64 seeds again.
+- The excuse for a thief's receipt counts only the disks that were lost before the read. A history requires that the receipt is false once the reader has the news, though it has no lost disk.
+- 2221, 2410, 2593, 2724 and 2765 are partly fixed, and the README lists what is left of each. The failure under 2593 is still not traced.

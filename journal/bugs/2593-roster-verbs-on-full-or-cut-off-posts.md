@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2593: Three faults of the verbs that change the roster
 
@@ -21,7 +21,7 @@ The roster reports each revocation that no division has confirmed. A stolen rela
 Another program can still take the room in the moment between its release and the folder's writing. The verb then says how to finish, as before.
 
 ## What failed
-At first every stolen relay's replacement waited, which also held back its key. [A pinned scenario](../../scenarios/once-failed/1580430.toml) was then late: lists of commands below a strike team with a full disk stayed `partial` past the check. We did not trace that. The release before this change showed it on none of 60 copies with the replacements moved by up to 2 s.
+At first every stolen relay's replacement waited, which also held back its key. [A pinned scenario](../../scenarios/once-failed/1580430.toml) was then late: lists of commands below a strike team with a full disk stayed `partial` past the check. We did not trace that, and the simulator does not send `confirm`, so the verb can still meet it. The release before this change showed it on none of 60 copies with the replacements moved by up to 2 s.
 
 ## Cost
 A folder needs about 120 kB free besides the shared files, which is more than it takes. `unit replace --stolen` waits up to 5 s, and a post of an earlier release refuses its `confirm`. `IsSaved` and `Saved` may now name a change to the tree, in the same bytes.

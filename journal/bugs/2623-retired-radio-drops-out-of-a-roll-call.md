@@ -21,5 +21,5 @@ A revoked or retired radio that has said that it is outside stays on the roll ca
 A few bytes of receipts for each such order.
 
 ## Test
-`roll_calls::retirees::a_cut_off_retired_radio_stays_in_the_roll_call_of_a_post_that_swaps_disks` plays the scenario under 16 seeds, and failed without the listing.
+`roll_calls::retirees::a_cut_off_retired_radio_stays_in_the_roll_call_of_a_post_that_swaps_disks` plays the scenario under 64 seeds, and failed without the listing.
 `an_emptied_post_keeps_the_name_of_a_retiree_that_confirms_without_the_order` sets it up with no draw.

@@ -19,4 +19,4 @@ Once an order is cancelled, only a radio that has saved that is `outside`. A ret
 `cancel --wait` now exits 3 for an order to an area if an outsider has gone home since it was given, as it does for any other target that has.
 
 ## Test
-`roll_calls::retirees::a_cut_off_deputys_cancellation_names_the_outsiders_that_ic_has_retired` plays the scenario under 16 seeds. It was an expected failure before the fix.
+`roll_calls::retirees::a_cut_off_deputys_cancellation_names_the_outsiders_that_ic_has_retired` plays the scenario under 64 seeds. It was an expected failure before the fix.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2724: A team's warning went to a crew that had long left
 
@@ -22,3 +22,4 @@ By count, 1 B more in each message on the wire, and those crews if there are any
 
 ## Test
 `messages::moved_crews::it_spares_a_crew_that_its_sender_knew_to_be_gone` failed without the fix.
+`open_2724_it_follows_a_crew_that_was_back_unknown_to_its_sender` shows what is left, and is expected to fail.

@@ -167,7 +167,12 @@ impl Truth<'_> {
 
     /// By when a node surely had a post's change for good. Or else [`NEVER`].
     pub fn heard_of(&self, change: Call, node: NodeId) -> Micros {
-        if [change.node, node].iter().any(|&node| self.facts.faults.of(node).lost_disk_within(change.sent, NEVER)) {
+        self.heard_of_until(change, node, NEVER)
+    }
+
+    /// The same, if no disk that is lost after `until` counts.
+    pub fn heard_of_until(&self, change: Call, node: NodeId, until: Micros) -> Micros {
+        if [change.node, node].iter().any(|&node| self.facts.faults.of(node).lost_disk_within(change.sent, until)) {
             NEVER
         } else if node == change.node {
             change.done

@@ -9,7 +9,7 @@ impl Truth<'_> {
     /// The last moment, by `at`, at which `node` may have taken a thief for `unit`.
     pub fn last_deceived(&self, node: NodeId, unit: NodeId, at: Micros) -> Option<Micros> {
         let thefts = self.facts.thefts().filter(|&(stolen, call)| stolen == unit && call.sent <= at);
-        thefts.map(|(_, call)| self.heard_of(call, node).min(at)).max()
+        thefts.map(|(_, call)| self.heard_of_until(call, node, at).min(at)).max()
     }
 
     /// The same for any node that is there at `at`.

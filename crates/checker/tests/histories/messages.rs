@@ -131,3 +131,18 @@ fn a_sender_may_wait_for_good_only_for_those_who_went_home_unheard() {
         assert_eq!(["d1-s1", "d1-s2"].map(|team| is_wrong(team, is_crew_awaited)), [false, true]);
     }
 }
+
+#[test]
+fn a_thiefs_receipt_is_false_once_the_reader_has_the_news() {
+    let sender = "d2-s1-c1-u1";
+    let read_at = |at| {
+        let (history, message) = said_in(crate::thefts::with_theft(), at, sender, "d2-s1");
+        history.listing(sender, at + s(1), &[&Message { received: Some(true), ..message }]).listing(
+            "d2-s1",
+            at + s(2),
+            &[],
+        )
+    };
+    read_at(s(70)).passes();
+    read_at(s(150)).breaks(&[TrueAcknowledgments], "had a false receipt");
+}

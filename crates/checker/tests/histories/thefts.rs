@@ -11,7 +11,7 @@ use crate::{History, alter};
 const THIEF: &str = "d2-s1@old";
 
 /// At 60 s. Its team surely has the news a minute after the new relay's start.
-fn with_theft() -> History {
+pub fn with_theft() -> History {
     let change = TreeChange::ReplaceRelay { unit: "d2-s1".into(), stolen: true };
     History::of(Plot { changes: vec![(s(60), change)], ..Plot::default() })
 }

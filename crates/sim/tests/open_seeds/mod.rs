@@ -1,4 +1,4 @@
-//! Wrong results that the swarm has found, and that are not fixed. Each has a file in `journal/bugs`.
+//! Wrong results that the swarm has found, each under many seeds. Each has a file in `journal/bugs`, and the `open_` ones are not fixed.
 
 use echelon_scenario::Scenario;
 use echelon_sim::{Options, run};
@@ -17,4 +17,19 @@ fn assert_never_shows(symptom: &str, text: &str) {
 #[should_panic(expected = "which did not bind it then")]
 fn open_2628_an_old_chains_evacuation_of_an_area_does_not_bind_a_crew_long_after_its_move() {
     assert_never_shows("which did not bind it then", include_str!("../../../../journal/bugs/2628-2621030.toml"));
+}
+
+#[test]
+fn lists_of_maydays_settle_after_a_callers_crew_is_moved_and_retired_as_gone() {
+    assert_never_shows("still catching up, by its maydays", &crate::once_failed("tree-2621406"));
+}
+
+#[test]
+fn a_newcomer_to_a_retired_crew_has_its_true_summary_after_a_restart() {
+    assert_never_shows("as the roster digest of", &crate::once_failed("tree-2620487"));
+}
+
+#[test]
+fn a_message_is_not_received_before_its_units_new_relay_has_it() {
+    assert_never_shows("had a false receipt for", &crate::once_failed("tree-2621254"));
 }

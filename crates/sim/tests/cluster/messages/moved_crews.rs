@@ -91,3 +91,23 @@ fn it_spares_a_crew_that_its_sender_knew_to_be_gone() {
     cluster.run_for(MINUTE);
     assert_eq!(texts(&mut cluster, DEVICE).len(), 0);
 }
+
+#[test]
+#[should_panic(expected = "the moved crew lacks it")]
+fn open_2724_it_follows_a_crew_that_was_back_unknown_to_its_sender() {
+    let mut cluster = Cluster::changing("2x2x2x1", false, &[], 1);
+    move_crew(&mut cluster);
+    cluster.cut("d1-s1-c2");
+    cluster.call("ic", transfer(CREW, STRIKE)).unwrap();
+    cluster.relink(CREW, STRIKE);
+    cluster.run_for(MINUTE);
+    let id = say(&mut cluster, TEAM_MATE, STRIKE, "Spot fire");
+    cluster.run_for(30 * SECOND);
+    move_crew(&mut cluster);
+    let relays = ["ic", "d1", "d2", STRIKE, "d1-s2", "d2-s1", "d2-s2", CREW];
+    relays.iter().for_each(|relay| cluster.kill(relay));
+    relays.iter().for_each(|relay| cluster.start(relay, StartDisk::Kept));
+    cluster.run_for(MINUTE);
+    cluster.heal();
+    cluster.expect("it is delivered", |cluster| is_truly_delivered(cluster, &id));
+}

@@ -52,7 +52,7 @@ fn a_retired_radio_in_contact_is_not_released_before_it_has_its_evacuation() {
 /// Under several seeds, so that a change of timing does not hide the bug.
 fn assert_true_roll_calls(text: &str) {
     let scenario: Scenario = text.parse().unwrap();
-    for seed in scenario.seed..scenario.seed + 16 {
+    for seed in scenario.seed..scenario.seed + 64 {
         let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
         assert_eq!(report.promises[&Promise::TrueAcknowledgments].examples.first(), None, "seed {seed}");
     }
