@@ -189,8 +189,9 @@ impl Boot {
             }
         }
         let (salvage, lost) = copied?;
-        let to_follow = to_follow.filter(|_| salvage.can_be_followed());
-        let lost = if to_follow.is_some() { TELEMETRY } else { lost };
+        let to_follow = to_follow.filter(|_| salvage.can_be_followed() && !salvage.is_safer_than_a_move());
+        let lost = to_follow
+            .map_or(lost, |_| "telemetry, any row that the damage has touched, and any that the move has no room for");
         warn!(damage, lost, "the store was damaged; neighbours will refill what they have");
         if let Some(keep) = to_follow {
             warn!("there is no room for a copy of the record, so the rest is being moved out of the damaged store");

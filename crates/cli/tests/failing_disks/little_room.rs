@@ -128,6 +128,37 @@ fn the_record_gives_way_to_evacuations_if_the_reserve_was_nearly_spent() {
     }
 }
 
+/// Bug 2741.
+#[test]
+fn a_radio_erases_none_of_its_record_while_it_has_room_for_maydays() {
+    const NOTICES: usize = 560;
+    if !may_mount() {
+        return;
+    }
+    let mut incident = Incident::new();
+    mount_small_disk(&incident, DEVICE);
+    ["ic", "d1", "d1-s1", "d1-s1-c1", DEVICE].iter().for_each(|name| incident.start(name));
+    for number in 0..NOTICES {
+        assert_eq!(order(&incident, "notice", &format!("order {number:0300}")), 201);
+    }
+    let listed = |incident: &Incident| incident.ok(&format!("record --node {DEVICE}")).matches("order 000").count();
+    let since = Instant::now();
+    while listed(&incident) < NOTICES {
+        assert!(since.elapsed().as_secs() < 300, "the notices did not arrive");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    ["d1-s1-c1", DEVICE].iter().for_each(|name| _ = incident.stop(name, Signal::TERM));
+    let data = incident.folder(DEVICE).data();
+    fs::File::options().write(true).open(data.join("store/node.sqlite")).unwrap().write_all(&[0; 16]).unwrap();
+    let damaged = fs::read(data.join("store/node.sqlite")).unwrap();
+    take_all_room(&incident, DEVICE);
+    incident.start(DEVICE);
+    let is_kept = fs::read(data.join("damaged-1/node.sqlite")).is_ok_and(|kept| kept == damaged);
+    assert!(is_kept, "the damaged store was erased, and the record lists {}", listed(&incident));
+    let mayday = r#"{"class": "critical", "kind": "mayday", "text": "trapped"}"#;
+    assert_eq!(incident.http(DEVICE, "POST /v1/events", &[], mayday).status(), 201);
+}
+
 #[test]
 #[should_panic(expected = "bug 2740")]
 fn open_2740_a_node_takes_maydays_after_a_salvage_though_its_critical_events_outweigh_the_reserve() {

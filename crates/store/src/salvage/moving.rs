@@ -39,6 +39,13 @@ impl Salvage {
         !self.data.join(DRAINING).exists() && file.and_then(|file| punch(&file, file.metadata()?.len(), 1)).is_ok()
     }
 
+    /// Whether the damaged store should be kept whole beside it. Small pages give room only by the block, so a move of them may
+    /// run out and lose the rest. That is worth the risk only if [`Self::adopt`] would delete the damaged store.
+    pub fn is_safer_than_a_move(&self) -> bool {
+        self.store.shrink_log();
+        u64::from(self.load.page_bytes()) < BLOCK_BYTES && Reserve::has_half(&self.data, self.load, 0).unwrap_or(true)
+    }
+
     /// In place of [`Self::adopt`], for a copy that has not been mended. [`Self::finish_move`] does the rest.
     pub fn begin_move(self) -> Result<(), StoreError> {
         let Self { data, store, .. } = self;
