@@ -71,3 +71,16 @@ Every promise held in all six runs. Waits are the p99 in simulated ms, before an
 | 41003 | 809, 774 | 1,302, 1,352 | 16,589, 16,211 | 922, 1,193 | 9,273, 6,683 | 663, 676 |
 
 We see no clear cost. On all three seeds the median confirmation was 7 to 13 ms later, and the p99 of an order's last one 29 to 36 ms later. The seed that the manual quotes is the best of the three for `applied`.
+
+## From `a63f5bab` to `5390d34e`
+
+That has all the fixes but the last one to a radio's salvage. The two release builds played `echelon sim scenarios/division.toml` in turn, on 32 idle cores.
+Every promise held in all six runs. Waits are the p99 in simulated ms, before and after.
+
+| seed | applied | confirmed | position's age | a returning team's first order | its picture at `ic` | CPU, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 41001 | 549, 507 | 1,133, 1,171 | 16,359, 16,568 | 709, 932 | 7,524, 9,793 | 581, 647 |
+| 41002 | 779, 536 | 1,357, 1,189 | 15,187, 14,673 | 1,154, 1,037 | 6,468, 7,604 | 567, 605 |
+| 41003 | 809, 546 | 1,302, 1,278 | 16,589, 15,806 | 922, 942 | 9,273, 8,186 | 643, 698 |
+
+An order came sooner on all three seeds, and the other waits moved both ways. **A run takes 7 to 11% more processor time.** That includes the checker, which has more rules, and we did not separate the two.

@@ -35,6 +35,8 @@ A newcomer that knocks at its first door for certain made it no better: 2 of 18,
 ## Cost
 No bytes on a quiet net. A roll call is partial from a newcomer's first knock, and while a net stays crowded, for up to 90 s after a crowd has come. Crew-mates that have not come are offered more short turns.
 
+On real processes, a roll call was whole 72 and 77 s after 24 radios had crowded onto one net, where it had claimed to be after 1.6 s. That misses the 60 s.
+
 All 48 redraws still miss deadlines, as [1160](1160-crowded-nets-fall-behind.md) says. A radio that is never heard, on a net that shows no crowd, is in no list, and promise 7 does not cover it.
 
 ## Test

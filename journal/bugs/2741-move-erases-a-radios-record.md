@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2741: A salvage's move erased a radio's record
 

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2761: A handset's fix that was up to 10 s old passed for new
 

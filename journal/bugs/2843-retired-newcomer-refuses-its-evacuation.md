@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 2843: A retired newcomer never takes the evacuation that awaits it
 
@@ -13,6 +13,7 @@ A radio that has saved its retirement takes only the orders that list it, and th
 
 ## Fix
 That of [2700](2700-retiree-is-released-before-its-evacuation.md): the radio answers its evacuations before it says that it has saved its retirement. With that, the tester's case passed in 5 of 5 runs.
+By reading, a radio that saves its retirement before the former issuer's order arrives could still refuse that, as `still_takes` does not count `CARRIED_OFF`. That was not tried.
 
 ## Cost
 None beyond that of 2700.
