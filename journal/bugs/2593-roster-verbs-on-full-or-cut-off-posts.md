@@ -26,5 +26,7 @@ At first every stolen relay's replacement waited, which also held back its key. 
 ## Cost
 A folder needs about 120 kB free besides the shared files, which is more than it takes. `unit replace --stolen` waits up to 5 s, and a post of an earlier release refuses its `confirm`. `IsSaved` and `Saved` may now name a change to the tree, in the same bytes.
 
+The outside case `operator/enrol_repeat_keeps_half_a_folder` can no longer set itself up. It needs an enrolment whose folder then meets a full disk.
+
 ## Test
 `crates/cli/tests/roster_faults.rs`.

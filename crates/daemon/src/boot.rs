@@ -179,25 +179,28 @@ impl Boot {
             ),
             (Keep::LastResort, "all but critical events and clearings; only the damaged store has the record"),
         ];
-        let mut to_follow = None;
+        let mut is_followed = false;
         for (keep, lost) in lesser {
             if let Err(error @ (BootError::Store(StoreError::Full) | BootError::Node(StartError::Damaged(_)))) = &copied
             {
                 warn!(%error, "not all of the damaged store can be salvaged");
-                to_follow = (keep != Keep::AllButTelemetry && error.is_full()).then_some(keep);
+                is_followed = keep != Keep::AllButTelemetry && error.is_full();
                 copied = self.copy(keep).map(|salvage| (salvage, lost));
             }
         }
         let (salvage, lost) = copied?;
-        let to_follow = to_follow.filter(|_| salvage.can_be_followed() && !salvage.is_safer_than_a_move());
-        let lost = to_follow
-            .map_or(lost, |_| "telemetry, any row that the damage has touched, and any that the move has no room for");
+        let is_followed = is_followed && salvage.can_be_followed() && !salvage.is_safer_than_a_move();
+        let lost = match is_followed {
+            true => "telemetry, any row that the damage has touched, and any that the move has no room for",
+            false => lost,
+        };
         warn!(damage, lost, "the store was damaged; neighbours will refill what they have");
-        if let Some(keep) = to_follow {
+        if is_followed {
             warn!("there is no room for a copy of the record, so the rest is being moved out of the damaged store");
             // Rows that have been converted and mended would not agree with those that follow.
             drop(salvage);
-            let (unmended, reader) = Salvage::copy(&self.data, self.load(), keep)?;
+            // A larger copy that only just fits would leave the move no room for its first batch.
+            let (unmended, reader) = Salvage::copy(&self.data, self.load(), Keep::LastResort)?;
             drop(reader);
             return Ok(unmended.begin_move()?);
         }

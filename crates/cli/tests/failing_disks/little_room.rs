@@ -93,6 +93,20 @@ fn a_post_keeps_its_orders_and_its_record_and_takes_evacuations_with_any_amount_
     }
 }
 
+/// Bug 2742.
+#[test]
+fn a_post_keeps_its_record_where_a_copy_of_its_orders_only_just_fits() {
+    if !may_mount() {
+        return;
+    }
+    let (mut incident, record) = with_a_damaged_store(Signal::TERM);
+    for room_kib in (980..=1_060).step_by(4) {
+        restore(&incident, room_kib);
+        let case = format!("{room_kib} KiB");
+        assert!(assert_commands(&mut incident, &case).starts_with(&record), "{case}");
+    }
+}
+
 #[test]
 fn a_move_that_is_killed_again_and_again_loses_no_more() {
     if !may_mount() {
