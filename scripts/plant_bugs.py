@@ -20,6 +20,7 @@ BUGS = ROOT / "scripts" / "planted_bugs.toml"
 SCRATCH = ROOT / "target" / "planted-bugs"
 TREE = SCRATCH / "tree"
 SWITCH = "PLANTED_BUG"
+AREAS = [main.parent.name for main in ROOT.glob("crates/suites/tests/*/main.rs")]
 
 
 @dataclass(frozen=True)
@@ -75,7 +76,8 @@ def cargo(bug: str, *args: str, verdict: str) -> str:
 def failing_tests(bug: str, jobs: int, suite: str = "") -> set[str]:
     output = cargo(
         bug,
-        *("test", f"-j{jobs}", "-p", "echelon-sim", "--test=cluster", "--", f"--test-threads={jobs}", suite),
+        *("test", f"-j{jobs}", "-p", "echelon-suites", "--no-fail-fast", *(f"--test={it}" for it in AREAS)),
+        *("--", f"--test-threads={jobs}", suite),
         verdict="test result:",
     )
     return set(re.findall(r"^test (\S+) \.\.\. FAILED", output, re.MULTILINE))

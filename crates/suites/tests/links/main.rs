@@ -1,0 +1,12 @@
+//! Links, spare paths, presence and readings.
+
+mod bad_links;
+mod bulk;
+mod guests;
+mod link_faults;
+mod long_items;
+mod presence;
+mod presence_outages;
+mod readings;
+mod spare_paths;
+mod strays;

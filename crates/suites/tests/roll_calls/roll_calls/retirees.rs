@@ -1,0 +1,90 @@
+//! A retired radio stays on an evacuation's roll call, and is awaited while the order may still be on its way to it.
+
+use echelon_scenario::{Promise, Scenario};
+use echelon_sim::{Cluster, Options, SECOND, StartDisk, run};
+
+use echelon_suites::*;
+
+/// What keeps the radio from hearing of the retirement and the order.
+#[derive(Debug, Clone, Copy)]
+enum Obstacle {
+    Nothing,
+    Cut(&'static str),
+    Dead(&'static str, bool),
+}
+
+#[test]
+fn a_retired_radio_in_contact_is_not_released_before_it_has_its_evacuation() {
+    use Obstacle::*;
+    let mut early = Vec::new();
+    for obstacle in [Nothing, Cut(DEVICE), Cut(CREW), Cut(STRIKE), Dead(DEVICE, false), Dead(DEVICE, true)] {
+        for (seed, issuer) in (1..=12).zip(["ic", "d1"].into_iter().cycle()) {
+            let mut cluster = Cluster::changing("1x1x2x2", false, &[], seed);
+            cluster.run_for(20 * SECOND);
+            match obstacle {
+                Nothing => {}
+                Cut(node) => _ = cluster.cut(node),
+                Dead(node, _) => cluster.kill(node),
+            }
+            let id = cluster.at(issuer).evacuate(issuer);
+            cluster.call("ic", retirement(CREW, false)).unwrap();
+            if !matches!(obstacle, Nothing) {
+                cluster.run_for(90 * SECOND);
+                cluster.heal();
+            }
+            if let Dead(node, is_wiped) = obstacle {
+                cluster.start(node, if is_wiped { StartDisk::Empty } else { StartDisk::Kept });
+            }
+            let released = |cluster: &mut Cluster| {
+                cluster.at(issuer).roll_call(&id).released.into_iter().find(|it| it.device == DEVICE)
+            };
+            let by = cluster.now() + MINUTE;
+            while released(&mut cluster).is_none() {
+                assert!(cluster.now() < by, "never released: {obstacle:?}, seed {seed}");
+                cluster.run_for(SECOND / 50);
+            }
+            early.extend((!released(&mut cluster).unwrap().had_order).then_some((obstacle, seed)));
+        }
+    }
+    assert!(early.is_empty(), "bug 2700: {early:?}");
+}
+
+/// Under several seeds, so that a change of timing does not hide the bug.
+fn assert_true_roll_calls(text: &str) {
+    let scenario: Scenario = text.parse().unwrap();
+    for seed in scenario.seed..scenario.seed + 64 {
+        let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
+        assert_eq!(report.promises[&Promise::TrueAcknowledgments].examples.first(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_cut_off_retired_radio_stays_in_the_roll_call_of_a_post_that_swaps_disks() {
+    assert_true_roll_calls(include_str!("../../../../../journal/bugs/2623-2620200.toml"));
+}
+
+#[test]
+fn a_cut_off_deputys_cancellation_names_the_outsiders_that_ic_has_retired() {
+    assert_true_roll_calls(include_str!("../../../../../journal/bugs/2624-2620358.toml"));
+}
+
+#[test]
+fn an_emptied_post_keeps_the_name_of_a_retiree_that_confirms_without_the_order() {
+    let mut cluster = Cluster::changing("1x1x2x1", false, &[], 1);
+    cluster.run_for(20 * SECOND);
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    while cluster.at(DEVICE).status().doubts.iter().all(|doubt| doubt.code != "retired") {
+        cluster.run_for(SECOND / 1_000);
+    }
+    // Its word is held up, so the order is not for it, but no post can know that.
+    let ridge = cluster.cut(DEVICE);
+    cluster.run_for(20 * SECOND);
+    cluster.restart("ic", StartDisk::Empty);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
+    cluster.mend(ridge);
+    cluster.run_for(MINUTE);
+    let roll = cluster.at("ic").roll_call(&id);
+    assert_eq!((roll.targets, roll.released.len()), (2, 1), "bug 2623");
+}

@@ -1,0 +1,9 @@
+//! Searches, fuzzers and long scenarios, which take over 20 s each.
+
+mod hostile_disk;
+mod hostile_wire;
+mod last_word_search;
+mod open_bounds;
+mod open_deadlines;
+mod regressions;
+mod season;

@@ -1,0 +1,4 @@
+//! Units that are added, moved and retired, and the deputy.
+
+mod deputy;
+mod units;
