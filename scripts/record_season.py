@@ -8,6 +8,7 @@ import argparse
 import json
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -82,23 +83,37 @@ def play(incident: Incident) -> dict[str, Any]:
     # Devices save others' records every 30 s.
     time.sleep(40)
 
+    radios = ["a1", "a2", "b1", "lookout", "engineer", "sawyer", "dozer", "runner"]
+    return answers(incident, radios, ["ic", "ic2", "d1", "d2", "a1", "dozer"]) | {"evacuation": evacuation}
+
+
+def answers(incident: Incident, radios: list[str], recorders: list[str]) -> dict[str, Any]:
+    """What each running node answers, with the inboxes of `radios` and the records of `recorders`."""
     reads = {name: ["units", "orders", "maydays", "messages"] for name in incident.running}
     orders = [f"orders {command['id']}" for command in incident.until("orders --all")["commands"]]
     for post in ["ic", "ic2"]:
         reads[post] += [*orders, "roster"]
-    for radio in ["a1", "a2", "b1", "lookout", "engineer", "sawyer", "dozer", "runner"]:
+    for radio in radios:
         reads[radio].append("inbox")
     return {
         "reads": {
             name: {line: incident.until(f"{line} --node {name}") for line in lines}
             for name, lines in reads.items()
         },
-        "records": {
-            name: incident.run(f"record --json --node {name}").stdout.decode()
-            for name in ["ic", "ic2", "d1", "d2", "a1", "dozer"]
-        },
-        "evacuation": evacuation,
+        "records": {name: incident.run(f"record --json --node {name}").stdout.decode() for name in recorders},
     }
+
+
+def record(binary: Path, target: Path, roster: str, story: Callable[[Incident], dict[str, Any]]) -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        incident = Incident(binary.resolve(), Path(folder))
+        (incident.home / "roster.csv").write_text(roster)
+        incident.run("init --roster roster.csv --deputy --kbps 1000 --base-port 17400").check_returncode()
+        try:
+            replies = story(incident)
+        finally:
+            incident.kill(*incident.running)
+        archive(incident.home, target, replies)
 
 
 def main() -> None:
@@ -107,15 +122,7 @@ def main() -> None:
     parser.add_argument("archive", type=Path, help="the .tar.gz to write")
     parser.add_argument("--plain", action="store_true", help="begin with no hosted unit, for directory 3")
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        incident = Incident(args.binary.resolve(), Path(folder))
-        (incident.home / "roster.csv").write_text(ROSTER.format(lookout="s5,c8" if args.plain else "-,-"))
-        incident.run("init --roster roster.csv --deputy --kbps 1000 --base-port 17400").check_returncode()
-        try:
-            answers = play(incident)
-        finally:
-            incident.kill(*incident.running)
-        archive(incident.home, args.archive, answers)
+    record(args.binary, args.archive, ROSTER.format(lookout="s5,c8" if args.plain else "-,-"), play)
 
 
 if __name__ == "__main__":

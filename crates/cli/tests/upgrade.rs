@@ -1,10 +1,13 @@
 //! Today's code on the folders and disks of each release. `scripts/record_release.py` makes the archives.
 
 mod common;
+#[path = "upgrade/moves.rs"]
+mod moves;
 #[path = "upgrade/season.rs"]
 mod season;
 
 use std::fs;
+use std::process::Command;
 
 use common::{DEVICE, Incident};
 use echelon_daemon::folder::SpareFolder;
@@ -55,7 +58,8 @@ test_releases!(
     at_5f514d1: "releases/5f514d1.tar.gz",
     ab17874: "releases/ab17874.tar.gz",
     ab17874_swept: "releases/ab17874-swept.tar.gz",
-    a63f5bab: "releases/a63f5bab.tar.gz"
+    a63f5bab: "releases/a63f5bab.tar.gz",
+    at_431e3c65: "releases/431e3c65.tar.gz"
 );
 
 /// The incident, with nothing running, and what the release answered just before its nodes were killed.
@@ -70,6 +74,25 @@ fn unpacked(archive: &[u8]) -> (Incident, Value) {
 fn released(archive: &[u8]) -> (Incident, Value) {
     let (incident, answers) = unpacked(archive);
     fs::write(incident.path("incident/addresses.txt"), "").unwrap();
+    (incident, answers)
+}
+
+/// Runs the calling test again on a network of its own, where this returns true. If posts have signed some of an incident's
+/// addresses, its nodes need the ports that they had.
+fn has_own_ports() -> bool {
+    let is_inside = common::is_unshared(&["--net"]);
+    assert!(!is_inside || Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
+    is_inside
+}
+
+fn start_in_place(incident: &mut Incident, name: &str) {
+    incident.start_with(name, incident.command(&format!("node incident/nodes/{name}")));
+}
+
+/// Like [`unpacked`], but each node that was running has been started again on the ports that it had.
+fn resumed(archive: &[u8]) -> (Incident, Value) {
+    let (mut incident, answers) = unpacked(archive);
+    answers["reads"].as_object().unwrap().keys().for_each(|name| start_in_place(&mut incident, name));
     (incident, answers)
 }
 

@@ -2,9 +2,12 @@
 
 use super::*;
 
-/// Their directories are of formats 3 and 4.
-const ARCHIVES: [&[u8]; 2] =
-    [include_bytes!("../releases/a63f5bab-plain-season.tar.gz"), include_bytes!("../releases/a63f5bab-season.tar.gz")];
+/// The first one's directory is of format 3, and the others' of format 4.
+const ARCHIVES: [&[u8]; 3] = [
+    include_bytes!("../releases/a63f5bab-plain-season.tar.gz"),
+    include_bytes!("../releases/a63f5bab-season.tar.gz"),
+    include_bytes!("../releases/431e3c65-season.tar.gz"),
+];
 
 #[test]
 fn each_node_alone_answers_as_the_release_did_and_keeps_its_record() {
@@ -13,20 +16,14 @@ fn each_node_alone_answers_as_the_release_did_and_keeps_its_record() {
 
 #[test]
 fn the_incident_carries_on_and_its_unfinished_move_and_retirement_end() {
-    // Posts have signed some of its addresses, so its nodes need the ports that they had.
-    if !common::is_unshared(&["--net"]) {
-        return;
+    if has_own_ports() {
+        ARCHIVES.into_iter().for_each(assert_season_carries_on);
     }
-    assert!(std::process::Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
-    ARCHIVES.into_iter().for_each(assert_season_carries_on);
 }
 
 fn assert_season_carries_on(archive: &[u8]) {
-    let (mut incident, answers) = unpacked(archive);
-    let were_off = ["s4", "c7", "late", "c6", "untold"];
-    for name in answers["reads"].as_object().unwrap().keys().map(String::as_str).chain(were_off) {
-        incident.start_with(name, incident.command(&format!("node incident/nodes/{name}")));
-    }
+    let (mut incident, answers) = resumed(archive);
+    ["s4", "c7", "late", "c6", "untold"].into_iter().for_each(|name| start_in_place(&mut incident, name));
     let evacuation = answers["evacuation"].as_str().unwrap();
     for post in ["ic", "ic2"] {
         let roll_call = incident.until(&format!("orders {evacuation} --wait --node {post}"), |_| true);
