@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2627: Lists of maydays are partial long after a flood on slow links
 
@@ -15,7 +15,10 @@ By reading, `owes_old_mayday` (`peer/held_back.rs`) leaves out a mayday that is 
 So lists are `partial` while each such offer crosses, and not for good. The check fell just after the third. No mayday is hidden.
 
 ## Fix
-None has been tried. Only those that the peer may lack should count towards the 32. A count of them would spare each frame a look through the whole queue.
+Only those that the peer may lack count towards the 32. They are found by subtracting sets, one track at a time.
+
+## What failed
+To filter the queue entry by entry is one line, but each frame would then look through up to 8,000 maydays of each caller. A running count would have to follow every change to the queue and to what the peer holds. Neither was run.
 
 ## Test
-`maydays::moved_crews::open_2627_asking_after_many_maydays_of_a_leaver_keeps_no_list_partial` is expected to fail. It needs only 100 maydays and one move.
+`maydays::moved_crews::asking_after_many_maydays_of_a_leaver_keeps_no_list_partial` failed without the fix.

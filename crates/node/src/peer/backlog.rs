@@ -88,6 +88,11 @@ impl Backlog {
         self.logs().flat_map(|(track, log)| log.new.iter().chain(log.earlier.iter()).map(|n| track.event(n)))
     }
 
+    /// Each track's numbers.
+    pub fn by_track(&self) -> impl Iterator<Item = (TrackId, IdSet)> {
+        self.logs().map(|(&track, log)| (track, IdSet::union([&log.new, &log.earlier])))
+    }
+
     pub fn remove(&mut self, id: EventId) {
         let Some(log) = self.owed.get_mut(&id.track) else { return };
         log.new.remove(id.number);

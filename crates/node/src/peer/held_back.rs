@@ -15,13 +15,16 @@ const LOOKED_AT_MAX: usize = 32;
 
 impl Exchange {
     fn owes_old_mayday(&self, replica: &Replica, now: Time) -> bool {
-        // One that a unit has had goes to it again only to ask what has become of it.
-        let may_lack = |&id: &_| self.interest.is_device() || !self.outbox.has_held_mayday(id);
-        let is_old = |key: Key| {
-            let call = key.event().filter(may_lack).and_then(|id| replica.maydays.open().get(&id));
-            call.is_some_and(|call| call.at.is_none_or(|at| now - at > DEAD_AFTER.at(Period::NONE)))
+        let is_old = |(place, key): (usize, Key)| {
+            let call = key.event().and_then(|id| replica.maydays.open().get(&id));
+            place == LOOKED_AT_MAX
+                || call.is_some_and(|call| call.at.is_none_or(|at| now - at > DEAD_AFTER.at(Period::NONE)))
         };
-        self.outbox.owed(Class::Maydays).enumerate().any(|(place, key)| place == LOOKED_AT_MAX || is_old(key))
+        match self.interest.is_device() {
+            true => self.outbox.owed(Class::Maydays).enumerate().any(is_old),
+            // One that a unit has had goes to it again only to ask what has become of it.
+            false => self.outbox.unheld_maydays(LOOKED_AT_MAX + 1).enumerate().any(is_old),
+        }
     }
 }
 

@@ -196,9 +196,12 @@ impl Outbox {
 
     /// What is queued or in pieces, and then the events that have yet to become keys.
     pub fn owed(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
-        let events = self.backlog(class).map(move |id| event_key(class, id));
+        self.owed_keys(class).chain(self.backlog(class).map(move |id| event_key(class, id)))
+    }
+
+    fn owed_keys(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
         let set_apart = self.set_apart().filter_map(move |(of, key)| (of == class).then_some(key));
-        self.queued(class).filter(|key| !matches!(key, Key::Message(_))).chain(set_apart).chain(events)
+        self.queued(class).filter(|key| !matches!(key, Key::Message(_))).chain(set_apart)
     }
 
     /// A long record that keeps changing is cut again only once its last pieces have crossed, or it would fill the link.
@@ -483,6 +486,17 @@ impl Outbox {
     /// A unit keeps a mayday until it is cleared, so one that has crossed need not cross again when its caller moves.
     pub fn has_held_mayday(&self, id: EventId) -> bool {
         self.held_maydays.get(&id.track).is_some_and(|numbers| numbers.contains(id.number))
+    }
+
+    /// What is owed in the class of maydays, but for those that the peer has held. It takes no look at each of those in the backlog.
+    pub fn unheld_maydays(&self, most_of_a_track: usize) -> impl Iterator<Item = Key> + '_ {
+        let tracks = self.backlogs.get(&Class::Maydays).into_iter().flat_map(|backlog| backlog.by_track());
+        let waiting = tracks.flat_map(move |(track, owed)| {
+            let unheld = self.held_maydays.get(&track).map(|held| owed.minus(held)).unwrap_or(owed);
+            Vec::from_iter(unheld.iter().take(most_of_a_track).map(|number| Key::Mayday(track.event(number))))
+        });
+        let keys = self.owed_keys(Class::Maydays);
+        keys.filter(|key| !key.event().is_some_and(|id| self.has_held_mayday(id))).chain(waiting)
     }
 
     pub fn forget_held_maydays(&mut self, is_open: impl Fn(EventId) -> bool) {

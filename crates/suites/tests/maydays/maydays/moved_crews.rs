@@ -126,10 +126,9 @@ fn a_clearing_reaches_the_team_that_its_callers_crew_has_left() {
     }
 }
 
-/// The team that the caller has left keeps them, and asks after them every ten minutes.
+/// Bug 2627. The team that the caller has left keeps them, and asks after them every ten minutes.
 #[test]
-#[should_panic(expected = "bug 2627")]
-fn open_2627_asking_after_many_maydays_of_a_leaver_keeps_no_list_partial() {
+fn asking_after_many_maydays_of_a_leaver_keeps_no_list_partial() {
     let mut cluster = Cluster::ready("1x2x1x2", 1);
     (0..100).for_each(|_| _ = cluster.at(DEVICE).emit(critical("mayday", "Broken leg")));
     cluster.run_for(MINUTE);
