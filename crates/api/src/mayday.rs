@@ -185,6 +185,9 @@ mod unknown_as_oldest {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Maydays {
+    /// The unit or device whose maydays these are.
+    #[serde(default)]
+    pub unit: String,
     /// The open ones, newest first. If they don't all fit, each device's last are kept, and `rest` leads to the others.
     pub maydays: Vec<Mayday>,
     /// How many are open.

@@ -9,7 +9,8 @@ pub const MESSAGE_BYTES_MAX: usize = 200;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewMessage {
-    /// A unit above this node. From a device to its crew or strike team, it also goes to each device there.
+    /// A unit above this node. From a device to its crew, its strike team or the unit that it works directly for, it also goes to each
+    /// device there.
     pub to: String,
     #[schemars(length(min = 1, max = MESSAGE_BYTES_MAX))]
     pub text: String,
@@ -29,6 +30,10 @@ pub struct Message {
     /// Likewise, if it goes to each device of `to`: those there now that have yet to save it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending: Option<Vec<String>>,
+    /// Whether it goes to the devices that work directly for `to`, and not to all of its units. A device's message to `ic` goes to no
+    /// division.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub direct_only: bool,
     /// Whether `pending` may lack some, as this node's roster of `to` is stale, `to` is in another division, or it is `partial`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale: bool,

@@ -53,7 +53,8 @@ pub struct Nearest {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
-    /// On a device that works directly for a higher unit, which searches only the others who do.
+    /// It names the units that are out of reach. It has `whole_on` on a device that works directly for a higher unit, which searches
+    /// only the others who do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,
 }

@@ -241,6 +241,9 @@ pub struct Roster {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
+    /// On a device that works directly for `ic`, which lists no one in a division.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
     /// What the node can't know of it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<Doubt>,
@@ -381,6 +384,9 @@ pub struct Command {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Commands {
+    /// The unit whose commands these are. A device that works directly for a higher unit gives its own name.
+    #[serde(default)]
+    pub unit: String,
     /// Each issuer's are together, oldest first.
     pub commands: Vec<Command>,
     /// The standing ones whose place is a guess: each may be older than a standing one of its issuer that is listed before it.

@@ -13,6 +13,10 @@ import { ago } from "./words.js";
 /** @param {Message} message */
 function receipt(message) {
   const { to, received, pending, stale, partial } = message;
+  if (isDelivered(message) && message.direct_only) {
+    const rest = h("b", {}, " It does not go to the other radios.");
+    return h("span", {}, "✓ ", quoted(to), " has it, and so do those who work directly for it.", rest);
+  }
   if (isDelivered(message)) return h("span.good", {}, "✓ ", pending && "Every radio of ", quoted(to), " has it");
   if (received === undefined) return h("b.bad", {}, "This node can't tell who has it. Send it again if it matters.");
   const lacking = [...(received ? [] : [to]), ...(pending ?? [])];
@@ -80,7 +84,8 @@ export class Messages extends MessageLog {
           h(
             "p.note",
             {},
-            tier === "device" && "One to your crew or strike team goes to each of its radios. ",
+            tier === "device" &&
+              "One to your crew, your strike team or a division that you work directly for goes to each of its radios. ",
             "It is not an order, or a mayday.",
           ),
         ],

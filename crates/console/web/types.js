@@ -135,7 +135,7 @@
  * @typedef {{id: string, by: string, text: string, learned_ms: number}} Cleared
  * @typedef {{maydays: Mayday[], total: number, next: string, rest?: string, cleared?: Cleared[], is_cleared?: boolean} & Caveats} Maydays
  *
- * @typedef {{id: string, from: string, to: string, text: string, age_ms: number | null, received?: boolean, pending?: string[]} & Caveats} Message
+ * @typedef {{id: string, from: string, to: string, text: string, age_ms: number | null, received?: boolean, pending?: string[], direct_only?: boolean} & Caveats} Message
  *
  * @typedef {object} Report
  * @property {string} id

@@ -25,6 +25,8 @@ impl MemoId {
 pub struct Memo {
     pub id: MemoId,
     pub to: NodeId,
+    /// Whether its sender worked directly for `to`, and that is a division.
+    pub is_direct: bool,
     pub text: String,
     pub at: Option<Time>,
     /// Of `to`, its crews and its devices, those that have saved it. Also the `followed` radios that have left the incident.
@@ -54,7 +56,7 @@ impl Join for Rulings {
 impl Memo {
     /// Whether each device of its unit gets it.
     pub fn is_for_devices(&self, tree: &Topology) -> bool {
-        tree.is_device(self.id.from) && tree.tier(self.to) >= Tier::Strike
+        tree.is_device(self.id.from) && (self.is_direct || tree.tier(self.to) >= Tier::Strike)
     }
 
     pub fn fits(&self, tree: &Topology) -> bool {

@@ -138,7 +138,7 @@ pub fn duty(text: &str) -> Option<echelon_api::Duty> {
 }
 
 pub const NO_SUCH_ROOM: &str = "NOT PASSED ON: the radio carries chat only to the units above it, which are among your \
-    contacts. All Chat Rooms goes to your crew.";
+    contacts. All Chat Rooms goes to your crew, or to the unit that you work directly for.";
 
 pub fn looks_like_answer(text: &str) -> bool {
     ["accept", "unable"].iter().any(|word| text.trim_start().to_lowercase().starts_with(word))

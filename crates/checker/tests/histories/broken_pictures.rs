@@ -167,6 +167,7 @@ fn a_list_given_as_current_before_the_commands_are_back() {
     let mut history = History::new();
     history.restart("d2-s1", s(120), s(121), Disk::Empty);
     let empty = echelon_api::Commands {
+        unit: "d2-s1".into(),
         commands: Vec::new(),
         unordered: Vec::new(),
         partial: None,

@@ -428,6 +428,7 @@ impl Model {
         let devices = self.members(unit, at);
         let digest = devices.iter().map(|device| 1u64 << device.0).sum::<u64>().to_string();
         Roster {
+            partial: None,
             unit: self.tree.name(unit),
             digest,
             members: devices.into_iter().map(member).collect(),
@@ -539,6 +540,7 @@ impl Model {
             tree.contains(self.id(&command.target), unit) || tree.contains(unit, self.id(&command.target))
         };
         let commands = Commands {
+            unit: self.tree.name(unit),
             commands: self.standing.iter().filter(binds).cloned().collect(),
             unordered: Vec::new(),
             partial: None,

@@ -45,18 +45,9 @@ pub fn warn_if_partial(partial: Option<&Partial>, things: &str, status: Option<&
     Ok(())
 }
 
-/// The words that limit a sentence to the unit that a read covered, if that is not the whole incident. A device reads the unit
-/// that is `tiers_up` above it, unless another is named.
-pub fn within(word: &str, named: Option<&str>, status: Option<&Status>, tiers_up: usize) -> String {
-    let own = status.map(|status| match status.chain.get(tiers_up - 1) {
-        Some(above) if status.tier == "device" => &*above.unit,
-        _ if status.tier == "ic" => "ic",
-        _ => &*status.node,
-    });
-    match named.or(own) {
-        Some("ic") => String::new(),
-        unit => format!(" {word} {}", unit.unwrap_or("this node's own unit")),
-    }
+/// The words that limit a sentence to the unit that a reply names, if that is not the whole incident.
+pub fn within(word: &str, unit: &str) -> String {
+    if unit == "ic" { String::new() } else { format!(" {word} {unit}") }
 }
 
 pub fn warn_if_rewound(is_rewound: bool) -> Result<()> {

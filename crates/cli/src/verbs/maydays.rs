@@ -46,7 +46,7 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
     session.show(&read_all(&session, args.unit.clone())?, |list| {
         // The list is shown even if the node fails in between.
         let status = session.status().ok();
-        let within = within("in", args.unit.as_deref(), status.as_ref(), 2);
+        let within = within("in", &list.unit);
         match &list.partial {
             _ if list.total > 0 => {
                 table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;

@@ -18,7 +18,7 @@ const READ_GAP: Duration = Duration::from_millis(200);
 #[derive(clap::Args)]
 #[command(mut_arg(parse::TEXT_ID, |text| short_text(text).required(true)))]
 pub struct SayArgs {
-    /// A unit above this node. From a device, everyone in its crew or strike team gets a message to that unit
+    /// A unit above this node. If it is a device's crew, its strike team or the unit that it works directly for, each radio there gets it
     to: String,
     #[command(flatten)]
     text: TextArg,
@@ -46,6 +46,10 @@ fn receipt(message: &Message) -> String {
             format!("Received by all that this node knows of, but that is PARTIAL: it has no word from {units}")
         }
         _ if message.stale => "Received by all that this node knows of, but its roster is STALE".to_owned(),
+        _ if message.direct_only => format!(
+            "Received by {0} and those who work directly for it. It does NOT go to all of {0}, as a notice would",
+            message.to
+        ),
         _ => "Received".to_owned(),
     }
 }

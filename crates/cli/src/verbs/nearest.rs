@@ -80,7 +80,8 @@ pub fn nearest(args: NearestArgs) -> Result<()> {
     session.show(&found, |found| {
         let head = ["DEVICE", "CREW", "DISTANCE", "BEARING", "POSITION'S AGE", "PRESENT", "AMOUNT"];
         table(head, found.devices.iter().map(row))?;
-        let among = if found.partial.is_some() { "among those who work directly for" } else { "within" };
+        let is_part = found.partial.as_ref().is_some_and(|partial| partial.whole_on.is_some());
+        let among = if is_part { "among those who work directly for" } else { "within" };
         line(format_args!("That is {among} {}, where {} more have no known position.", found.unit, found.unlocated))?;
         warn_if_partial(found.partial.as_ref(), "devices", None)?;
         warn_if_stale(found.stale, &found.unheard)

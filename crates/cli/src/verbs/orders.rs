@@ -140,7 +140,7 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
             let query = CommandsQuery { unit: args.unit.clone(), state, stale: args.stale.query() };
             session.show(&call!(session, Request::Commands(query) => Commands)?, |found| {
                 let status = session.status()?;
-                let within = within("for", args.unit.as_deref(), Some(&status), 1);
+                let within = within("for", &found.unit);
                 match found.commands.is_empty() {
                     true if found.stale || found.partial.is_some() => line("This node knows of no standing order.")?,
                     true => line(format_args!("No order stands{within}."))?,

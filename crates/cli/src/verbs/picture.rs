@@ -5,7 +5,8 @@ use echelon_api::{Feature, LinkStatus, NetStatus, ReadingSummary, Request, UnitQ
 
 use super::StaleArg;
 use super::caveats::{
-    ask_holder, warn_if_isolated, warn_if_stale, warn_of_clashes, warn_of_silent_post, warn_of_stranger,
+    ask_holder, warn_if_isolated, warn_if_partial, warn_if_stale, warn_of_clashes, warn_of_silent_post,
+    warn_of_stranger,
 };
 use crate::output::{self, age, degrees, line, pairs, table, word, yes_or_no};
 use crate::session::{Session, SessionArgs, call};
@@ -139,6 +140,7 @@ pub fn roster(args: UnitArgs) -> Result<()> {
             roster.members.len()
         ))?;
         warn_if_out_of_sight(&session, ", so those beyond the cut may be well and still not be present here.")?;
+        warn_if_partial(roster.partial.as_ref(), "devices", None)?;
         warn_if_stale(roster.stale, &roster.unheard)
     })
 }

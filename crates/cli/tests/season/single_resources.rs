@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
+use crate::common::eventually;
 use crate::ground::{Ground, host, names};
 
 #[test]
@@ -100,17 +101,64 @@ fn with_two_under_a_division(port: u16) -> Ground {
     ground
 }
 
-/// Bug 2031.
+/// Bugs 2031 and 3007.
 #[test]
-fn a_lookouts_warning_to_its_division_reaches_those_who_work_directly_for_that() {
-    let ground = with_two_under_a_division(23_920);
+fn a_lookouts_warning_to_its_division_reaches_every_radio_of_that() {
+    let mut ground = with_two_under_a_division(23_920);
     ground.ok("say Alpha Embers --node lookout --wait --timeout 60");
-    assert!(ground.ok("messages --node dozer").contains("Embers"));
-    for unit in ["Alpha", "ic"] {
-        ground.until(&format!("messages --node {unit}"), |all| all.to_string().contains("Embers"));
+    for node in ["dozer", "a1", "a2", "b1", "Alpha"] {
+        assert!(ground.ok(&format!("messages --node {node}")).contains("Embers"), "{node} lacks it");
     }
-    assert!(!ground.ok("messages --node a1").contains("Embers"));
+    ground.until("messages", |all| all.to_string().contains("Embers"));
     ground.refused("say Ash Embers --node lookout", "name Alpha or ic");
+
+    ground.stop("b1", Signal::KILL);
+    ground.ok("say Alpha Wind --node lookout");
+    ground.until("messages --node lookout", |all| names(&all["messages"][1]["pending"], "") == "b1");
+}
+
+/// Bugs 3007 and 3160.
+#[test]
+fn one_who_works_directly_for_ic_is_told_that_the_divisions_are_left_out() {
+    let mut ground = Ground::new(23_660);
+    ["chief", "scout"].into_iter().for_each(|name| _ = ground.ok(&format!("enrol {name} --crew ic")));
+    ground.start("chief scout");
+    ground.until("summary --node chief", |summary| summary["present"] == 5);
+    let receipt = ground.ok("say ic Embers --node chief --wait --timeout 60");
+    assert!(receipt.contains("does NOT go to all of ic"), "{receipt}");
+    assert!(ground.ok("messages --node scout").contains("Embers"));
+
+    let roster = ground.json("roster --node chief");
+    assert_eq!((&*names(&roster["members"], "device"), &roster["partial"]["whole_on"]), ("chief scout", &"ic".into()));
+    ground.until("nearest --position 39,-120 --node chief", |found| found["devices"][1].is_object());
+    assert_eq!(names(&ground.json("nearest --to scout --node chief")["devices"], "device"), "chief");
+}
+
+/// Bugs 3008 and 3161.
+#[test]
+fn a_teams_leader_is_given_the_all_clear_for_no_more_than_was_read() {
+    let mut ground = Ground::new(23_680);
+    ground.ok("enrol leader --crew T2");
+    ground.start("leader");
+    ground.ok("mayday Trapped --node a1");
+    ground.until("maydays --node Alpha", |list| list["total"] == 1);
+    for (verb, words) in [("maydays", "No mayday is open in T2."), ("orders", "No order stands for leader.")] {
+        let read = format!("{verb} --node leader");
+        let is_sure = |told: &String| told.starts_with("No ") && !told.contains("contact");
+        let told = eventually(|| Some(ground.ok(&read)).filter(is_sure));
+        assert!(told.starts_with(words), "{told}");
+    }
+}
+
+/// Bug 3023.
+#[test]
+fn a_search_that_lacks_a_silent_crew_is_still_of_the_whole_unit() {
+    let mut ground = Ground::new(23_620);
+    ground.until("summary", |summary| summary["present"] == 3);
+    ["b1", "Birch"].into_iter().for_each(|node| _ = ground.stop(node, Signal::KILL));
+    ground.until("nearest --position 39,-120", |found| found["partial"].is_object());
+    let told = ground.ok("nearest --position 39,-120");
+    assert!(told.contains("That is within ic"), "{told}");
 }
 
 /// Bug 2032.

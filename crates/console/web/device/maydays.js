@@ -113,7 +113,7 @@ export class TeamMaydays {
       );
     return h(
       "section.team-maydays",
-      { key: "team", "aria-label": "Maydays in your strike team" },
+      { key: "team", "aria-label": "Maydays of your team-mates" },
       h("h2", { role: "alert" }, `▲ ${count(radios, "team-mate")} calling mayday`, places),
       h("div", { tabindex: 0 }, callers.map(card), doubtNote(value, "There may be more.")),
     );
@@ -161,7 +161,7 @@ export function sendMayday() {
     body: () => [
       // The heading takes the focus, so that no keyboard comes up over the button.
       h("h2", { id: "question", tabindex: -1, autofocus: true }, "Send a mayday?"),
-      h("p", {}, "It goes to your strike team and every unit above, and stays up until it is cleared."),
+      h("p", {}, "It goes to your team-mates and every unit above, and stays up until it is cleared."),
       textField("What is wrong (optional)"),
     ],
     yes: () => "Send mayday",

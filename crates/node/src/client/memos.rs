@@ -44,6 +44,7 @@ impl Lookup<'_> {
             text: memo.text.clone(),
             age_ms: self.age_ms(memo.at),
             received: has_receipts.then(|| self.replica.is_received(memo)),
+            direct_only: self.larger_host(memo.to).is_some(),
             stale: pending.is_some() && (!has_roster || partial.is_some() || self.staleness(memo.to).0),
             pending,
             partial,
@@ -59,8 +60,8 @@ impl Lookup<'_> {
         // Word that it follows a radio can overtake that radio's enrolment.
         let followed = memo.followed.minus(&memo.received).intersection(&tree.devices());
         awaited.extend(followed.iter().any(|radio| self.replica.lacks_enrolment(NodeId(radio))).then(|| tree.top()));
-        let [out_of_reach, behind] = [self.hiding_radios_on(&ground), awaited]
-            .map(|units| units.into_iter().map(|unit| self.name(unit)).collect());
+        let [out_of_reach, behind] =
+            [self.hiding_radios_on(&ground), awaited].map(|units| self.names_of_relays(&units));
         Partial { out_of_reach, behind, ..Partial::default() }.if_any()
     }
 }

@@ -1,8 +1,11 @@
 //! Which reads a node may answer: none while it catches up, and only of the units in its view.
+//!
+//! A hosted unit goes by its host's name, though it may be only a part of that unit. So the node names what a reply covers, and says
+//! if that is only a part ([`Lookup::larger_host`]). No client works either out from the chain of command.
 
 use echelon_api::{ApiError, Doubt, ErrorCode, Request, Stale};
 use echelon_crdt::{CommandId, Entry, IdSet};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Tier};
 
 use super::Lookup;
 use super::{Outcome, bad_request};
@@ -36,7 +39,7 @@ impl Lookup<'_> {
     }
 
     /// A hosted unit has its host's name, which is given once.
-    fn names_of_relays(&self, units: &[NodeId]) -> Vec<String> {
+    pub(super) fn names_of_relays(&self, units: &[NodeId]) -> Vec<String> {
         let mut named = IdSet::default();
         units
             .iter()
@@ -110,6 +113,27 @@ impl Lookup<'_> {
             |&unit: &NodeId| tree.children(unit).find(|&it| tree.is_hosted(it) && tree.child_set(unit).len() == 1);
         let found = std::iter::successors(Some(unit), same).find(|&unit| is_in_view(unit));
         found.ok_or_else(|| ApiError::new(ErrorCode::OutOfView, message()))
+    }
+
+    /// As [`Self::unit_in_view`]. By default it is as much as is in view of the unit that rosters give as this node's.
+    pub fn widest_in_view(
+        &self,
+        name: Option<&str>,
+        what: &str,
+        is_in_view: impl Fn(NodeId) -> bool,
+    ) -> Outcome<NodeId> {
+        let own = self.incident.tree.up_to_host(self.replica.unit_of(self.me)).take_while(|_| name.is_none());
+        match own.filter(|&unit| is_in_view(unit)).last() {
+            Some(unit) => Ok(self.incident.tree.place(unit)),
+            None => self.unit_in_view(name, what, is_in_view),
+        }
+    }
+
+    /// The unit whose name this one goes by, if that has crews which this one lacks.
+    pub fn larger_host(&self, unit: NodeId) -> Option<String> {
+        let tree = &self.incident.tree;
+        let (host, crews) = (tree.host_of(unit), |unit| tree.units_of_tier(unit, Tier::Crew));
+        (host != unit && crews(host) != crews(unit)).then(|| self.name(host))
     }
 
     /// On a device, whether a query names its crew, as one does by default.

@@ -36,12 +36,6 @@ impl Lookup<'_> {
         if self.replica.rival_units(unit).next().is_some() { self.incident.tree.code(unit) } else { self.name(unit) }
     }
 
-    /// For a reply that names its unit. A hosted crew has its host's name, so a device in one is told of the whole host.
-    pub fn named_or_host(&self, name: &Option<String>) -> Option<String> {
-        let (tree, own) = (&self.incident.tree, self.replica.unit_of(self.me));
-        name.clone().or_else(|| tree.is_hosted(own).then(|| self.sure_name(tree.host_of(own))))
-    }
-
     pub fn find_serving_unit(&self, name: &str) -> Outcome<NodeId> {
         let unit = self.find_unit(name)?;
         let message =

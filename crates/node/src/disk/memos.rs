@@ -1,7 +1,7 @@
 //! The rows of memos: each one by its id, their log, and which are open. A start reads only those.
 
 use echelon_crdt::{IdSet, Memo, MemoId, Rulings};
-use echelon_incident::layout::{self, Decode, Encode, layouts};
+use echelon_incident::layout::{self, Decode, Encode, Tail, layouts};
 use echelon_incident::{NodeId, Topology};
 
 use super::layouts::Stored;
@@ -15,19 +15,12 @@ layouts! { Stored:
     struct Rulings { spared: IdSet, thefts: u32 }
 }
 
-/// Those whom it follows and its rulings end the row, if there are any.
 impl Encode<Stored> for Filed {
     fn encode(&self, out: &mut Vec<u8>) {
         let Self { memo, point, start, since, is_shown, is_closed } = self;
-        let Memo { id, to, text, at, received, followed, rulings } = memo;
+        let Memo { id, to, is_direct, text, at, received, followed, rulings } = memo;
         Encode::<Stored>::encode(&((id, to, text, at, received), (point, start, since, is_shown, is_closed)), out);
-        let has_rulings = *rulings != Rulings::default();
-        if has_rulings || !followed.is_empty() {
-            Encode::<Stored>::encode(followed, out);
-        }
-        if has_rulings {
-            Encode::<Stored>::encode(rulings, out);
-        }
+        Encode::<Stored>::encode(&(followed, rulings, is_direct), out);
     }
 }
 
@@ -35,9 +28,8 @@ impl Decode<Stored> for Filed {
     fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
         let ((id, to, text, at, received), (point, start, since, is_shown, is_closed)) =
             Decode::<Stored>::decode(bytes)?;
-        let followed = if bytes.is_empty() { IdSet::default() } else { Decode::<Stored>::decode(bytes)? };
-        let rulings = if bytes.is_empty() { Rulings::default() } else { Decode::<Stored>::decode(bytes)? };
-        let memo = Memo { id, to, text, at, received, followed, rulings };
+        let (Tail(followed), Tail(rulings), Tail(is_direct)) = Decode::<Stored>::decode(bytes)?;
+        let memo = Memo { id, to, is_direct, text, at, received, followed, rulings };
         Ok(Self { memo, point, start, since, is_shown, is_closed })
     }
 }

@@ -26,10 +26,11 @@ const URGENT_MAX: usize = 4;
 
 /// A device speaks only for itself.
 pub fn memo_item(replica: &Replica, now: Time, id: MemoId) -> Option<Item> {
-    let Memo { to, text, at, rulings, .. } = &replica.memos.open.get(&id)?.memo;
+    let Memo { to, is_direct, text, at, rulings, .. } = &replica.memos.open.get(&id)?.memo;
     (!replica.is_of_device() || replica.speaks_for(id.from)).then(|| Item::Memo {
         id,
         to: *to,
+        is_direct: *is_direct,
         text: text.clone(),
         age: at.map(|at| Age::at_least(now - at)),
         spared: rulings.spared.clone(),

@@ -110,10 +110,13 @@ impl Replicating<'_> {
                 }
             }
             Item::Verdict(verdict) => self.receive_verdict(peer, verdict),
-            Item::Memo { id, to, text, age, spared } => {
+            Item::Memo { id, to, is_direct, text, age, spared } => {
                 let at = age.map(|age| built_at - age.span());
                 let ((received, followed), rulings) = (Default::default(), echelon_crdt::Rulings { spared, thefts: 0 });
-                self.merge_memo(echelon_crdt::Memo { id, to, text, at, received, followed, rulings }, source);
+                self.merge_memo(
+                    echelon_crdt::Memo { id, to, is_direct, text, at, received, followed, rulings },
+                    source,
+                );
             }
             Item::MemoReceipts(id, nodes, followed, rulings) => {
                 self.merge_memo_receipts(id, &nodes, &followed, &rulings, source)

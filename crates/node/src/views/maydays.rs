@@ -143,6 +143,7 @@ impl View<'_> {
         let maydays = newest_first.iter().filter_map(|id| listed.remove(id)).collect();
         let (total, stale) = (open.len() as u64, stale || has_unread);
         Ok(Some(Maydays {
+            unit: self.name(self.incident.tree.place(scope)),
             maydays,
             total,
             next,

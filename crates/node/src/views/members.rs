@@ -15,6 +15,7 @@ struct RosterRows {
     unit: NodeId,
     name: String,
     staleness: (bool, Vec<String>),
+    partial: Option<api::Partial>,
     digest: u64,
     doubts: Vec<api::Doubt>,
     /// By name, which spreads the sorting over the slices.
@@ -62,6 +63,7 @@ impl Rows for RosterRows {
             members,
             stale,
             unheard,
+            partial: self.partial,
             doubts: self.doubts,
         })
     }
@@ -123,15 +125,14 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let tree = &self.incident.tree;
         let widest = tree.division_of(self.replica.unit_of(self.me));
-        let unit = self.unit_in_view(
-            self.named_or_host(&query.unit).as_deref(),
-            "the roster of its own division only",
-            |unit| tree.contains(widest, unit),
-        )?;
+        let unit = self.widest_in_view(query.unit.as_deref(), "the roster of its own division only", |unit| {
+            tree.contains(widest, unit)
+        })?;
         let rows = RosterRows {
             unit,
             name: self.name(unit),
             staleness: self.staleness(unit),
+            partial: api::Partial { whole_on: self.larger_host(unit), ..Default::default() }.if_any(),
             digest: 0,
             doubts: self.doubts_of_roster(unit).chain(self.clash_doubts(&self.replica.placed_in(unit))).collect(),
             members: BTreeMap::new(),

@@ -18,9 +18,11 @@ impl View<'_> {
     pub(super) fn summary(&self, query: &UnitQuery) -> Outcome<Summary> {
         self.require_ready(query.stale)?;
         let is_in_view = |unit| self.replica.own_interest().touches(&self.incident.tree, unit);
-        let name = self.named_or_host(&query.unit);
-        let unit =
-            self.unit_in_view(name.as_deref(), "the summaries of the units above and below it only", is_in_view)?;
+        let unit = self.widest_in_view(
+            query.unit.as_deref(),
+            "the summaries of the units above and below it only",
+            is_in_view,
+        )?;
         let summary = self.replica.summarise(unit, self.now).or_else(|| self.replica.summaries.get(&unit).cloned());
         let missing = || {
             ApiError::new(
@@ -69,7 +71,9 @@ impl View<'_> {
         let unordered = self.sort_by_issuer(&mut commands).into_iter().map(|id| self.command_name(id)).collect();
         let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find_near(name))?;
         let (stale, unheard) = self.staleness_of_commands(node);
+        let unit = self.replica.unit_of(node);
         Ok(Commands {
+            unit: self.name(if self.larger_host(unit).is_some() { node } else { self.incident.tree.place(unit) }),
             commands: commands.into_iter().map(|command| self.show_command(command)).collect(),
             unordered,
             stale,

@@ -60,7 +60,7 @@ impl View<'_> {
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         Partial {
-            whole_on: if is_held { self.larger_host(unit) } else { Some(self.name(unit)) },
+            whole_on: (!is_held).then(|| self.name(unit)),
             out_of_reach,
             behind: self.behind(&issuers, &self.progress.caught_up.minus(&self.doubted_units())),
             absent: 0,
@@ -129,13 +129,6 @@ impl View<'_> {
         let above = tree.lineage(scope).find(has_all).filter(|&unit| tree.place(unit) != tree.place(scope));
         let whole_on = above.map(|unit| self.name(unit)).or_else(|| self.larger_host(scope));
         Partial { whole_on, out_of_reach, behind, absent: absent.len() }.if_any()
-    }
-
-    /// A hosted unit goes by the name of its host, so its lists are only a part of that one's.
-    pub(super) fn larger_host(&self, unit: NodeId) -> Option<String> {
-        let tree = &self.incident.tree;
-        let (host, crews) = (tree.host_of(unit), |unit| tree.units_of_tier(unit, Tier::Crew));
-        (host != unit && crews(host) != crews(unit)).then(|| self.name(host))
     }
 
     fn unplaced_since(&self) -> Option<Time> {

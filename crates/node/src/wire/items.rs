@@ -449,6 +449,7 @@ pub enum Item {
     Memo {
         id: echelon_crdt::MemoId,
         to: NodeId,
+        is_direct: bool,
         #[serde(with = "crate::coding::text::packed")]
         text: String,
         age: Option<Age>,

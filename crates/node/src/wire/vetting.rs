@@ -82,8 +82,9 @@ impl Item {
             Self::Mayday { id, background, .. } => {
                 id.fits(tree) && background.maybe_cleared_by.is_none_or(|unit| tree.is_unit(unit))
             }
-            Self::Memo { id, to, text, spared, .. } => {
-                tree.are_nodes(spared) && tree.has(id.from) && tree.is_unit(*to) && text.len() <= MESSAGE_BYTES_MAX
+            Self::Memo { id, to, is_direct, text, spared, .. } => {
+                let is_addressed = tree.is_unit(*to) && !(*is_direct && tree.is_post(*to));
+                tree.are_nodes(spared) && tree.has(id.from) && is_addressed && text.len() <= MESSAGE_BYTES_MAX
             }
             Self::MemoReceipts(_, nodes, followed, rulings) => {
                 [nodes, followed, &rulings.spared].iter().all(|all| tree.are_nodes(all))

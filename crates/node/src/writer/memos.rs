@@ -16,7 +16,7 @@ impl Drafting<'_> {
             return Err(bad_request("the message has no text"));
         }
         let tree = &self.incident.tree;
-        let mut to = tree.place(self.find_near(&message.to)?);
+        let to = tree.place(self.find_near(&message.to)?);
         if !self.replica.units_above().any(|unit| unit == to) {
             let named = self.replica.units_above().filter(|&unit| !tree.is_hosted(unit));
             let above = Vec::from_iter(named.map(|unit| self.name(unit)));
@@ -25,11 +25,10 @@ impl Drafting<'_> {
             let refusal = format!("{} is not a unit above {}; {advice}", message.to, self.name(self.me));
             return Err(ApiError::new(ErrorCode::Forbidden, refusal));
         }
-        // Rosters give that unit as this device's crew, so its crew-mates must have it too.
+        // Rosters give that unit as this device's crew, so each of its radios must have it. But only a post speaks to every division.
         let crew = self.replica.unit_of(self.me);
-        if tree.host_of(crew) == to && tree.tier(to) < Tier::Strike {
-            to = crew;
-        }
+        let is_direct = self.is_device && tree.host_of(crew) == to && tree.tier(to) < Tier::Strike;
+        let to = if is_direct { tree.division_of(crew) } else { to };
         let drafted = draft.own.effects.iter().filter(|effect| matches!(effect, Effect::Memo(_))).count();
         if self.replica.memos.open_of(self.me).count() + drafted >= OPEN_MEMOS_MAX {
             let refusal = format!(
@@ -43,6 +42,7 @@ impl Drafting<'_> {
         let mut memo = Memo {
             id,
             to,
+            is_direct,
             text: message.text.clone(),
             at: Some(self.now),
             received: IdSet::default(),

@@ -51,7 +51,9 @@ fn receipt(message: &Message, age: Option<Duration>) -> Option<String> {
     let unit = (message.received != Some(true)).then(|| message.to.clone());
     let missing = Vec::from_iter(unit.into_iter().chain(message.pending.iter().flatten().cloned()));
     if message.is_delivered() {
-        return Some(format!("DELIVERED to {}: \"{}\"", message.to, message.text));
+        let limit =
+            if message.direct_only { " and those who work directly for it, but NOT to all its radios" } else { "" };
+        return Some(format!("DELIVERED to {}{limit}: \"{}\"", message.to, message.text));
     }
     let whom = if missing.is_empty() { "some whom this radio may not know of".to_owned() } else { missing.join(", ") };
     age.is_none_or(|age| age > FRESH_FOR)
