@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Area, Ban, Clearing, MaydaysQuery, NewDevice, NewUnit, Retirement, Revocation, UnitChange};
 
@@ -157,14 +157,16 @@ pub enum CommandKind {
 pub struct NewCommand {
     pub kind: CommandKind,
     /// With an `area`, it is the issuer by default.
-    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[serde(default, skip_serializing_if = "String::is_empty", deserialize_with = "given_target")]
+    #[schemars(length(min = 1))]
     pub target: String,
     /// Units and devices, in place of `target`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schemars(length(max = TARGETS_MAX))]
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "given_targets")]
+    #[schemars(length(min = 1, max = TARGETS_MAX))]
     pub targets: Vec<String>,
     /// It then binds only those of the target's devices that are in this, or can't tell.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "given_area")]
+    #[schemars(with = "Area")]
     pub area: Option<Area>,
     #[serde(default)]
     #[schemars(length(max = TEXT_BYTES_MAX))]
@@ -174,6 +176,25 @@ pub struct NewCommand {
     /// Without it, the command stands until cancelled.
     #[schemars(range(min = 1, max = u32::MAX))]
     pub expires_s: Option<u32>,
+}
+
+/// Leaving out a field that narrows an order widens that order. So a null or empty one, as from a lookup that found
+/// nothing, must not pass for one that was left out.
+fn given<T: Default + PartialEq, E: serde::de::Error>(value: T, fault: &str) -> Result<T, E> {
+    let refusal = || E::custom(format!("{fault}, so no order was given; fill it in, or leave the field out"));
+    if value == T::default() { Err(refusal()) } else { Ok(value) }
+}
+
+fn given_target<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    given(String::deserialize(from)?, "`target` is empty")
+}
+
+fn given_targets<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    given(Vec::deserialize(from)?, "`targets` is empty")
+}
+
+fn given_area<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Area>, D::Error> {
+    given(Option::deserialize(from)?, "the area is null")
 }
 
 impl NewCommand {

@@ -103,3 +103,56 @@ fn an_area_in_another_datum_is_refused() {
         assert_eq!((ran.code == Some(0), ran.err.contains("WGS 84")), (is_taken, !is_taken), "{}", ran.err);
     }
 }
+
+#[test]
+fn nothing_that_narrows_an_order_widens_it_by_being_null_empty_or_misspelt() {
+    let incident = Incident::whole();
+    incident.until("status", |status| status["state"] == "ready");
+    let ring = json!([[-121.3, 39.4], [-121.3, 39.6], [-121.2, 39.6], [-121.3, 39.4]]);
+    let area = json!({"type": "Polygon", "coordinates": [ring]});
+    for (mut order, cause) in [
+        (json!({"target": "ic", "area": null}), "the area is null"),
+        (json!({"target": "ic", "area": {}}), "area"),
+        (json!({"target": "ic", "area": ""}), "area"),
+        (json!({"target": "ic", "area": {"type": "FeatureCollection", "features": []}}), "no polygon"),
+        (json!({"target": "ic", "areas": area}), "unknown field"),
+        (json!({"target": "ic", "targets": []}), "`targets` is empty"),
+        (json!({"target": "ic", "targets": null}), "targets"),
+        (json!({"area": area, "targets": []}), "`targets` is empty"),
+        (json!({"area": area, "target": ""}), "`target` is empty"),
+        (json!({"area": area, "target": null}), "target"),
+        (json!({"area": area, "target": " "}), "knows no unit"),
+        (json!({"area": area, "taget": "d1"}), "unknown field"),
+        (json!({"targets": [""]}), "knows no unit"),
+    ] {
+        order["kind"] = json!("evacuate");
+        for path in ["/v1/commands", "/v1/commands/preview"] {
+            let mut reply = incident.http("ic", &format!("POST {path}"), &[], &order.to_string());
+            let text = reply.body_mut().read_to_string().unwrap();
+            assert!(reply.status().is_client_error() && text.contains(cause), "{order} gave {text}");
+        }
+    }
+    let file = incident.path("area.geojson");
+    std::fs::write(&file, area.to_string()).unwrap();
+    let file = file.to_str().unwrap();
+    for rest in [&["", "--area", file][..], &["ic", "--area", ""], &["", "--and", "d1"], &["d1", "--and", ""], &[""]] {
+        assert!(!incident.command("order evacuate").args(rest).output().unwrap().status.success(), "{rest:?}");
+    }
+    assert_eq!(incident.json("orders --stale")["commands"], json!([]));
+}
+
+#[test]
+fn a_message_or_a_clearing_that_names_nothing_is_refused() {
+    let incident = Incident::lone_device();
+    incident.ok(&format!("mayday Trapped --node {DEVICE}"));
+    for to in [json!(null), json!(""), json!([])] {
+        let message = json!({"to": to, "text": "Wind shift"}).to_string();
+        assert!(incident.http(DEVICE, "POST /v1/messages", &[], &message).status().is_client_error(), "{to}");
+    }
+    for verb in ["say", "clear"] {
+        let ran = incident.command(verb).args(["", "All is well", "--node", DEVICE]).output().unwrap();
+        assert!(!ran.status.success(), "{verb}");
+    }
+    assert_eq!(incident.json(&format!("maydays --node {DEVICE}"))["total"], 1);
+    assert_eq!(incident.json(&format!("messages --node {DEVICE}"))["messages"], json!([]));
+}
