@@ -38,15 +38,21 @@ class BacklogTest(FakeGpsCase):
 
         self.assert_is_older_than(self.break_off(restart), "it passed for new")
 
-    def test_open_2661_nor_does_the_first_start_after_a_boot(self) -> None:
+    def test_nor_does_the_first_start_of_a_machine_whose_clock_is_synchronised(self) -> None:
+        self.is_synchronised = True
         self.made_at -= timedelta(seconds=300)
         made_by, self.is_up = time.monotonic() - 300, False
         self.start_radio()
         time.sleep(2)
         self.is_up = True
         eventually(self.latitudes)
-        with self.assertRaisesRegex(AssertionError, "bug 2661"):
-            self.assert_is_older_than(made_by, "bug 2661")
+        self.assert_is_older_than(made_by, "it passed for new")
+
+    def test_a_machine_s_clock_that_is_fast_and_not_synchronised_makes_no_fix_old(self) -> None:
+        self.lags, self.ahead = False, timedelta(seconds=-300)
+        self.start_radio()
+        eventually(lambda: len(self.latitudes()) > 2)
+        self.assertLess(self.telemetry()[-1]["age_ms"], 5000)
 
     def test_open_2766_a_clock_corrected_during_a_restart_is_no_backlog(self) -> None:
         # The machine's clock is a minute slow, so it can't vouch for the receiver's.

@@ -4,6 +4,8 @@ import shutil
 import ssl
 import subprocess
 import time
+import xml.etree.ElementTree as ET
+import zipfile
 from configparser import ConfigParser
 
 from pytak.client_functions import get_ssl_ctx, read_pref_package  # type: ignore[import-untyped]
@@ -46,6 +48,15 @@ class DoorTest(GatewayCase):
         self.serve()
         for name in names:
             self.secure(name)
+
+    def test_a_package_has_a_holder_at_rest_report_well_within_the_minute_that_a_fix_lasts(self) -> None:
+        self.make_certificates("saw")
+        with zipfile.ZipFile(self.home / "saw.zip") as package:
+            [name] = [name for name in package.namelist() if name.endswith(".pref")]
+            preferences = ET.fromstring(package.read(name))
+        app = "preference[@name='com.atakmap.app_preferences']"
+        every_s = preferences.findtext(f"{app}/entry[@key='dynamicReportingRateStationaryReliable']", "180")
+        self.assertLess(int(every_s), 30)
 
     def test_a_revoked_handset_gives_up_the_position(self) -> None:
         self.make_certificates("lost")

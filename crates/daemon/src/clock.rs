@@ -3,6 +3,9 @@
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::LazyLock;
 use std::time::UNIX_EPOCH;
 
 use echelon_node::Micros;
@@ -34,6 +37,22 @@ pub fn with_wall_clock() -> (Micros, i64) {
             return (before, unix_us);
         }
     }
+}
+
+/// Whether the kernel says that something, such as NTP, keeps the wall clock right.
+pub fn is_synchronised() -> bool {
+    fn ask() -> libc::c_int {
+        // SAFETY: all zeros are a valid `timex`, with which the call only reads the clock's state.
+        unsafe { libc::adjtimex(&mut std::mem::zeroed()) }
+    }
+    // Where a service may not ask, systemd kills it for asking. So a child asks first, and exits before it would run anything.
+    static MAY_ASK: LazyLock<bool> = LazyLock::new(|| {
+        let mut child = Command::new("/");
+        // SAFETY: the child makes two system calls, and neither allocates nor takes a lock.
+        unsafe { child.pre_exec(|| libc::_exit((ask() < 0).into())) };
+        child.status().is_ok_and(|status| status.success())
+    });
+    *MAY_ASK && (libc::TIME_OK..libc::TIME_ERROR).contains(&ask())
 }
 
 /// A timerfd, because tokio's own timers round up to whole milliseconds and stand still while the machine sleeps.

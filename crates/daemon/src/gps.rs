@@ -21,12 +21,11 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use self::note::Note;
+use self::reports::POLL_GAP;
 use crate::clock;
 use crate::handle::Handle;
 
 const USUAL_PORT: u16 = 2947;
-/// The radios are sized for one event a second from each device.
-const POLL_GAP: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(5);
 const LINE_BYTES_MAX: u64 = 256 * 1024;
 
@@ -104,7 +103,8 @@ impl Follower {
         loop {
             let now = self.node.call(Request::Status).await.map(body_of!(Status))?.uptime_ms;
             let (reports, since_boot) = (&mut self.reports, clock::now() / 1000);
-            let Polled { has_receiver, fix, error_m } =
+            reports.set_true_time(clock::is_synchronised().then(jiff::Timestamp::now), since_boot);
+            let Polled { has_receiver, fix, error_m, pause } =
                 timeout(PATIENCE, poll(&mut stream, reports, since_boot)).await??;
             self.clocks.keep(self.reports.clocks());
             let is_recent = |at: u64| Duration::from_millis(now.abs_diff(at)) < PATIENCE;
@@ -121,7 +121,7 @@ impl Follower {
                 self.note(Some(if has_receiver { "it has no new fix" } else { "gpsd has no receiver" }.into()));
             }
             asked_at = now;
-            sleep(POLL_GAP).await;
+            sleep(pause).await;
         }
     }
 }

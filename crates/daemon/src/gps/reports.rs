@@ -1,6 +1,7 @@
 //! Finds the new fixes in gpsd's lines, and dates them.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use echelon_api::Position;
 use gpsd_proto::{Mode, Tpv};
@@ -8,6 +9,12 @@ use serde::Deserialize;
 
 /// In gpsd's words: dead reckoning alone, a point that was typed in or surveyed once, and a simulated fix.
 const UNMEASURED: [i32; 3] = [5, 7, 8];
+
+/// The radios are sized for one event a second from each device.
+pub(super) const POLL_GAP: Duration = Duration::from_secs(1);
+/// While gpsd builds a receiver's next report, it can show no fix for the same part of every second. Polls at this gap leave that
+/// part. They also never see twice running the fix that gpsd can show for a moment when there is none.
+const SEARCH_GAP: Duration = Duration::from_millis(300);
 
 #[derive(Deserialize)]
 #[serde(tag = "class", rename_all = "UPPERCASE")]
@@ -36,6 +43,8 @@ pub struct Polled {
     pub fix: Option<(Position, u64)>,
     /// How far out gpsd says that it may be.
     pub error_m: Option<f64>,
+    /// How long to wait before the next poll.
+    pub pause: Duration,
 }
 
 impl GpsReports {
@@ -43,6 +52,11 @@ impl GpsReports {
     pub fn new(time: jiff::Timestamp, now: u64) -> Self {
         let lag = Lag { of_machine: Some(now.cast_signed() - time.as_millisecond()), ..Lag::default() };
         Self { lag, ..Self::default() }
+    }
+
+    /// The machine's clock at the uptime `now`, if the kernel says that it is synchronised.
+    pub(super) fn set_true_time(&mut self, time: Option<jiff::Timestamp>, now: u64) {
+        self.lag.of_true_time = time.map(|time| now.cast_signed() - time.as_millisecond());
     }
 
     pub(super) fn clocks(&self) -> Clocks {
@@ -73,8 +87,10 @@ impl GpsReports {
         };
         // Each receiver's lag is followed, though only the first one's fix is used.
         let (fix, error_m) = tpv.iter().filter_map(read).reduce(|first, _| first).unzip();
+        let is_steady = tpv.iter().any(|report| steady_since(report, &self.before).is_some());
+        let pause = if is_steady || tpv.is_empty() { POLL_GAP } else { SEARCH_GAP };
         self.before = tpv;
-        Ok(Some(Polled { has_receiver: !self.before.is_empty(), fix, error_m: error_m.flatten() }))
+        Ok(Some(Polled { has_receiver: !self.before.is_empty(), fix, error_m: error_m.flatten(), pause }))
     }
 }
 
@@ -84,19 +100,23 @@ fn error_m(report: &Tpv) -> Option<f64> {
     by_parts.into_iter().chain(report.eph).reduce(f32::max).map(f64::from)
 }
 
-/// A receiver that the last poll lacked may be showing a fix of any age.
-fn new_fix(report: &Tpv, before: &[Tpv], is_first: bool) -> Option<Position> {
-    let last = before.iter().find(|last| last.device == report.device)?;
+/// The receiver's report in the last poll, if both have a fix. One that the last poll lacked may be showing a fix of any age, and
+/// between two sentences of a receiver that has no fix, gpsd can show one for a moment.
+fn steady_since<'a>(report: &Tpv, before: &'a [Tpv]) -> Option<&'a Tpv> {
     let is_measured =
         |it: &Tpv| !matches!(it.mode, Mode::NoFix) && !UNMEASURED.contains(&it.status.unwrap_or_default());
+    before.iter().find(|last| last.device == report.device).filter(|last| is_measured(last) && is_measured(report))
+}
+
+fn new_fix(report: &Tpv, before: &[Tpv], is_first: bool) -> Option<Position> {
+    let last = steady_since(report, before)?;
     let position = Position { lat: report.lat?, lon: report.lon? };
-    // Between two sentences of a receiver that has no fix, gpsd can show one for a moment.
     let is_new = if report.time.is_some() {
         report.time != last.time
     } else {
         is_first || (report.lat, report.lon) != (last.lat, last.lon)
     };
-    (is_measured(last) && is_measured(report) && is_new).then_some(position)
+    is_new.then_some(position)
 }
 
 /// The least by which the machine's uptime has been ahead of one receiver's clock. A fix that comes with more has waited in some buffer.
@@ -106,6 +126,8 @@ struct Lag {
     of_receivers: HashMap<Option<String>, (i64, i64)>,
     /// The same for the machine's clock as it was at first, since the receiver may set it.
     of_machine: Option<i64>,
+    /// The same for the true time, while the machine has that. It shows a wait that has been there since the first fix.
+    of_true_time: Option<i64>,
     /// The receivers that have been without a fix since their last. gpsd does not show a clock that is set meanwhile.
     lost: HashSet<Option<String>>,
 }
@@ -114,6 +136,8 @@ struct Lag {
 const PROMPT_MS: i64 = 2_000;
 /// That is a poor crystal. It counts over a long break.
 const DRIFTS_BY_ONE_IN: i64 = 30_000;
+/// A receiver that is further behind the true time has the wrong date, as old ones do once their count of weeks has wrapped.
+const BACKLOG_MAX_MS: i64 = 24 * 3_600_000;
 
 impl Lag {
     /// The uptime by which the report had been made.
@@ -128,7 +152,8 @@ impl Lag {
         // Clocks drift. One has been set if it goes back, or returns in step with the machine's.
         let drift = 1 + (time - *last) / DRIFTS_BY_ONE_IN;
         (*last, *least) = (time, if time < *last || is_witnessed { ahead } else { ahead.min(*least + drift) });
-        Some((time + *least).try_into().unwrap_or(0))
+        let by_true_time = self.of_true_time.filter(|truth| ahead - truth < BACKLOG_MAX_MS);
+        Some((time + by_true_time.map_or(*least, |truth| truth.min(*least))).try_into().unwrap_or(0))
     }
 }
 
@@ -194,6 +219,43 @@ mod tests {
             reports.read(&line, now * 1_000).unwrap().unwrap().fix
         });
         assert_eq!(last.unwrap().1, 4_001);
+    }
+
+    /// How many fixes a minute of polls gives, if gpsd shows one only in that part of each second.
+    fn fixes_in_a_minute(shown_ms: std::ops::Range<u64>, first_poll: u64) -> usize {
+        let (mut reports, mut now, mut count) = (GpsReports::default(), first_poll, 0);
+        while now < 60_000 {
+            let (mode, time) =
+                (if shown_ms.contains(&(now % 1000)) { 3 } else { 1 }, format!("2026-08-14T12:00:{:02}Z", now / 1000));
+            let line =
+                serde_json::json!({"class": "POLL", "tpv": [{"mode": mode, "time": time, "lat": 39.7, "lon": -121.5}]});
+            let polled = reports.read(&line.to_string(), now).unwrap().unwrap();
+            count += usize::from(polled.fix.is_some());
+            now += polled.pause.as_millis() as u64;
+        }
+        count
+    }
+
+    #[test]
+    fn polls_keep_step_neither_with_a_moment_that_lacks_the_fix_nor_with_one_that_shows_a_false_one() {
+        for first_poll in (0..1000).step_by(10) {
+            for shown_ms in [200..1000, 500..1000] {
+                assert!((56..=60).contains(&fixes_in_a_minute(shown_ms, first_poll)), "from {first_poll}");
+            }
+            assert_eq!(fixes_in_a_minute(0..250, first_poll), 0, "from {first_poll}");
+        }
+    }
+
+    #[test]
+    fn the_true_time_shows_a_wait_from_the_first_fix_on_but_is_no_judge_of_a_wrong_date() {
+        for (time, made_by) in
+            [("2026-08-14T12:00:00Z", 20_000), ("2026-08-14T12:00:48Z", 50_000), ("2006-12-29T12:00:30Z", 50_000)]
+        {
+            let mut reports = GpsReports::default();
+            reports.set_true_time("2026-08-14T12:00:30Z".parse().ok(), 50_000);
+            let report = serde_json::from_value(serde_json::json!({"mode": 3, "time": time})).unwrap();
+            assert_eq!(reports.lag.made_by(&report, 50_000), Some(made_by), "{time}");
+        }
     }
 
     #[test]

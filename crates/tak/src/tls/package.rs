@@ -16,6 +16,9 @@ use crate::cot::xml::Element;
 
 /// The one that TAK apps expect. It guards nothing, as the package has to carry it.
 const PASSWORD: &str = "atakatak";
+/// The seconds between the reports of a holder who is at rest. ATAK's own default is 180, but a radio with no fix from the
+/// last 60 s takes the evacuation of every area. At this rate one report can be lost.
+const AT_REST_EVERY_S: u32 = 20;
 
 /// `chain` is the handset's certificate, then the authority's.
 pub fn make(name: &str, host: &str, port: u16, key: &KeyPair, chain: &[CertificateDer; 2]) -> Result<Vec<u8>> {
@@ -44,10 +47,11 @@ pub fn make(name: &str, host: &str, port: u16, key: &KeyPair, chain: &[Certifica
         ]
         .map(|(key, value)| entry(&format!("{key}{suffix}"), "String", value))
     };
+    let at_rest = entry("dynamicReportingRateStationaryReliable", "String", AT_REST_EVERY_S);
     let section = |name| Element::new("preference").set("version", 1).set("name", name);
     let preferences = Element::new("preferences").with([
         section("cot_streams").with(stream).with(secrets("0")),
-        section("com.atakmap.app_preferences").with(secrets("")),
+        section("com.atakmap.app_preferences").with(secrets("")).with([at_rest]),
     ]);
 
     let files = [
