@@ -157,11 +157,12 @@ pub enum Entry {
         node: String,
         beside: Option<String>,
     },
-    /// From now on the device's radio shares its channel with other nets, which these crews run or stand by for. Any of
-    /// them may serve it, but no promise rests on that.
+    /// From now on these units have a radio on the channel of the node's uplink, beside its parent and that one's standby. Any
+    /// of them may serve it, but no promise rests on that.
     Overhears {
         node: String,
-        crews: Vec<String>,
+        #[serde(alias = "crews")]
+        units: Vec<String>,
     },
     /// Packets from one node to another meet these conditions from now on, while that direction is up.
     Conditions {
@@ -329,6 +330,8 @@ pub enum RollList {
     ReleasedWithOrder,
     ReleasedAccepted,
     ReleasedUnable,
+    /// Those of `released` that have `was_outside`. They are under `Outside` too, and in no other list.
+    ReleasedOutside,
     /// `maybe_left` and `maybe_targets`.
     Maybe,
     Outside,

@@ -26,8 +26,8 @@ impl RollLog {
         let released = |is_wanted: fn(&Released) -> bool| -> Vec<String> {
             targets.iter().filter(|row| is_wanted(row)).map(|row| row.device.clone()).collect()
         };
-        let mut outside = roll.outside_names.clone();
-        outside.iter_mut().for_each(|names| names.extend(outsiders.iter().map(|row| row.device.clone())));
+        let outsiders = Vec::from_iter(outsiders.iter().map(|row| row.device.clone()));
+        let outside = roll.outside_names.as_ref().map(|names| [&names[..], &outsiders].concat());
         let maybe = [&roll.maybe_left[..], &roll.maybe_targets].concat();
         let lists = [
             (RollList::Applied, roll.applied_names.as_ref()),
@@ -39,6 +39,7 @@ impl RollLog {
             (RollList::ReleasedWithOrder, Some(&released(|row| row.had_order))),
             (RollList::ReleasedAccepted, Some(&released(|row| row.reply == Some(Answer::Accepted)))),
             (RollList::ReleasedUnable, Some(&released(|row| row.reply == Some(Answer::Unable)))),
+            (RollList::ReleasedOutside, outside.as_ref().and(Some(&outsiders))),
             (RollList::Maybe, Some(&maybe)),
             (RollList::Outside, outside.as_ref()),
         ];

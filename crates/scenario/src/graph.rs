@@ -64,7 +64,9 @@ pub struct LinkGraph {
     tunings: BTreeMap<RadioId, Tuning>,
     /// Those that have yet to be given out.
     retuned: Vec<(RadioId, Tuning)>,
-    /// By device: the crews of other nets that it can hear.
+    /// By channel: the heads' and standbys' radios that are tuned to it.
+    serving_radios: BTreeMap<u32, BTreeSet<RadioId>>,
+    /// By node: the units that it can hear on its net's channel, beside its head and that one's standby.
     overheard: BTreeMap<NodeId, Vec<NodeId>>,
     newly_overheard: Vec<(NodeId, Vec<NodeId>)>,
 }
@@ -102,6 +104,7 @@ impl LinkGraph {
             shared_channels,
             tunings,
             retuned,
+            serving_radios: BTreeMap::new(),
             overheard: BTreeMap::new(),
             newly_overheard: Vec::new(),
         }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_incident::{NodeId, Tree};
 use echelon_radio::{Access, Medium, RadioId, Role, Tuning, Voice};
-use echelon_scenario::{CutDirection, Fault, FaultId, LinkChange, LinkEnds, LinkGraph, LinkState, SECOND, Scenario};
+use echelon_scenario::{
+    CutDirection, Fault, FaultId, Groundwork, LinkChange, LinkEnds, LinkGraph, LinkState, SECOND, Scenario,
+};
 use rand::{Rng, seq::IndexedRandom};
 
 const TOP: &str = "shape = '1x3x3x2'\nduration_s = 60\n";
@@ -213,4 +215,38 @@ fn through_any_cuts_and_moves_the_checker_is_told_of_just_the_paths_that_the_med
             assert_eq!(field.paths_on_nets(), heard, "seed {seed}, step {id}");
         }
     }
+}
+
+impl Field {
+    /// What the node was last said to overhear, since the last call.
+    fn overheard(&mut self, node: &str) -> Option<Vec<String>> {
+        let (_, units) = self.graph.overhearings().into_iter().rfind(|(listener, _)| *listener == self.id(node))?;
+        Some(units.into_iter().map(|unit| self.tree.name(unit)).collect())
+    }
+}
+
+/// Bug 3242.
+#[test]
+fn a_crew_overhears_the_teams_on_its_channel_that_are_on_its_side_of_a_ridge() {
+    let mut field = Field::new(&scenario(BOTH));
+    assert!(field.graph.overhearings().is_empty());
+    field.begin(1, &["d1-s1", "d1-s2"], Fault::ShareChannel {});
+    assert_eq!(field.overheard("d1-s1-c1").unwrap(), ["d1-s2", "d1-s3"]);
+    field.begin(2, &["d1-s3"], Fault::Cut {});
+    assert_eq!(field.overheard("d1-s1-c1").unwrap(), ["d1-s2"]);
+}
+
+/// Bug 3243.
+#[test]
+fn a_radio_that_stays_beside_a_gone_crew_overhears_its_standby_only_while_that_has_no_other_net() {
+    let overheard_in = |shape: &str| {
+        let mut field = Field::new(&Scenario { shape: shape.parse().unwrap(), ..scenario(BOTH) });
+        field.begin(1, &["d1-s1-c1-u1"], Fault::Stay {});
+        field.walk(field.id("d1-s1-c1-u1"), field.id("d1-s2-c1"));
+        let changes = field.graph.do_groundwork(&Groundwork::Gone { nodes: vec!["d1-s1-c1".into()] }).unwrap();
+        field.apply(changes);
+        field.overheard("d1-s1-c1-u1")
+    };
+    assert_eq!(overheard_in("1x2x2x1").unwrap(), ["d1-s1-c2"]);
+    assert_eq!(overheard_in("1x2x3x1"), None);
 }

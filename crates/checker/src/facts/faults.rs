@@ -31,7 +31,7 @@ pub struct NodeFaults {
     pub starts: Vec<Micros>,
     /// When it was switched off for good.
     pub gone: Option<Micros>,
-    /// Each crew whose net has been on this device's channel beside its own, and when.
+    /// Each unit that it has heard on its uplink's channel, with no link to it, and when.
     pub overheard: BTreeMap<NodeId, Spans>,
 }
 
@@ -188,10 +188,10 @@ impl Faults {
         self.links.get(&(from, to)).map(|way| way.cut.clone().or(&way.useless)).unwrap_or_default()
     }
 
-    pub(super) fn overhear(&mut self, device: NodeId, at: Micros, crews: &[NodeId]) {
-        let overheard = &mut self.nodes[device.0 as usize].overheard;
+    pub(super) fn overhear(&mut self, node: NodeId, at: Micros, units: &[NodeId]) {
+        let overheard = &mut self.nodes[node.0 as usize].overheard;
         overheard.values_mut().for_each(|when| when.switch(at, false));
-        crews.iter().for_each(|&crew| overheard.entry(crew).or_default().switch(at, true));
+        units.iter().for_each(|&unit| overheard.entry(unit).or_default().switch(at, true));
     }
 
     /// When nothing could pass, by a link or by a shared channel.

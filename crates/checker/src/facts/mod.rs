@@ -198,12 +198,13 @@ impl Facts {
                 }
                 self.stays.set(node(name)?, at, beside);
             }
-            Entry::Overhears { node: name, crews } => {
-                let crews: Vec<_> = crews.iter().map(|crew| node(crew)).collect::<Result<_, _>>()?;
-                if !crews.iter().all(|&crew| self.setup.tree.is_crew(crew)) {
-                    return Err(HistoryError(format!("{name} can overhear only crews")));
+            Entry::Overhears { node: name, units } => {
+                let (tree, listener) = (&self.setup.tree, node(name)?);
+                let units: Vec<_> = units.iter().map(|unit| node(unit)).collect::<Result<_, _>>()?;
+                if !units.iter().all(|&unit| tree.tier(unit) as usize + 1 == tree.tier(listener) as usize) {
+                    return Err(HistoryError(format!("{name} can overhear only units of its parent's tier")));
                 }
-                self.faults.overhear(node(name)?, at, &crews);
+                self.faults.overhear(listener, at, &units);
             }
             Entry::Conditions { from, to, link } => self.faults.set_conditions(node(from)?, node(to)?, at, *link),
             Entry::Usage(usage) => self.usage.push((node(&usage.node)?, usage.clone())),

@@ -219,7 +219,9 @@ fn date_by_tally(
     let newer = own[place + 1..].iter().find(|own| Some(own.read.at) >= start);
     // Around a move the two may rightly count different members.
     if let Some((age_ms, newer)) = body.age_ms.zip(newer).filter(|_| !bounds.unsettled.touches(shown_at, read.at)) {
-        findings.check(Promise::TrueAge, truth.dated(read, age_ms) <= newer.read.at, || {
+        let is_true = truth.dated(read, age_ms) <= newer.read.at;
+        let breach = Breach::wrong_if(is_true || !may_count_leavers(truth, newer, summary));
+        findings.check_as(breach, Promise::TrueAge, is_true, || {
             let (more, at) = (newer.body.events, Secs(newer.read.at));
             format!(
                 "{} had {} events as of {age_ms} ms before, but the unit itself had {more} at {at}",
@@ -229,4 +231,16 @@ fn date_by_tally(
         });
     }
     Some(shown_at)
+}
+
+/// Whether a unit's own summary can have more events than another only because it still counted devices that had left. Its tally
+/// then falls when their cards come, which is late and not wrong.
+fn may_count_leavers(truth: &Truth, own: &Summary, other: &Summary) -> bool {
+    let (placements, at) = (&truth.placements, own.read.at);
+    let has_left = |&&device: &&NodeId| {
+        placements.maybe_in(device, own.unit).touches(0, at) && !placements.surely_in(device, own.unit).contains(at)
+    };
+    let leavers = placements.visitors(&own.unit).iter().filter(has_left);
+    let theirs: usize = leavers.map(|&device| truth.facts.events.of(device).sent_by(at)).sum();
+    own.body.devices > other.body.devices && own.body.events - other.body.events <= theirs as u64
 }

@@ -148,6 +148,7 @@ impl<K: Hash + Eq + Send, V: Send + Sync> Memo<K, V> {
 
 pub struct Network<'a> {
     facts: &'a Facts,
+    /// All that can carry news: the links, and the channels that units share.
     links: Vec<Link>,
     /// By crew: the crews that a device in it had links to, and when.
     teams: Vec<Vec<(NodeId, Spans)>>,
@@ -189,9 +190,12 @@ impl<'a> Network<'a> {
     pub fn new(facts: &'a Facts) -> Self {
         let tree = &facts.setup.tree;
         let uppers = tree.units().zip(over_time(facts, |tree, unit| tree.uppers(unit, facts.setup.header.neighbours)));
-        let links: Vec<Link> =
+        let mut links: Vec<Link> =
             uppers.flat_map(|(unit, all)| all.into_iter().map(move |(upper, when)| (unit, upper, when))).collect();
         let two_way = Epochs::new(tree, &links, |a, b| facts.faults.two_way(a, b));
+        for unit in tree.units() {
+            links.extend(facts.faults.of(unit).overheard.iter().map(|(&other, when)| (unit, other, when.clone())));
+        }
         Self {
             facts,
             any_way: Epochs::new(tree, &links, |a, b| {

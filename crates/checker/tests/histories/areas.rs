@@ -1,14 +1,14 @@
 //! Orders to a list or an area. In the model, each device stays on a meridian of its own.
 
 use echelon_api::EntryType::Applied;
-use echelon_api::{Area, Command, NewCommand, Reply, Request};
+use echelon_api::{Area, Command, NewCommand, Released, Reply, Request, Revocation};
 use echelon_checker::chart::TreeChange;
 use echelon_checker::history::{Entry, Micros, Outcome};
 use echelon_incident::Tree;
 
-use crate::History;
-use crate::model::{HIDDEN, WITNESS, entry, s, tree_call};
+use crate::model::{HIDDEN, WITNESS, entry, s, tree_call, write};
 use crate::roll_calls::roll_call;
+use crate::{History, alter};
 
 const OTHER: &str = "d2-s1-c2-u1";
 
@@ -70,4 +70,21 @@ fn a_retired_radio_stays_outside_in_silence_only_if_it_can_know_of_its_retiremen
         says(&history, "as outside, with no word of it")
     };
     assert_eq!([s(99), s(110)].map(is_wrong), [false, true]);
+}
+
+/// Bug 3240. `HIDDEN` is silent from 100 s.
+#[test]
+fn a_revoked_radio_stays_outside_in_silence_only_as_released_and_if_its_word_was_fresh_then() {
+    let is_wrong = |revoked_at: Option<Micros>, is_released: bool| {
+        let mut history = named_as_outside(HIDDEN, s(180));
+        let request = Request::Revoke { revocation: Revocation { device: HIDDEN.into() }, key: None };
+        history.add(revoked_at.into_iter().flat_map(|at| write(at, "ic", request.clone(), Outcome::Unknown)));
+        alter!(history, "ic", s(180)..=s(180), RollCall(roll) => if is_released {
+            let row = Released { device: HIDDEN.into(), had_order: false, reply: None, had_cancellation: false, was_outside: true };
+            (roll.released, roll.outside, roll.outside_names) = (vec![row], Some(0), Some(Vec::new()));
+        });
+        says(&history, "as outside, with no word of it")
+    };
+    assert!(!is_wrong(Some(s(110)), true));
+    assert!(is_wrong(Some(s(110)), false) && is_wrong(Some(s(170)), true) && is_wrong(None, true));
 }

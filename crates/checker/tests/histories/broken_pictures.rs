@@ -141,6 +141,25 @@ fn a_summary_older_than_it_says() {
     history.passes();
 }
 
+/// Bug 3241. A device left `d2-s1` at 70 s, and has sent 40 events by 202 s.
+#[test]
+fn a_tally_that_falls_because_a_leaver_was_still_counted_is_only_late() {
+    let is_wrong = |unit: &str, more_devices: u64, more_events: u64| {
+        let mut history = History::new();
+        for (node, at, more) in [(unit, s(200), 0), (unit, s(202), 1), ("ic", s(204), 0)] {
+            history.read_again(node, at, |reply| matches!(reply, echelon_api::Reply::Summary(_)));
+            alter!(history, node, at..=at, Summary(summary) => {
+                (summary.unit, summary.age_ms) = (unit.into(), Some(0));
+                (summary.devices, summary.events) = (3 + more * more_devices, 100 + more * more_events);
+            });
+        }
+        let examples = history.report().promises[&TrueAge].examples.clone();
+        !examples.iter().find(|it| it.contains("the unit itself had")).unwrap().starts_with("late: ")
+    };
+    assert!(!is_wrong("d2-s1", 1, 40));
+    assert!(is_wrong("d2-s1", 0, 40) && is_wrong("d2-s1", 1, 41) && is_wrong("d1-s2", 1, 1));
+}
+
 #[test]
 fn a_silence_that_looks_too_short() {
     let mut history = History::new();

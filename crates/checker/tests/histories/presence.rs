@@ -68,13 +68,30 @@ fn a_device_that_is_absent_at_the_check_is_only_late() {
 fn a_crew_on_a_shared_channel_may_carry_a_radios_answer_only_while_it_is_there() {
     let is_wrong = |crew: &str, until| {
         let mut history = History::new();
-        for (at, crews) in [(s(101), vec![crew.to_owned()]), (until, Vec::new())] {
-            history.note(at, echelon_checker::history::Entry::Overhears { node: crate::model::HIDDEN.into(), crews });
+        for (at, units) in [(s(101), vec![crew.to_owned()]), (until, Vec::new())] {
+            history.note(at, echelon_checker::history::Entry::Overhears { node: crate::model::HIDDEN.into(), units });
         }
         history.passes();
         alter!(history, "ic", s(183)..s(184), Roster(roster) => roster.members[0].present = true);
         history.report().has_wrong()
     };
     let verdicts = [is_wrong("d2-s1-c1", s(150)), is_wrong("d2-s1-c1", s(115)), is_wrong("d1-s1-c2", s(150))];
+    assert_eq!(verdicts, [false, true, true]);
+}
+
+/// Bug 3242. The crews of `d1-s1` are behind the ridge from 100 s, and so is their team.
+#[test]
+fn a_team_on_a_shared_channel_may_carry_a_crews_news_only_while_it_is_there() {
+    let with_channel = |team: &str, until| {
+        let mut history = History::new();
+        for (at, units) in [(s(101), vec![team.to_owned()]), (until, Vec::new())] {
+            history.note(at, echelon_checker::history::Entry::Overhears { node: "d1-s1-c1".into(), units });
+        }
+        // The channel is no path, so nothing is owed by it.
+        history.passes();
+        alter!(history, "ic", s(183)..s(184), Roster(roster) => roster.members[0].present = true);
+        history.report().has_wrong()
+    };
+    let verdicts = [with_channel("d2-s1", s(150)), with_channel("d2-s1", s(115)), with_channel("d1-s1", s(150))];
     assert_eq!(verdicts, [false, true, true]);
 }

@@ -160,3 +160,31 @@ fn no_evacuation_follows_a_radio_for_a_move_within_its_reach() {
     };
     assert_eq!(["d2-s1-c1", "d2-s1-c2"].map(is_wrong), [true, true]);
 }
+
+/// Bug 3244. `d1-s2-c1` saves its move to `d2-s1` at 10 s. The newcomer comes at 140 s, and joins it at 141 s.
+#[test]
+fn a_newcomer_that_may_take_an_order_of_its_crews_old_team_may_be_named_only_as_applied() {
+    const NEWCOMER: &str = "d2-s2-c3-u1";
+    let is_wrong = |taken_at: Option<Micros>, lists: [&[&str]; 3]| {
+        let changes =
+            vec![(s(10), moving("d1-s2-c1", "d2-s1")), (s(140), TreeChange::AddUnit { unit: "d2-s2-c3".into() })];
+        let additions = vec![Addition { parent: "d2-s2".into(), shape: vec![1] }];
+        let mut history = History::of(Plot { changes, additions, ..Plot::default() });
+        let command = history.issue(s(5), &entry(EntryType::Applied, "x"), "d1-s2", 3600);
+        let placement = Placement { crew: "d1-s2-c1".into() };
+        history.add(write(
+            s(141),
+            NEWCOMER,
+            Request::Place(placement.clone()),
+            Outcome::Reply(Reply::Placed(placement)),
+        ));
+        taken_at.into_iter().for_each(|at| history.deliver(NEWCOMER, at, entry(EntryType::Applied, "x")));
+        history.add(taken_at.map(|at| crate::model::inbox_page(at - s(1) / 2, NEWCOMER, false, Vec::new())));
+        history.add([crate::roll_calls::roll_call(s(250), "d1", &command, lists)]);
+        let examples = &history.report().promises[&echelon_checker::Promise::TrueAcknowledgments].examples;
+        examples.iter().any(|it| it.starts_with("d1 at 250.") && it.contains(&format!("wrongly had {NEWCOMER}")))
+    };
+    let [applied, pending]: [[&[&str]; 3]; 2] = [[&[NEWCOMER], &[], &[]], [&[], &[NEWCOMER], &[]]];
+    assert!(!is_wrong(Some(s(142)), applied));
+    assert!(is_wrong(Some(s(142)), pending) && is_wrong(Some(s(240)), applied) && is_wrong(None, applied));
+}

@@ -397,9 +397,9 @@ impl Conductor {
             }
         }
         self.actions.extend(self.graph.retunings().into_iter().map(|(radio, tuning)| Action::Tune { radio, tuning }));
-        for (device, crews) in self.graph.overhearings() {
-            let crews = crews.into_iter().map(|crew| self.name(crew)).collect();
-            self.record(at, Entry::Overhears { node: self.name(device), crews });
+        for (node, units) in self.graph.overhearings() {
+            let units = units.into_iter().map(|unit| self.name(unit)).collect();
+            self.record(at, Entry::Overhears { node: self.name(node), units });
         }
     }
 

@@ -36,8 +36,14 @@ impl LinkGraph {
         let standby = head.and_then(|head| self.standby_of(head)).map(|next| (radio(next, Role::Standby), node));
         for (id, head) in below.into_iter().chain(head.map(|head| (radio(head, Role::Head), head))).chain(standby) {
             let tuning = self.tuning(id, head);
-            if self.tunings.insert(id, tuning) != Some(tuning) {
-                self.retuned.push((id, tuning));
+            let old = self.tunings.insert(id, tuning);
+            if old == Some(tuning) {
+                continue;
+            }
+            self.retuned.push((id, tuning));
+            if id.role != Role::Child {
+                self.serving_radios.entry(old.unwrap_or(tuning).channel).or_default().remove(&id);
+                self.serving_radios.entry(tuning.channel).or_default().insert(id);
             }
         }
     }
@@ -99,7 +105,7 @@ impl LinkGraph {
     }
 
     /// A head, and the others whose nets are on its channel. Steps that share a net share one channel.
-    pub(super) fn sharers(&self, head: NodeId) -> Vec<NodeId> {
+    fn sharers(&self, head: NodeId) -> Vec<NodeId> {
         let (mut heads, mut next) = (vec![head], 0);
         while let Some(&one) = heads.get(next) {
             let steps = self.faults[one.0 as usize].iter().filter_map(|(id, _)| self.shared_channels.get(id));

@@ -17,8 +17,8 @@ impl Replay<'_> {
         let [applied, pending, left] = self.places(device);
         let what =
             || format!("{} had {} {pending} times as pending its cancellation", self.what(roll), truth.name(device));
-        let is_target = (truth.tree.is_unit(order.target) || device == order.target)
-            && truth.seemed_bound(order, device).touches(0, at);
+        let is_target =
+            (truth.tree.is_unit(order.target) || device == order.target) && self.may_be_named(device, 0, at);
         let radios = if is_target { 1 + truth.twins_in(device, roll.read) as i64 } else { 0 };
         findings.check(Promise::TrueAcknowledgments, applied.max(pending).max(left) <= radios, what);
         if roll.read.node != order.issuer || at + GRACE >= order.expiry.0 {

@@ -200,14 +200,12 @@ impl<'a> Replay<'a> {
         let from_issuer = roll.read.node == order.issuer;
         // Confirmations that come after the cancellation are not timed.
         let is_timed = from_issuer && self.last.is_none_or(|last| last.state != CommandState::Cancelled);
+        self.judge_former_outsiders(roll, findings);
         for &(device, list, sign) in &roll.changes {
             let timed = !roll.read.is_final || self.names.contains_key(&device);
             self.names.entry(device).or_default()[list as usize] += i64::from(sign);
             self.totals[list as usize] += i64::from(sign);
             match list {
-                RollList::Outside if sign < 0 => {
-                    self.last.iter().for_each(|it| self.judge_outside(it, device, findings))
-                }
                 _ if sign < 0 => {}
                 RollList::Applied => {
                     self.judge_applied(roll, device, findings);

@@ -26,13 +26,17 @@ impl Replay<'_> {
     }
 
     /// For the first and the last.
-    pub(super) fn judge_outside(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
+    fn judge_outside(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
         let (truth, read) = (self.truth, roll.read);
         if roll.state == CommandState::Standing {
             // No more is heard of a retired radio, so its word holds if it did then. One that can't know is still on the ground.
             let retirement = truth.chains().retirement(device).filter(|_| truth.may_know_retired(device) <= read.at);
             let retired = retirement.map_or(NEVER, |call| call.sent);
-            let since = read.sent.min(retired).saturating_sub(GRACE);
+            // So does a revoked radio's, if the reply says that it is released.
+            let revocations = truth.placements.of(device).revoked.iter().map(|(from, _)| from);
+            let is_released = self.is_in(RollList::ReleasedOutside, device);
+            let revoked = revocations.filter(|&from| is_released && from <= read.at).last().unwrap_or(NEVER);
+            let since = read.sent.min(retired).min(revoked).saturating_sub(GRACE);
             let fault = format!("with no word of it since {}", Secs(since));
             self.check_outside(truth.has_news(device, read.node, since, read.at), roll, device, &fault, findings);
         }
@@ -41,6 +45,16 @@ impl Replay<'_> {
         let is_known =
             taken.is_some_and(|entry| truth.heard_by(device, read.node, entry.seen.max(started)) < read.sent);
         self.check_outside(!is_known, roll, device, "long after it was shown the order", findings);
+    }
+
+    /// Judges the last read for those whom this one no longer names as outside, or has released. Call it before its changes are made.
+    pub(super) fn judge_former_outsiders(&self, roll: &Roll, findings: &mut Findings) {
+        for &(device, list, sign) in &roll.changes {
+            let has_ended = if sign < 0 { list == RollList::Outside } else { list == RollList::ReleasedOutside };
+            if let Some(last) = self.last.filter(|_| has_ended && self.is_in(RollList::Outside, device)) {
+                self.judge_outside(last, device, findings);
+            }
+        }
     }
 
     pub(super) fn judge_last_outsiders(&self, findings: &mut Findings) {

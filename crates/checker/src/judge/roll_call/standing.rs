@@ -6,6 +6,7 @@ use echelon_incident::NodeId;
 use super::Replay;
 use crate::facts::Fate;
 use crate::facts::commands::Roll;
+use crate::facts::inbox::Appearance;
 use crate::findings::Findings;
 use crate::history::{Micros, RollList};
 use crate::report::Promise;
@@ -26,7 +27,7 @@ impl Replay<'_> {
         let has_left = left > 0 && !self.may_be_overruled(device);
         let is_right = match places.iter().sum::<i64>() {
             0 => !(self.is_complete && is_target && stayed),
-            1 => is_target && truth.seemed_bound(order, device).touches(0, at) && !(stayed && has_left),
+            1 => is_target && self.may_be_named(device, 0, at) && !(stayed && has_left),
             radios => is_target && radios as u64 <= 1 + truth.twins_in(device, roll.read),
         };
         let what = || {
@@ -53,10 +54,20 @@ impl Replay<'_> {
                 && self.must_stay_in_doubt(roll, device);
             findings.check(Promise::TrueAcknowledgments, !is_dropped, || format!("{}, having had it in doubt", what()));
         } else if !roll.stale {
-            let joined = !truth.is_one_act(order) && truth.seemed_bound(order, device).touches(order.sent, at);
+            let joined = !truth.is_one_act(order) && self.may_be_named(device, order.sent, at);
             let is_right = joined || truth.listed(order, device) != Some(false);
             findings.check(Promise::TrueAcknowledgments, is_right, || format!("{}, which was no target", what()));
         }
+    }
+
+    /// Whether the command can have seemed to bind a device in `from..=to`. One that it had not bound may still take it as its
+    /// unit is moved, and that receipt is true.
+    pub(super) fn may_be_named(&self, device: NodeId, from: Micros, to: Micros) -> bool {
+        let (truth, order) = (self.truth, self.order);
+        let took_it_then = |entry: &&Appearance| truth.may_take(order, device).touches(entry.earliest, entry.seen);
+        truth.seemed_bound(order, device).touches(from, to)
+            || (self.is_in(RollList::Applied, device)
+                && self.deeds.taken.get(&(order.id, device)).is_some_and(took_it_then))
     }
 
     /// Whether an earlier read had a device in doubt, and no proof can have ended that. A stay that began after that read
