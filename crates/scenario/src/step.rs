@@ -148,6 +148,8 @@ pub struct CommandStep {
     pub cancel_after_s: Option<f64>,
     /// By default the issuer.
     pub cancel_by: Option<String>,
+    /// Another unit on which its roll call is read, until that is whole with no one pending.
+    pub watched_on: Option<String>,
     pub label: Option<String>,
 }
 
@@ -163,6 +165,7 @@ impl Default for CommandStep {
             expires_s: 3600,
             cancel_after_s: None,
             cancel_by: None,
+            watched_on: None,
             label: None,
         }
     }
@@ -434,6 +437,11 @@ impl CommandStep {
                 return Err(format!("cancel_by {unit} is a device; only units cancel commands"));
             }
             _ => {}
+        }
+        if let Some(unit) = &self.watched_on
+            && names.tier("watched_on", unit)? == Tier::Device
+        {
+            return Err(format!("watched_on {unit} is a device; only units have roll calls"));
         }
         if self.label.as_deref() == Some("all") {
             return Err("label \"all\" is the report's name for every command; choose another".to_owned());

@@ -75,6 +75,8 @@ fn a_bad_key_or_value_is_named() {
         ("do = 'partition', sides = [['d1'], ['d9']]", "d9"),
         ("do = 'partition', sides = [['d1'], ['d2']], nodes = 'ic'", "nodes"),
         ("do = 'command', nodes = 'd1', cancel_by = 'd1'", "cancel_after_s"),
+        ("do = 'command', nodes = 'd1', watched_on = 'd1-s1-c1-u1'", "watched_on"),
+        ("do = 'command', nodes = 'd1', watched_on = 'ic2'", "watched_on"),
         ("do = 'command', nodes = 'd1', cancel_after_s = 1, cancel_by = 'd1-s1-c1-u1'", "cancel_by"),
         ("do = 'cut_uplink', nodes = 'ic'", "uplink"),
         ("do = 'cut_uplink', nodes = 'd1', direction = 'left'", "left"),

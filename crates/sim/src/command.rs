@@ -23,6 +23,9 @@ pub struct Args {
     /// Draw only tiny incidents with a link that is nearly useless, as the tests do to measure how often those are late
     #[arg(long, conflicts_with = "RunArgs")]
     pub bad_links: bool,
+    /// Draw only small incidents in which a crew is moved away from an issuer that may be cut off
+    #[arg(long, conflicts_with_all = ["RunArgs", "bad_links", "audiences", "extras", "season"])]
+    pub departures: bool,
     /// Put every seed's crews or strike teams on shared channels
     #[arg(long, conflicts_with_all = ["RunArgs", "bad_links"])]
     pub nets: bool,
@@ -57,6 +60,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let draw = |seed| match &args.season {
         Some(novelties) => swarm::scenario_text_with(seed, novelties),
         None if args.bad_links => swarm::bad_link_text(seed),
+        None if args.departures => swarm::departure_text(seed),
         None => swarm::scenario_text(seed),
     };
     let draw = |seed| if args.audiences { swarm::with_audiences(seed, &draw(seed)) } else { draw(seed) };

@@ -46,6 +46,10 @@ enum Subject {
         issued: Micros,
         stood: bool,
     },
+    /// A roll call on a unit that may have yet to hear of the command, until it is whole with no one pending.
+    AllClear {
+        id: String,
+    },
     /// A node's status, from one start until it has heard everyone.
     Start {
         boot: u32,
@@ -114,6 +118,10 @@ impl Conductor {
         self.watch(at, issuer, Subject::RollCall { id: id.to_owned(), issued: at, stood: false });
     }
 
+    pub(super) fn watch_for_all_clear(&mut self, at: Micros, unit: NodeId, id: &str) {
+        self.watch(at, unit, Subject::AllClear { id: id.to_owned() });
+    }
+
     /// For a node that was killed, this comes just before its start.
     pub(super) fn watch_return(&mut self, node: NodeId) {
         if self.script.is_none() || !self.tree().exists(node) {
@@ -176,7 +184,7 @@ impl Conductor {
                 self.look_at_lists(poll.node);
                 Request::Status
             }
-            Subject::RollCall { id, .. } => Request::RollCall {
+            Subject::RollCall { id, .. } | Subject::AllClear { id } => Request::RollCall {
                 id: id.clone(),
                 query: RollCallQuery { wait, after, names: Some(true), ..RollCallQuery::default() },
             },
@@ -206,6 +214,12 @@ impl Conductor {
                 }
                 (Some(&roll.next), roll_call_rest(roll, at.saturating_sub(*issued)))
             }
+            (Subject::AllClear { .. }, Outcome::Reply(Reply::RollCall(roll))) => {
+                if roll.pending.is_empty() && roll.partial.is_none() && !roll.stale {
+                    return true;
+                }
+                (Some(&roll.next), roll_call_rest(roll, 0))
+            }
             (&mut Subject::Start { at: started, .. }, Outcome::Reply(Reply::Status(status))) => {
                 if status.state == NodeState::Ready && status.unheard.is_empty() {
                     self.look(poll.node, None, &[Request::Roster]);
@@ -214,7 +228,7 @@ impl Conductor {
                 }
                 (None, START_REST + at.saturating_sub(started) / 20)
             }
-            (_, Outcome::NotSent | Outcome::Unknown) => (None, RETRY_AFTER),
+            (Subject::AllClear { .. }, _) | (_, Outcome::NotSent | Outcome::Unknown) => (None, RETRY_AFTER),
             _ => (None, REFUSED_REST),
         };
         if let Some(next) = next {

@@ -203,12 +203,13 @@ impl Conductor {
         }
         let by = step.cancel_by.as_ref().map_or(issuer, |unit| desk(self.tree(), unit));
         let cancel = step.cancel_after_s.map(|after_s| (due + micros(after_s), by));
+        let watched_on = step.watched_on.as_ref().map(|unit| find(self.tree(), unit));
         self.write(
             due,
             issuer,
             Request::Issue { command, key: None },
             step.label.clone(),
-            Write::Issue { cancel, is_stolen: issuer.is_stolen },
+            Write::Issue { cancel, watched_on, is_stolen: issuer.is_stolen },
         );
     }
 

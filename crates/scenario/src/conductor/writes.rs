@@ -48,6 +48,7 @@ pub(super) enum Write {
     /// With when it is to be cancelled, and by whom. No client reads a stolen relay's roll calls.
     Issue {
         cancel: Option<(Micros, Desk)>,
+        watched_on: Option<NodeId>,
         is_stolen: bool,
     },
     Cancel {
@@ -97,7 +98,11 @@ impl Conductor {
             Wish::Move { crew } => (Request::Place(Placement { crew: self.name(crew) }), Write::Move { crew }),
             Wish::Issue { command, cancel_after } => (
                 Request::Issue { command, key: None },
-                Write::Issue { cancel: cancel_after.map(|gap| (due + gap, node.into())), is_stolen: false },
+                Write::Issue {
+                    cancel: cancel_after.map(|gap| (due + gap, node.into())),
+                    watched_on: None,
+                    is_stolen: false,
+                },
             ),
         };
         self.write(due, node, request, label, write);
@@ -144,9 +149,10 @@ impl Conductor {
                 self.schedule(at, Task::AskForReceipt(awaited));
             }
             (Write::Move { crew }, outcome) => self.follow_move(at, node, crew, outcome),
-            (Write::Issue { cancel, is_stolen }, Outcome::Reply(Reply::Issued(issued))) => {
+            (Write::Issue { cancel, watched_on, is_stolen }, Outcome::Reply(Reply::Issued(issued))) => {
                 if self.script.is_some() && !is_stolen && self.finals.note_issued(node, &issued.id) {
                     self.watch_roll_call(at, node, &issued.id);
+                    watched_on.into_iter().for_each(|unit| self.watch_for_all_clear(at, unit, &issued.id));
                 }
                 if let Some((cancel_at, by)) = cancel {
                     self.schedule(cancel_at.max(at), Task::Cancel { by, issuer: node, id: issued.id.clone() });

@@ -2,6 +2,7 @@
 
 mod audiences;
 mod bad_links;
+mod departures;
 mod draft;
 mod extras;
 mod nets;
@@ -17,6 +18,7 @@ use std::{fmt, iter, thread};
 
 pub use audiences::with_audiences;
 pub use bad_links::bad_link_text;
+pub use departures::departure_text;
 use echelon_scenario::{Report, Scenario};
 pub use extras::with_extras;
 pub use nets::on_nets;
