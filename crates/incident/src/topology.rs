@@ -12,6 +12,7 @@
 
 mod berths;
 mod changes;
+mod departures;
 mod hosting;
 mod ids;
 mod overlay;

@@ -1,7 +1,8 @@
 //! A change to the tree of a running incident, signed by a command post.
 //!
 //! An addition and a retirement stand for good. A unit's parent, address and rate are *registers*: a change to one names the
-//! changes that its post had seen, and takes their place. So only the present is kept, and two that are both left are in conflict.
+//! changes that its post had seen, and takes their place. Two that are both left in force are in conflict. A superseded change is kept:
+//! departures refer to it, and it is in force again if the later one turns out to be a thief's.
 
 use std::collections::BTreeSet;
 
@@ -277,6 +278,11 @@ impl TreeChange {
 
     pub fn is_move(&self) -> bool {
         matches!(self.act, Act::Move { .. })
+    }
+
+    /// Whether it stays when another supersedes it.
+    pub fn is_of_register(&self) -> bool {
+        self.act.rivals(&self.act)
     }
 
     /// The key that it gives to its unit's relay.

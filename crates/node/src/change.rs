@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use echelon_crdt::{Card, CommandId, Entry, IdSet, StreamId, Sweep};
-use echelon_incident::{Amendment, NodeId, Topology, TreeChange};
+use echelon_incident::{Amendment, Departure, NodeId, Topology, TreeChange};
 
 use crate::wire::Section;
 
@@ -30,6 +30,10 @@ pub enum Change {
     // From the replicator, of the tree.
     /// A change is new here, or a unit is now known to have saved its move.
     Tree(Box<Reshaping>),
+    /// A change is new here that a later one has superseded already.
+    TreeHistory,
+    /// A departure is new here. If its move is in force, a `Tree` has come just before.
+    Departure(Arc<Departure>),
     /// More nodes are known to have saved their retirement.
     RetirementSaved,
     /// Some retired units of other divisions are known no longer.

@@ -6,38 +6,68 @@ use std::sync::Arc;
 use super::Topology;
 use super::overlay::{self, Held, Overlay, among};
 use crate::tree_change::Bound;
-use crate::{Act, IdSet, NodeId, Retirees, Tier, TreeChange, TreeChangeId, Version};
+use crate::{Act, Departure, IdSet, NodeId, Retirees, Tier, TreeChange, TreeChangeId, Version};
+
+fn find(held: &[Held], id: TreeChangeId) -> Option<&Held> {
+    held.binary_search_by_key(&id, |it| it.change.id()).ok().map(|place| &held[place])
+}
 
 // The records.
 impl Topology {
     /// With these too, which are well formed and genuine.
     pub fn with_changes(&self, changes: impl IntoIterator<Item = impl Into<Held>>) -> Self {
-        let mut held = self.overlay.held.clone();
+        let (mut held, mut superseded) = (self.overlay.held.clone(), self.overlay.superseded.clone());
         for Held { change, saved_by } in changes.into_iter().map(Into::into) {
-            overlay::join(&mut held, Held { change: self.pool.share(change), saved_by });
+            overlay::join(&mut held, &mut superseded, Held { change: self.pool.share(change), saved_by });
         }
-        let mut overlay = Overlay::new(held, self.deputy_id());
+        self.with_records(held, superseded, self.overlay.departures.clone())
+    }
+
+    pub(super) fn with_records(
+        &self,
+        held: Vec<Held>,
+        superseded: Vec<Held>,
+        departures: Arc<[Arc<Departure>]>,
+    ) -> Self {
+        let mut overlay = Overlay::new(held, superseded, departures, self.deputy_id());
         // An added deputy's new relay starts without the addition.
         overlay.adds_deputy |=
             overlay.held.iter().any(|it| self.is_deputy(it.change.unit) && it.change.is_replacement());
         Self { overlay: Arc::new(overlay), ..self.clone() }
     }
 
-    /// `ids` are sorted.
+    /// `ids` are sorted. A change that only these had superseded is in force again.
     pub fn without(&self, ids: &[TreeChangeId]) -> Self {
-        let kept = self.changes().iter().filter(|it| ids.binary_search(&it.change.id()).is_err()).cloned();
-        Self { overlay: Arc::default(), ..self.clone() }.with_changes(kept)
+        let kept = self.all_changes().filter(|it| ids.binary_search(&it.change.id()).is_err()).cloned();
+        self.with_records(Vec::new(), Vec::new(), self.overlay.departures.clone()).with_changes(kept)
     }
 
-    /// In the order of their ids.
+    /// Those that are in force, in the order of their ids.
     pub fn changes(&self) -> &[Held] {
         &self.overlay.held
     }
 
-    pub fn change(&self, id: TreeChangeId) -> Option<&Held> {
-        self.changes().binary_search_by_key(&id, |it| it.change.id()).ok().map(|place| &self.changes()[place])
+    /// Those, and then the superseded ones.
+    pub fn all_changes(&self) -> impl Iterator<Item = &Held> + Clone {
+        self.changes().iter().chain(&self.overlay.superseded)
     }
 
+    /// It may have been superseded.
+    pub fn change(&self, id: TreeChangeId) -> Option<&Held> {
+        find(self.changes(), id).or_else(|| find(&self.overlay.superseded, id))
+    }
+
+    pub fn is_superseded(&self, id: TreeChangeId) -> bool {
+        find(&self.overlay.superseded, id).is_some()
+    }
+
+    /// Every move that a unit has had, the superseded ones first.
+    pub fn moves_of(&self, unit: NodeId) -> impl Iterator<Item = &Arc<TreeChange>> + Clone {
+        let earlier = self.overlay.superseded[overlay::of_unit(&self.overlay.superseded, unit)].iter();
+        earlier.map(|it| &it.change).chain(self.changes_of(unit)).filter(|change| change.is_move())
+    }
+
+    /// Those that are in force.
     pub fn changes_of(&self, unit: NodeId) -> impl Iterator<Item = &Arc<TreeChange>> + Clone {
         self.changes()[overlay::of_unit(self.changes(), unit)].iter().map(|it| &it.change)
     }
@@ -56,8 +86,13 @@ impl Topology {
             Some(retirees) => {
                 retirees.units.is_within(self.added_unit_ids()) && !retirees.units.meets(&self.overlay.robbed)
             }
-            None => self.is_added(change.unit) && self.is_retired(change.unit) && !self.was_robbed(change.unit),
+            None => self.is_forgettable(change.unit),
         }
+    }
+
+    /// Whether a unit's own changes and departures are history.
+    pub fn is_forgettable(&self, unit: NodeId) -> bool {
+        self.is_added(unit) && self.is_retired(unit) && !self.was_robbed(unit)
     }
 
     /// What a new node in this unit needs to open its first links: the changes of its chain, and of those that it may dial.
@@ -161,8 +196,8 @@ impl Topology {
         let has_moved = move |&unit: &NodeId| {
             self.parent(unit) != before.parent(unit) || self.also_under(unit).ne(before.also_under(unit))
         };
-        let pairs = [&self.overlay.parents, &self.overlay.also_under, &before.overlay.also_under];
-        BTreeSet::from_iter(pairs.into_iter().flatten().map(|&(unit, _)| unit)).into_iter().filter(has_moved)
+        let pairs = [self, before].map(|tree| [&tree.overlay.parents, &tree.overlay.also_under]);
+        BTreeSet::from_iter(pairs.into_iter().flatten().flatten().map(|&(unit, _)| unit)).into_iter().filter(has_moved)
     }
 
     /// The crews that seem to have come into a division with their team, though its move says that they had left it.

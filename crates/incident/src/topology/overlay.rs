@@ -7,13 +7,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::tree_change::Bound;
-use crate::{Act, IdSet, NodeId, Retirees, TreeChange};
+use crate::{Act, Departure, DepartureId, IdSet, NodeId, Retirees, TreeChange, TreeChangeId};
 
 /// A change, with those who are known to have saved it, of the nodes that it [awaits](TreeChange::awaited).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Held {
     pub change: Arc<TreeChange>,
-    /// For a move, it also has the radios that a crew has taken along, as far as it knows.
+    /// For a move it has no crew, as those write departures. It has the radios that are known to have gone along.
     pub saved_by: IdSet,
 }
 
@@ -23,17 +23,14 @@ impl From<Arc<TreeChange>> for Held {
     }
 }
 
-impl Held {
-    /// Whether its own unit's relay has saved it.
-    pub fn is_saved(&self) -> bool {
-        self.saved_by.contains(self.change.unit.0)
-    }
-}
-
 /// Each list is sorted.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Overlay {
+    /// The changes that are in force.
     pub held: Vec<Held>,
+    /// The moves, addresses and rates whose places later ones have taken.
+    pub superseded: Vec<Held>,
+    pub departures: Arc<[Arc<Departure>]>,
     /// Each unit that has been added or moved, with its parent.
     pub parents: Vec<(NodeId, NodeId)>,
     /// The same pairs, with the parent first.
@@ -63,13 +60,26 @@ pub(super) fn of_unit(held: &[Held], unit: NodeId) -> Range<usize> {
     held.partition_point(|it| it.change.unit < unit)..held.partition_point(|it| it.change.unit <= unit)
 }
 
-pub(super) fn join(held: &mut Vec<Held>, Held { change, saved_by }: Held) {
+pub(super) fn has_departed(departures: &[Arc<Departure>], crew: NodeId, moved: TreeChangeId) -> bool {
+    departures.binary_search_by_key(&DepartureId { crew, tag: moved.tag }, |it| it.id()).is_ok()
+}
+
+pub(super) fn join(held: &mut Vec<Held>, superseded: &mut Vec<Held>, Held { change, saved_by }: Held) {
     let saved_by = if change.is_move() { saved_by } else { saved_by.intersection(&change.awaited()) };
-    let rivals = of_unit(held, change.unit);
-    if held[rivals.clone()].iter().any(|rival| rival.change.supersedes(&change)) {
-        return;
+    let (rivals, new) = (of_unit(held, change.unit), Held { change, saved_by });
+    let mut keep = |old: Held| {
+        if old.change.is_of_register() {
+            insert(superseded, old);
+        }
+    };
+    if held[rivals.clone()].iter().any(|rival| rival.change.supersedes(&new.change)) {
+        return keep(new);
     }
-    held.extract_if(rivals, |rival| change.supersedes(&rival.change)).for_each(drop);
+    held.extract_if(rivals, |rival| new.change.supersedes(&rival.change)).for_each(keep);
+    insert(held, new);
+}
+
+fn insert(held: &mut Vec<Held>, Held { change, saved_by }: Held) {
     match held.binary_search_by_key(&change.id(), |it| it.change.id()) {
         Ok(place) => _ = held[place].saved_by.insert_all(&saved_by),
         Err(place) => held.insert(place, Held { change, saved_by }),
@@ -91,9 +101,9 @@ fn may_be_void(held: &[Held], deputy: NodeId, unit: NodeId) -> bool {
 }
 
 impl Overlay {
-    pub fn new(mut held: Vec<Held>, deputy: NodeId) -> Self {
+    pub fn new(mut held: Vec<Held>, superseded: Vec<Held>, departures: Arc<[Arc<Departure>]>, deputy: NodeId) -> Self {
         held.shrink_to_fit();
-        let (mut overlay, mut told) = (Self::default(), IdSet::default());
+        let (mut overlay, mut told) = (Self { superseded, departures, ..Self::default() }, IdSet::default());
         let retirements = Vec::from_iter(held.iter().filter_map(|it| Some((it, it.change.retirees()?))));
         let parents = BTreeSet::from_iter(held.iter().flat_map(|it| it.change.parents()).map(|parent| parent.0));
         let (parents, mut of_parents) = (IdSet::from_iter(parents), BTreeMap::<u32, Vec<&Retirees>>::new());
@@ -124,7 +134,7 @@ impl Overlay {
                     || !(retired.contains(unit) || is_known(&held, deputy, parent))
             });
         }
-        held.iter().for_each(|it| overlay.hold_back_crews(it, &held, &told));
+        held.iter().for_each(|it| overlay.hold_back_crews(&it.change, &held, &told, deputy));
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
         // The deputy's berth is no one's child either. No device can be in that, so nothing waits for it when the deputy is dead.
         let is_deputys = |it: &Held| it.change.by == deputy && it.change.adds_to_berth();
@@ -135,6 +145,11 @@ impl Overlay {
         overlay.also_under.sort_unstable();
         overlay.also_under.dedup();
         Self { held, ..overlay }
+    }
+
+    /// Whether the unit that it moves has saved it.
+    fn is_saved(&self, Held { change, saved_by }: &Held) -> bool {
+        saved_by.contains(change.unit.0) || has_departed(&self.departures, change.unit, change.id())
     }
 
     /// Takes all the changes of one unit. A parent `is_closed` to it if that was retired by a post which had never known it there,
@@ -150,7 +165,7 @@ impl Overlay {
         let Some(parent) = parent else { return };
         self.parents.push((unit, parent));
         self.placed.insert(unit.0);
-        if winner.is_saved() && placings().all(stands) {
+        if self.is_saved(winner) && placings().all(stands) {
             return;
         }
         for it in placings() {
@@ -159,19 +174,22 @@ impl Overlay {
             let may_have_lost = it.change.parents().take(1 + bound as usize).any(&is_closed);
             let others = it.change.parents().take(if may_have_lost { usize::MAX } else { 1 + bound as usize });
             self.also_under.extend(others.filter(|&other| other != parent).map(|other| (unit, other)));
-            if it == winner && stands(it) && !it.is_saved() {
+            if it == winner && stands(it) && !self.is_saved(it) {
                 self.in_transit.extend(it.change.parents().nth(bound as usize).map(|from| (unit, from)));
             }
         }
     }
 
     /// A crew may be cut off as its team is moved. While it may be in that team, it stays in each division that it may believe
-    /// itself to be in, until it has saved the move or is known to have `gone`.
-    fn hold_back_crews(&mut self, Held { change, saved_by }: &Held, held: &[Held], gone: &IdSet) {
+    /// itself to be in, until its departure has come or it is known to have `gone`.
+    fn hold_back_crews(&mut self, change: &TreeChange, held: &[Held], gone: &IdSet, deputy: NodeId) {
         let (team, parent_of) = (change.unit, |unit: NodeId| among(&self.parents, unit.0..unit.0 + 1).next());
         for &(crew, former) in change.crews() {
             let has_left = || parent_of(crew).is_some_and(|it| it != team) && !self.also_under.contains(&(crew, team));
-            if saved_by.contains(crew.0) || gone.contains(crew.0) || has_left() {
+            // An added crew that has gone home is forgotten, with its departures.
+            let is_forgotten = crew > deputy && of_unit(held, crew).is_empty();
+            if has_departed(&self.departures, crew, change.id()) || gone.contains(crew.0) || is_forgotten || has_left()
+            {
                 continue;
             }
             let rivals = held[of_unit(held, team)].iter().filter(|it| it.change.is_move());

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{Act, Authority, Credentials, TreeChange};
+use crate::{Act, Authority, Cause, Credentials, TreeChange};
 
 fn post() -> Credentials {
     Authority::from_seed([1; 32]).credentials(NodeId::IC)
@@ -8,8 +8,10 @@ fn post() -> Credentials {
 fn changed(tree: &Topology, unit: NodeId, act: Act) -> Option<Topology> {
     let change = TreeChange::sign(tree, unit, act, &post(), &[]);
     change.is_well_formed(tree).then(|| {
-        let saved_by = change.awaited();
-        tree.with_changes([Held { change: change.into(), saved_by }])
+        let (awaited, change) = (change.awaited(), Arc::new(change));
+        let (crews, units): (Vec<_>, Vec<_>) = awaited.iter().partition(|&node| tree.is_crew(NodeId(node)));
+        let tree = tree.with_changes([Held { change: change.clone(), saved_by: units.into_iter().collect() }]);
+        tree.with_departures(crews.iter().map(|&crew| tree.departure_by(NodeId(crew), &change, Cause::Saved).into()))
     })
 }
 
@@ -113,7 +115,7 @@ fn a_move_that_has_overtaken_the_addition_of_its_parent_waits_for_that() {
     let whole = moved(&grown, crew, team).unwrap();
     let early = tree.with_changes(whole.changes_of(crew).cloned());
     assert_eq!((early.parent(crew), early.losers().count()), (tree.parent(crew), 0));
-    assert_eq!(early.with_changes(whole.changes().to_vec()), whole);
+    assert_eq!(early.with_changes(whole.changes().to_vec()).with_departures(whole.departures().to_vec()), whole);
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod layouts;
 mod lines;
 mod maydays;
 mod memos;
+pub mod old;
 mod open_revocation;
 mod priority;
 mod rebuilding;

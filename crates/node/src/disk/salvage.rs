@@ -72,6 +72,7 @@ pub fn mend_salvaged(
     let tree = &incident.tree;
     mending.keep(Table::Catalogue, |_, _: Entries| true)?;
     mending.keep(Table::TreeChanges, |_, (change, _): (TreeChange, IdSet)| change.is_well_formed(tree))?;
+    mending.keep(Table::Departures, |_, departure: echelon_incident::Departure| departure.is_well_formed(tree))?;
     mending.keep(Table::Amendments, |_, amendment: Arc<Amendment>| amendment.is_well_formed(incident))?;
     mending.keep(Table::OpenRevocations, |_, radio: NodeId| tree.is_device(radio))?;
     mending.keep(Table::Receipts, |_, row| sound::receipts(tree, &row))?;

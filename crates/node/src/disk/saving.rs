@@ -172,6 +172,7 @@ impl Saving<'_> {
         let write = match row {
             Row::Amendment(id) => replica.amendments.records().get(&id).map(|amendment| put(key, amendment)),
             Row::TreeChange(id) => replica.tree().change(id).map(|held| put(key, &(&held.change, &held.saved_by))),
+            Row::Departure(id) => replica.tree().departure(id).map(|departure| put(key, departure)),
             Row::Card(id) => replica.cards().get(&id).map(|card| put(key, &(id, card))),
             Row::Command(id) => write_command(replica, id),
             Row::Summary(id) => replica.summaries.get(&id).map(|summary| put(key, &(id, &summary.totals))),

@@ -5,7 +5,7 @@ use echelon_crdt::{
     Action, CommandId, EventId, IdSet, Incarnation, Receipts, Register, Sample, StreamId, Time, TrackId, Values,
 };
 use echelon_incident::layout::{self, Decode, Encode};
-use echelon_incident::{AmendmentId, NodeId, TreeChangeId};
+use echelon_incident::{AmendmentId, DepartureKey, NodeId, TreeChangeId};
 use ed25519_dalek::Signature;
 
 pub use super::history::Logged;
@@ -31,6 +31,7 @@ pub enum Table {
     Starts = b'B',
     /// Each with those who are known to have saved it.
     TreeChanges = b'N',
+    Departures = b'F',
     Amendments = b'A',
     /// The radios that `ic` revoked before it had heard every unit. A lost disk may have replaced them.
     OpenRevocations = b'V',
@@ -215,6 +216,8 @@ pub enum Row {
     JustShutOut,
     /// Its value has no id.
     TreeChange(TreeChangeId),
+    /// Likewise.
+    Departure(DepartureKey),
 }
 
 impl Row {
@@ -230,6 +233,9 @@ impl Row {
         match self {
             Self::Amendment(id) => Table::Amendments.key([id.device.0, id.tag].map(u32::to_be_bytes).as_flattened()),
             Self::TreeChange(id) => Table::TreeChanges.key([id.unit.0.to_be_bytes(), id.tag].as_flattened()),
+            Self::Departure((id, copy)) => {
+                Table::Departures.key([id.crew.0.to_be_bytes(), id.tag, copy].as_flattened())
+            }
             Self::Card(node) => Table::Cards.key(&node.0.to_be_bytes()),
             Self::Summary(node) => Table::Summaries.key(&node.0.to_be_bytes()),
             Self::Command(id) => Table::Commands.key(&command(id)),

@@ -25,17 +25,17 @@ fn crews_of_owed_cards(replica: &Replica, outbox: &Outbox) -> IdSet {
 }
 
 /// Those whose word a record gives, unless it is a command's receipts.
-fn speakers(replica: &Replica, key: Key) -> Option<&IdSet> {
+fn speakers(replica: &Replica, key: Key) -> Option<IdSet> {
     match key {
-        Key::TreeSaved(id) => replica.tree().change(id).filter(|held| held.change.is_move()).map(|held| &held.saved_by),
-        Key::MemoReceipts(id) => replica.memos.open.get(&id).map(|open| &open.memo.received),
+        Key::Departure((id, _)) => Some(IdSet::of(id.crew.0)),
+        Key::MemoReceipts(id) => replica.memos.open.get(&id).map(|open| open.memo.received.clone()),
         _ => None,
     }
 }
 
 fn owes_retirees_receipts(key: Key, replica: &Replica, outbox: &Outbox) -> bool {
     let Key::TreeSaved(id) = key else { return false };
-    let Some(held) = replica.tree().change(id) else { return false };
+    let Some(held) = replica.tree().change(id).filter(|held| !held.change.is_move()) else { return false };
     let rungs = replica.standing_evacuations().flat_map(|(id, _)| [(id, Receipts::APPLIED), (id, Receipts::OUTSIDE)]);
     rungs.filter_map(|(id, rung)| outbox.owed_receipts(id, rung)).any(|radios| radios.meets(&held.saved_by))
 }
@@ -44,10 +44,10 @@ fn must_wait(key: Key, waiting: &dyn Fn() -> IdSet, replica: &Replica, outbox: &
     let Some(nodes) = speakers(replica, key) else { return owes_retirees_receipts(key, replica, outbox) };
     // Until its sender hears that a message follows a crew, only the unsaved move makes it await that crew.
     let follows_them = |owed| match owed {
-        Key::MemoReceipts(id) => replica.memos.open.get(&id).is_some_and(|open| open.memo.followed.meets(nodes)),
+        Key::MemoReceipts(id) => replica.memos.open.get(&id).is_some_and(|open| open.memo.followed.meets(&nodes)),
         _ => false,
     };
-    nodes.meets(&waiting()) || (matches!(key, Key::TreeSaved(_)) && outbox.owed(Class::Roster).any(follows_them))
+    nodes.meets(&waiting()) || (matches!(key, Key::Departure(_)) && outbox.owed(Class::Roster).any(follows_them))
 }
 
 /// The crews whose receipts of a command may not go yet. That of a gone crew also follows the names of those who left with it.

@@ -153,6 +153,10 @@ impl Records<'_> {
                     left: self.left_by(id, exchange),
                 }
             }
+            Key::Departure(key) => {
+                let departure = replica.tree().departure(key)?;
+                Item::Departure(departure.clone(), self.left_by(departure.moved, exchange))
+            }
             Key::Dates(stream, is_question) => dates_item(replica, now, stream.command(0), is_question, exchange),
             Key::LaterDates(first) => dates_item(replica, now, first, false, exchange),
             Key::Gap(stream) => exchange.gap_item(replica, stream)?,

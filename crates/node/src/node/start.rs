@@ -7,10 +7,10 @@ use std::sync::Arc;
 use echelon_crdt::{
     Card, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Receipts, StreamId, Sweep, Time, Totals,
 };
-use echelon_incident::{Amendment, Credentials, Held, Incident, NodeId, Tier, TreeChange};
+use echelon_incident::{Amendment, Credentials, Departure, Held, Incident, NodeId, Tier, TreeChange};
 
 use crate::disk::{
-    Attic, CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Meta, Row, Saver, Table, check_catalogue, get,
+    Attic, CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Meta, Row, Saver, Table, check_catalogue, get, old,
     read_maydays, sound,
 };
 use crate::replica::{Published, Replica, Silences};
@@ -42,7 +42,7 @@ pub fn read_back(
     let (me, tier) = (credentials.node, incident.tree.tier(credentials.node));
     let mut meta = read_meta(&*disk, credentials)?;
     check_catalogue(&*disk, incident)?;
-    let incident = &read_tree(&*disk, incident, credentials)?;
+    let (incident, converted) = &read_tree(&*disk, incident, credentials)?;
     let (mut recent, mut attic) = (Recent::new(tier), Attic::default());
     let mut replica = read_replica(&*disk, incident, me, meta.clock, &mut recent.peaks, &mut attic)?;
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
@@ -107,20 +107,32 @@ pub fn read_back(
     if matches!(format, Some(1 | 2)) && incident.tree.is_post(me) {
         replica.mark_old_enrolments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
     }
+    converted.iter().for_each(|&row| saver.mark(clock, row));
     if format == Some(1) {
         replica.list_old_reassignments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
     }
     Ok(Found { clock, replica, recent, own, saver })
 }
 
-fn read_tree(disk: &dyn Disk, incident: &Arc<Incident>, credentials: &Credentials) -> Result<Arc<Incident>, DiskError> {
+/// Also returns the rows that an earlier release wrote in another form, which are to be saved afresh.
+fn read_tree(
+    disk: &dyn Disk,
+    incident: &Arc<Incident>,
+    credentials: &Credentials,
+) -> Result<(Arc<Incident>, Vec<Row>), DiskError> {
     let mut all = Vec::from_iter(credentials.tree_changes.iter().cloned().map(Held::from));
     Table::TreeChanges.each(
         disk,
         |(change, _): &(Arc<TreeChange>, IdSet)| change.is_well_formed(&incident.tree),
         |(change, saved_by)| all.push(Held { change, saved_by }),
     )?;
-    Ok(if all.is_empty() { incident.clone() } else { Arc::new(incident.with_tree(incident.tree.with_changes(all))) })
+    let mut departures = Vec::new();
+    Table::Departures.each(disk, |it: &Arc<Departure>| it.is_well_formed(&incident.tree), |it| departures.push(it))?;
+    if all.is_empty() && departures.is_empty() {
+        return Ok((incident.clone(), Vec::new()));
+    }
+    let (tree, converted) = old::with_moves_converted(&incident.tree.with_departures(departures), all);
+    Ok((Arc::new(incident.with_tree(tree)), converted))
 }
 
 fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartError> {

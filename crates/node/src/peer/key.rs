@@ -2,7 +2,7 @@
 //! changed while it waited costs nothing, and no outage makes a queue longer than the node's view.
 
 use echelon_crdt::{CommandId, EventId, MemoId, StreamId, TrackId};
-use echelon_incident::{AmendmentId, NodeId, TreeChangeId};
+use echelon_incident::{AmendmentId, DepartureKey, NodeId, TreeChangeId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
@@ -25,6 +25,7 @@ pub enum Key {
     TreeChange(TreeChangeId),
     /// Who has saved that change.
     TreeSaved(TreeChangeId),
+    Departure(DepartureKey),
     Amendment(AmendmentId),
     /// It goes ahead of a card, so that a move brings no mayday into view that is over.
     Clearing(EventId),
@@ -86,7 +87,7 @@ impl Key {
             Self::Receipts(..) | Self::Answer(..) => &[Class::Urgent, Class::Roster, Class::Archive],
             Self::Amendment(_) | Self::Card(_) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
-            Self::TreeChange(_) | Self::TreeSaved(_) => &[Class::Roster, Class::Repair],
+            Self::TreeChange(_) | Self::TreeSaved(_) | Self::Departure(_) => &[Class::Roster, Class::Repair],
             Self::Memo(_) => &[Class::Urgent, Class::Roster, Class::Repair],
             Self::Mayday(_) => &[Class::Maydays],
             Self::Start(_) => &[Class::Archive],

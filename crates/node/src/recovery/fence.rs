@@ -48,7 +48,7 @@ impl<T: PartialEq> Held<T> {
 
 fn is_of_picture(key: &Key) -> bool {
     matches!(key, Key::Command(..) | Key::Card(_) | Key::Amendment(_) | Key::Mayday(_) | Key::Clearing(_))
-        || matches!(key, Key::TreeChange(_) | Key::TreeSaved(_))
+        || matches!(key, Key::TreeChange(_) | Key::TreeSaved(_) | Key::Departure(_))
 }
 
 impl Exchange {

@@ -63,12 +63,15 @@ fn digest(replica: &Replica, side: &Interest, issuer: NodeId) -> [u8; 8] {
     let around = side.surroundings(tree).with_visitors(replica);
     let changes =
         tree.changes().iter().filter(|held| around.nearness(&held.change).is_some_and(|it| it != Nearness::Far));
+    let departures =
+        tree.departures().iter().filter(|it| around.nearness_of_departure(it).is_some_and(|it| it != Nearness::Far));
     let tries = replica.commands().range(CommandId::all_of(issuer)).filter(|&(&id, entry)| {
         entry.body.as_ref().is_some_and(|body| body.token.is_some()) && side.wants_body(replica, id, entry)
     });
     let hashes = moves
         .chain(amendments.map(|(&id, _)| id).chain(resting).map(|id| fingerprint(&(id.device, id.tag))))
         .chain(changes.map(|held| fingerprint(&(held.change.id(), around.share_of(held)))))
+        .chain(departures.map(|departure| fingerprint(&departure.key())))
         .chain(tries.map(|(id, _)| fingerprint(id)));
     hashes.fold(0, u64::wrapping_add).to_le_bytes()
 }
@@ -147,7 +150,7 @@ impl Recovering<'_> {
                 self.take_early_words();
                 self.changes.push_back(Change::Readiness);
             }
-            Change::Tree(_) => {
+            Change::Tree(_) | Change::Departure(_) => {
                 self.progress.mustering.iter_mut().for_each(|it| it.heard.nodes = self.progress.heard.nodes.clone());
                 self.peers.exchanges_mut().for_each(|with| with.fence.muster.proof = None);
                 self.take_early_words();

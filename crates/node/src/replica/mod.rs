@@ -411,10 +411,11 @@ impl Replica {
     }
 
     /// How many records of each kind are in memory.
-    pub fn sizes(&self) -> [(&'static str, usize); 8] {
+    pub fn sizes(&self) -> [(&'static str, usize); 9] {
         [
             ("held_amendments", self.amendments.records().len()),
-            ("held_tree_changes", self.tree().changes().len()),
+            ("held_tree_changes", self.tree().all_changes().count()),
+            ("held_departures", self.tree().departures().len()),
             ("held_cards", self.cards.len()),
             ("held_tracks", self.tracks.len()),
             ("held_maydays", self.maydays.open().len() + self.maydays.unsaved().len()),

@@ -7,11 +7,11 @@
 mod model;
 
 use echelon_crdt::{CommandId, Entry, IdSet};
-use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId, name};
+use echelon_incident::{Departure, DepartureKey, Held, NodeId, Tier, Topology, TreeChange, TreeChangeId, name};
 
 use super::{Interest, Published, Replica};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Nearness {
     /// It decides which orders that side needs, or whose signatures hold on them.
     Chain,
@@ -77,8 +77,44 @@ impl Surroundings<'_> {
         self
     }
 
-    /// `None` for the history of units elsewhere, which a side that has never heard of them does not need.
+    /// `None` for the history of units elsewhere, which a side does not need for the present tree.
     pub fn nearness(&self, change: &TreeChange) -> Option<Nearness> {
+        let own = self.nearness_by_units(change);
+        if self.tree.is_superseded(change.id()) {
+            return own.filter(|&it| it != Nearness::Far).map(|_| Nearness::Far);
+        }
+        // A departure needs its crew's key. That comes with the crew's addition, which must not come without its retirement.
+        let is_needed = change.key().is_some() || self.tree.is_spent(change);
+        let retired = change.retirees().into_iter().flat_map(|retirees| retirees.units.iter().map(NodeId));
+        let units = retired.chain([change.unit]).take_while(|_| is_needed);
+        let departures = units.flat_map(|unit| self.tree.departures_of(unit));
+        departures.filter_map(|departure| self.nearness_of_departure(departure)).chain(own).min()
+    }
+
+    /// `None` also for one that a neighbour could not check.
+    pub fn nearness_of_departure(&self, departure: &Departure) -> Option<Nearness> {
+        self.distance_to(departure).filter(|_| departure.signature.is_some() && self.tree.is_placed(departure.crew))
+    }
+
+    fn distance_to(&self, departure: &Departure) -> Option<Nearness> {
+        let (tree, Departure { crew, moved, left, radios, .. }) = (self.tree, departure);
+        let may_bind = !tree.is_over(departure);
+        let moves_any = |units: &IdSet| units.contains(crew.0) || (may_bind && units.contains(moved.unit.0));
+        let leaves_chain = may_bind && left.meets(&self.chain);
+        let names_ours = may_bind && self.side.served().any(|served| served.meets(radios));
+        let leaves_a_team =
+            || left.intersection(&self.divisions).iter().any(|it| tree.tier(NodeId(it)) == Tier::Strike);
+        if moves_any(&self.chain) || names_ours || (leaves_chain && !self.side.is_device()) {
+            Some(Nearness::Chain)
+        } else if moves_any(&self.divisions) || leaves_chain || (may_bind && leaves_a_team()) {
+            Some(Nearness::Division)
+        } else {
+            let is_in_force = tree.changes_of(moved.unit).any(|change| change.id() == *moved);
+            (is_in_force && !tree.is_forgettable(*crew)).then_some(Nearness::Far)
+        }
+    }
+
+    fn nearness_by_units(&self, change: &TreeChange) -> Option<Nearness> {
         let takes_ours = change.retirees().is_some_and(|retirees| retirees.devices.meets(&self.devices));
         // Without it, the crew would still seem to be in that team.
         let takes_a_crew_out = || {
@@ -215,11 +251,12 @@ impl Replica {
         self.counted_in_void_units() > 0 || !self.in_void_units().is_empty()
     }
 
-    /// The history of units that have gone home from other divisions, unless an order or a roll call here names them. Sorted.
-    pub fn needless_tree_changes(&self, side: &Interest) -> Vec<TreeChangeId> {
+    /// The history of other divisions: their superseded changes, and their units that have gone home, unless an order or a roll call
+    /// here names those. The departures by those changes go with them. Each list is sorted.
+    pub fn needless_history(&self, side: &Interest) -> (Vec<TreeChangeId>, Vec<DepartureKey>) {
         let tree = self.tree();
-        if tree.tier(self.me) <= Tier::Division || tree.retired().is_empty() {
-            return Vec::new();
+        if tree.tier(self.me) <= Tier::Division || tree.changes().is_empty() {
+            return Default::default();
         }
         let around = side.surroundings(tree).with_visitors(self);
         let of_orders = self.commands().iter().flat_map(|(id, entry)| [id.issuer(), entry.header.target]);
@@ -232,15 +269,26 @@ impl Replica {
             .collect();
         let on_roll_calls = self.receipts.values().flat_map(|all| all.rungs()).map(|(_, nodes)| nodes);
         let named = IdSet::union(on_roll_calls.chain([&units]));
-        let changes = || tree.changes().iter().map(|held| &held.change);
+        let changes = || tree.all_changes().map(|held| &held.change);
         let far = changes().filter(|change| around.nearness(change).is_none_or(|nearness| nearness == Nearness::Far));
         let unnamed =
             far.filter_map(|it| it.retirees()).filter(|it| !it.units.meets(&named) && !it.devices.meets(&named));
         let gone = IdSet::union(unnamed.map(|retirees| &retirees.units));
         let is_all_gone = |change: &TreeChange| change.retirees().is_none_or(|it| it.units.minus(&gone).is_empty());
-        let spent =
-            changes().filter(|change| tree.is_spent(change) && gone.contains(change.unit.0) && is_all_gone(change));
-        spent.map(|change| change.id()).collect()
+        let is_needless = |change: &TreeChange| match tree.is_spent(change) {
+            true => gone.contains(change.unit.0) && is_all_gone(change),
+            false => around.nearness(change).is_none(),
+        };
+        let mut ids = Vec::from_iter(changes().filter(|change| is_needless(change)).map(|change| change.id()));
+        ids.sort_unstable();
+        let is_of_needless_move =
+            |it: &Departure| tree.change(it.moved).is_none() || ids.binary_search(&it.moved).is_ok();
+        let departures = tree
+            .departures()
+            .iter()
+            .filter(|it| (gone.contains(it.crew.0) || is_of_needless_move(it)) && around.distance_to(it).is_none());
+        let keys = departures.map(|departure| departure.key()).collect();
+        (ids, keys)
     }
 
     /// A retired unit is shown only while someone is left in it.

@@ -85,6 +85,7 @@ impl Replicating<'_> {
                 );
             }
             Item::TreeSaved { id, nodes, left } => self.merge_tree_saved(id, &nodes, &self.dated(origin, left), source),
+            Item::Departure(departure, left) => self.receive_departure(departure, &self.dated(origin, left), peer),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
             Item::Watermark { units, age } => {
                 self.replica.watermarks.insert(peer, Watermark { units, at: built_at - age.span() });

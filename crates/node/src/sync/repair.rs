@@ -129,7 +129,12 @@ impl Replicating<'_> {
             key if exchange.outbox.is_pending(key) => {}
             Key::TreeChange(id) | Key::TreeSaved(id) if let Some(held) = self.replica.tree().change(id) => {
                 let side = if peer.is_upstream { &self.route.interest } else { &exchange.interest };
-                exchange.outbox.mark(class_for(side, self.replica.tree(), &held.change), key);
+                exchange.outbox.mark(class_for(side.surroundings(self.replica.tree()).nearness(&held.change)), key);
+            }
+            Key::Departure(id) if let Some(departure) = self.replica.tree().departure(id) => {
+                let side = if peer.is_upstream { &self.route.interest } else { &exchange.interest };
+                let nearness = side.surroundings(self.replica.tree()).nearness_of_departure(departure);
+                exchange.outbox.mark(class_for(nearness), key);
             }
             key => exchange.outbox.mark(Class::Roster, key),
         }

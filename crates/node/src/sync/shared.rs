@@ -328,9 +328,17 @@ impl Listing<'_> {
             Section::History => Nearness::Far,
             Section::Tracks => return,
         };
-        for held in replica.tree().changes() {
+        let place_of = |unit: NodeId, tag: [u8; 4]| TREE + (u64::from(unit.0) << 10 | u64::from(tag[0]) << 2);
+        for departure in replica.tree().departures() {
+            let key @ (id, _) = departure.key();
+            let place = place_of(id.crew, id.tag) + 2;
+            if self.places.contains(&place) && around.nearness_of_departure(departure) == Some(nearness) {
+                self.add(place, Key::Departure(key), || Some(fingerprint(&key)));
+            }
+        }
+        for held in replica.tree().all_changes() {
             let id = held.change.id();
-            let place = TREE + (u64::from(id.unit.0) << 9 | u64::from(id.tag[0]) << 1);
+            let place = place_of(id.unit, id.tag);
             if self.places.start <= place + 1
                 && place < self.places.end
                 && around.nearness(&held.change) == Some(nearness)

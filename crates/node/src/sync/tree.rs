@@ -1,4 +1,6 @@
-//! Merges and spreads changes to the tree, and the word of those who have saved a move or a retirement of their own.
+//! Merges and spreads changes to the tree, and who has saved each move or retirement.
+
+mod departures;
 
 use std::sync::Arc;
 
@@ -10,11 +12,11 @@ use super::spread::Way;
 use crate::change::{Change, Reshaping};
 use crate::disk::Row;
 use crate::peer::{Class, Cue, Key, Source};
-use crate::replica::{AGES_KEPT_FOR, Departures, Interest, Nearness};
+use crate::replica::{AGES_KEPT_FOR, Departures, Nearness};
 
 /// No card waits behind the changes of other divisions.
-pub(super) fn class_for(side: &Interest, tree: &Topology, change: &TreeChange) -> Class {
-    match side.surroundings(tree).nearness(change) {
+pub(super) fn class_for(nearness: Option<Nearness>) -> Class {
+    match nearness {
         Some(Nearness::Chain | Nearness::Division) => Class::Roster,
         Some(Nearness::Far) | None => Class::Repair,
     }
@@ -50,11 +52,16 @@ impl Replicating<'_> {
         let units = if is_behind { units_behind(tree, change) } else { IdSet::default() };
         let moves_them = |held: &TreeChange| (held.is_move() || held.retirees().is_some()) && held.changes_any(&units);
         let others = tree.changes().iter().map(|held| &held.change).take_while(|_| !units.is_empty());
-        let later = tree.changes_of(change.unit).filter(|held| held.supersedes(change));
+        // An upper end sends superseded changes as a matter of course.
+        let is_outdated = !(change.is_of_register() && self.is_lower_end(from));
+        let later = tree.changes_of(change.unit).filter(|held| is_outdated && held.supersedes(change));
+        let mut departures = Vec::new();
         for id in later.chain(others.filter(|held| moves_them(held))).map(|answer| answer.id()) {
             self.answer_source(Some(from), Key::TreeChange(id), id != change.id());
             self.answer_source(Some(from), Key::TreeSaved(id), true);
+            departures.extend(tree.departures().iter().filter(|it| it.moved == id && it.signature.is_some()));
         }
+        departures.iter().for_each(|departure| self.answer_source(Some(from), Key::Departure(departure.key()), true));
         // An addition may first have come with no age, from its own relay's key.
         let is_fresh = made_since >= Some(self.started_at);
         if is_fresh
@@ -101,8 +108,17 @@ impl Replicating<'_> {
         source: Source,
     ) {
         let (id, before) = (change.id(), self.replica.tree().clone());
-        if before.changes_of(id.unit).any(|held| held.id() == id || held.supersedes(change)) {
+        let is_superseded = before.changes_of(id.unit).any(|held| held.supersedes(change));
+        if before.change(id).is_some() || (is_superseded && !change.is_of_register()) {
             return;
+        }
+        self.replica.tree_changed_at.extend(made_since.filter(|_| !self.is_device).map(|at| (id, at)));
+        self.note_arrival_of(Key::TreeChange(id));
+        if is_superseded {
+            self.saver.mark(self.now, Row::TreeChange(id));
+            self.replica.set_tree(before.with_changes([change.clone()]));
+            self.changes.push_back(Change::TreeHistory);
+            return self.spread_tree_change(change, &before, source);
         }
         if let Some(retirees) = change.retirees() {
             self.list_released(&retirees.devices, change.by == self.me, source);
@@ -116,38 +132,44 @@ impl Replicating<'_> {
             }
             self.note_retirements(&Vec::from_iter(retirees.devices.iter().map(NodeId)));
         }
-        for earlier in before.changes_of(change.unit).filter(|earlier| change.supersedes(earlier)) {
+        for earlier in
+            before.changes_of(change.unit).filter(|earlier| !earlier.is_of_register() && change.supersedes(earlier))
+        {
             self.saver.mark(self.now, Row::TreeChange(earlier.id()));
             self.replica.tree_changed_at.remove(&earlier.id());
         }
-        self.replica.tree_changed_at.extend(made_since.filter(|_| !self.is_device).map(|at| (id, at)));
-        self.note_arrival_of(Key::TreeChange(id));
         // An addition has no age if it comes from its relay's key, or its post has restarted. It is new all the same if every unit
         // in view has been heard, and none knew of it.
         let is_new = change.name().is_some()
             && self.progress.ready
             && self.progress.heard.lacking(self.replica).minus(&before.posts()).is_empty();
-        self.reshape(change.clone().into(), made_since.or(is_new.then_some(self.started_at)), left);
+        self.saver.mark(self.now, Row::TreeChange(id));
+        let made_since = made_since.or(is_new.then_some(self.started_at));
+        self.reshape(change.clone(), before.with_changes([change.clone()]), made_since, left);
         if change.is_move() && !self.is_device {
             let movers = self.replica.members(change.unit);
             movers.iter().for_each(|device| self.list_if_brought_in_unknown(NodeId(device), Some(&before), source));
         }
+        self.spread_tree_change(change, &before, source);
+        if change.awaited().contains(self.me.0) {
+            self.saver.save_soon(self.now);
+        }
+    }
+
+    fn spread_tree_change(&mut self, change: &TreeChange, before: &Topology, source: Source) {
         self.each_onward(source, |replica, _, way, exchange| {
             let class = match way {
                 Way::Up => Class::Roster,
-                Way::Down => [&before, replica.tree()]
-                    .map(|tree| class_for(&exchange.interest, tree, change))
+                Way::Down => [before, replica.tree()]
+                    .map(|tree| class_for(exchange.interest.surroundings(tree).nearness(change)))
                     .into_iter()
                     .min()
                     .expect("there are two"),
                 Way::Spare => return false,
             };
-            exchange.outbox.mark(class, Key::TreeChange(id));
+            exchange.outbox.mark(class, Key::TreeChange(change.id()));
             true
         });
-        if change.awaited().contains(self.me.0) {
-            self.saver.save_soon(self.now);
-        }
     }
 
     pub(super) fn merge_tree_saved(&mut self, id: TreeChangeId, nodes: &IdSet, left: &Departures, source: Source) {
@@ -155,13 +177,19 @@ impl Replicating<'_> {
             let exchange = source.and_then(|id| self.peers.exchange_mut(id));
             return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
         };
-        let radios = if change.is_move() { self.replica.tree().devices() } else { IdSet::default() };
-        let new =
-            Held { saved_by: nodes.intersection(&IdSet::union([change.awaited(), radios])).minus(&saved_by), change };
+        let (tree, awaited) = (self.replica.tree(), change.awaited());
+        let may_say = match change.is_move() {
+            true => {
+                IdSet::union([awaited.iter().filter(|&unit| !tree.is_crew(NodeId(unit))).collect(), tree.devices()])
+            }
+            false => awaited,
+        };
+        let new = Held { saved_by: nodes.intersection(&may_say).minus(&saved_by), change };
         if new.saved_by.is_empty() {
             return;
         }
-        self.reshape(new.clone(), None, left);
+        self.saver.mark(self.now, Row::TreeChange(id));
+        self.reshape(new.change.clone(), self.replica.tree().with_changes([new.clone()]), None, left);
         self.each_onward(source, |replica, _, way, exchange| {
             let is_needed = || !exchange.interest.surroundings(replica.tree()).share_of(&new).is_empty();
             let goes = way == Way::Up || (way == Way::Down && is_needed());
@@ -175,11 +203,11 @@ impl Replicating<'_> {
         });
     }
 
-    /// To all else, the devices of a unit that has moved are devices that have moved.
-    fn reshape(&mut self, news: Held, made_since: Option<Time>, told: &Departures) {
-        let (before, change) = (self.replica.tree().clone(), news.change.clone());
-        let (is_new, after) = (before.change(change.id()).is_none(), before.with_changes([news]));
-        self.saver.mark(self.now, Row::TreeChange(change.id()));
+    /// Takes the tree as it is `after` a change, or after more have saved that. To all else, the devices of a unit that has moved
+    /// are devices that have moved.
+    fn reshape(&mut self, change: Arc<TreeChange>, after: Topology, made_since: Option<Time>, told: &Departures) {
+        let before = self.replica.tree().clone();
+        let is_new = before.change(change.id()).is_none();
         if !is_new && !change.is_move() {
             self.replica.set_tree(after);
             return self.changes.push_back(Change::RetirementSaved);
@@ -223,12 +251,11 @@ impl Replicating<'_> {
 
     /// Below a division, which has the memory for a season's. A neighbour that brings one of these back is answered from there.
     pub(super) fn drop_history_of_tree(&mut self) {
-        let ids = self.replica.needless_tree_changes(&self.route.interest);
-        if !ids.is_empty() {
-            for &id in &ids {
-                self.saver.mark(self.now, Row::TreeChange(id));
-            }
-            self.replica.retree(self.replica.tree().without(&ids));
+        let (ids, departures) = self.replica.needless_history(&self.route.interest);
+        if !(ids.is_empty() && departures.is_empty()) {
+            ids.iter().for_each(|&id| self.saver.mark(self.now, Row::TreeChange(id)));
+            departures.iter().for_each(|&key| self.saver.mark(self.now, Row::Departure(key)));
+            self.replica.retree(self.replica.tree().without(&ids).without_departures(&departures));
             self.changes.push_back(Change::TreeForgotten);
         }
         self.replica.tree_changed_at.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
@@ -239,13 +266,17 @@ impl Replicating<'_> {
     ///
     /// A unit's word ends its old chain's evacuations, so it follows that of the new parent, whose evacuations take their place.
     pub(super) fn confirm_tree_changes(&mut self) {
+        self.sign_converted_departures();
         let (tree, me) = (self.replica.tree(), self.me);
-        let is_open = |held: &&Held| !self.is_device && held.change.is_move() && !held.saved_by.contains(me.0);
+        let is_open = |held: &&Held| !self.is_device && held.change.is_move() && !tree.has_saved(me, held.change.id());
         let (mut due, mut ours) = (Vec::from_iter(tree.retirements_of(me).map(|change| change.id())), Vec::new());
-        for held @ Held { change, saved_by } in tree.changes().iter().filter(is_open) {
+        for Held { change, saved_by } in tree.changes().iter().filter(is_open) {
             let Some(parent) = change.parents().next().filter(|&parent| tree.is_placed(parent)) else { continue };
-            let is_our_turn =
-                if change.unit == me { saved_by.contains(parent.0) } else { held.is_saved() && change.takes_along(me) };
+            let is_our_turn = if change.unit == me {
+                saved_by.contains(parent.0)
+            } else {
+                saved_by.contains(change.unit.0) && change.takes_along(me)
+            };
             due.extend((parent == me).then(|| change.id()));
             ours.extend(is_our_turn.then(|| change.id()));
         }
@@ -264,6 +295,9 @@ impl Replicating<'_> {
                 nodes.insert_all(&self.radios_taken_along());
             }
             self.merge_tree_saved(id, &nodes, &Departures::new(), None);
+            if is_move && self.replica.tree().is_crew(me) {
+                self.depart(id);
+            }
         }
     }
 

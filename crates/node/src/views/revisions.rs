@@ -40,7 +40,9 @@ impl Revising {
             Change::DiskRefused { has_criticals: true } => &mut [events, maydays],
             Change::Receipts { rung: Receipts::OVERRULED } => &mut [commands, roll_calls],
             Change::Vouched => &mut [status, commands, roll_calls],
-            Change::RetirementSaved => &mut [status, roster, commands, roll_calls, maydays, messages],
+            Change::Departure(_) | Change::RetirementSaved => {
+                &mut [status, roster, commands, roll_calls, maydays, messages]
+            }
             Change::Receipts { .. } => &mut [roll_calls],
             Change::Placed(_) => &mut [roster, readings, commands, roll_calls, maydays, messages],
             Change::Command | Change::Swept(..) => &mut [commands, roll_calls, maydays],

@@ -460,6 +460,7 @@ pub enum Item {
     /// A device asks where the rest of its crew are.
     AskForMates,
     Mates(super::MateFixes),
+    Departure(Arc<echelon_incident::Departure>, Left),
 }
 
 /// On disk and under its signature, a command's text is plain.

@@ -71,6 +71,7 @@ fn is_shareable(key: Key) -> bool {
                 | Key::Clearing(_)
                 | Key::Amendment(_)
                 | Key::TreeChange(_)
+                | Key::Departure(_)
                 | Key::Sweep(_)
         )
 }

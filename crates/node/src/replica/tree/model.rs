@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use echelon_crdt::{Action, Body, Entry, Header, IdSet, IssuedAt, StreamId};
 use echelon_incident::{
-    Authority, Credentials, Held, Incident, NodeId, Settings, Topology, Tree, TreeChange, TreeChangeId,
+    Authority, Cause, Credentials, Departure, Incident, NodeId, Settings, Topology, Tree, TreeChange, TreeChangeId,
 };
 
 use crate::replica::{Interest, Replica};
@@ -17,8 +17,14 @@ use crate::replica::{Interest, Replica};
 /// The two posts come first.
 const CREW: usize = 2;
 
-/// A change, or with `true` the crew's word that it has saved that.
+/// A change, or with `true` the crew's departure by that.
 type Fact = (TreeChangeId, bool);
+
+#[derive(Clone)]
+struct Record {
+    change: Arc<TreeChange>,
+    departure: Option<Arc<Departure>>,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Bug {
@@ -39,7 +45,7 @@ struct Party {
 struct World {
     parties: [Party; 3],
     /// Each with the changes that came before it, as the search has seen them.
-    facts: BTreeMap<Fact, (Held, BTreeSet<TreeChangeId>)>,
+    facts: BTreeMap<Fact, (Record, BTreeSet<TreeChangeId>)>,
     acts_left: u32,
     losses_left: u32,
 }
@@ -56,7 +62,8 @@ struct Search {
 impl World {
     fn tell(&mut self, party: usize, fact: Fact) {
         let party = &mut self.parties[party];
-        party.tree = party.tree.with_changes([self.facts[&fact].0.clone()]);
+        let Record { change, departure } = self.facts[&fact].0.clone();
+        party.tree = party.tree.with_changes([change]).with_departures(departure);
         party.facts.insert(fact);
     }
 
@@ -76,6 +83,11 @@ impl Search {
 
     fn newcomer(&self) -> Party {
         Party { tree: self.incident.tree.clone(), facts: BTreeSet::new() }
+    }
+
+    /// The tree goes by its id alone.
+    fn departure_by(&self, change: &TreeChange) -> Arc<Departure> {
+        self.incident.tree.departure_by(self.crew, change, Cause::Saved).into()
     }
 
     /// Those that a post would not refuse.
@@ -100,9 +112,9 @@ impl Search {
                     next.tell(index, fact);
                     // The crew's own view counts from when it has saved that.
                     let change = next.facts[&fact].0.change.clone();
-                    if index == CREW && change.is_move() && next.parties[CREW].tree.change(fact.0).is_some() {
-                        next.facts
-                            .insert((fact.0, true), (Held { change, saved_by: IdSet::of(self.crew.0) }, [].into()));
+                    if index == CREW && change.is_move() && !next.parties[CREW].tree.is_superseded(fact.0) {
+                        let departure = Some(self.departure_by(&change));
+                        next.facts.insert((fact.0, true), (Record { change, departure }, [].into()));
                         next.tell(CREW, (fact.0, true));
                     }
                 });
@@ -117,9 +129,9 @@ impl Search {
                 let moves = party.facts.iter().filter(|fact| world.facts[fact].0.change.is_move());
                 let earlier = moves.flat_map(|fact| world.facts[fact].1.iter().chain([&fact.0]));
                 let is_early = self.bug == Some(Bug::DoesNotWait) && change.is_move();
-                let (fact, saved_by) =
-                    ((change.id(), false), if is_early { change.awaited() } else { IdSet::default() });
-                let record = (Held { change: Arc::new(change), saved_by }, earlier.copied().collect::<BTreeSet<_>>());
+                let (fact, departure) = ((change.id(), false), is_early.then(|| self.departure_by(&change)));
+                let record =
+                    (Record { change: Arc::new(change), departure }, earlier.copied().collect::<BTreeSet<_>>());
                 step(&mut |next| {
                     next.facts.insert(fact, record.clone());
                     next.tell(index, fact);
@@ -140,8 +152,9 @@ impl Search {
 
         let moves = || changes().filter(|change| change.is_move());
         let last = || moves().filter(|moved| !moves().any(|later| world.came_before(moved, later)));
-        let is_kept = |moved: &&Arc<TreeChange>| tree.change(moved.id()).is_some();
-        require(last().eq(moves().filter(is_kept)), "only the moves that no other had seen are kept")?;
+        let is_in_force = |moved: &&Arc<TreeChange>| !tree.is_superseded(moved.id());
+        require(moves().all(|moved| tree.change(moved.id()).is_some()), "every move is kept")?;
+        require(last().eq(moves().filter(is_in_force)), "only the moves that no other had seen are in force")?;
         let has_lost = |moved: &&Arc<TreeChange>| moved.parents().next() != tree.parent(self.crew);
         if !tree.is_retired(self.crew) {
             require(last().filter(has_lost).eq(tree.losers()), "each loser is an alarm")?;
@@ -234,6 +247,9 @@ fn every_promise_holds_through_three_changes_and_a_lost_disk() {
 
 #[test]
 fn planted_bugs_are_found() {
-    assert_eq!(Search::new(Some(Bug::ForgetsThePast)).run(2, 0), Err("only the moves that no other had seen are kept"));
+    assert_eq!(
+        Search::new(Some(Bug::ForgetsThePast)).run(2, 0),
+        Err("only the moves that no other had seen are in force")
+    );
     assert_eq!(Search::new(Some(Bug::DoesNotWait)).run(2, 0), Err("both chains bind"));
 }

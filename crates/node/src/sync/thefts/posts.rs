@@ -61,7 +61,7 @@ impl Replicating<'_> {
         resting: &[Arc<Amendment>],
     ) {
         let incident = self.replica.incident.clone();
-        let (before, all) = (&incident.tree, || incident.tree.changes().iter().map(|held| &held.change));
+        let (before, all) = (&incident.tree, || incident.tree.all_changes().map(|held| &held.change));
         let unsigned = Vec::from_iter(all().filter(|change| changes(change) && !change.is_genuine(&incident)));
         let is_orphan =
             |claim: &TreeChange| claim.claimant().is_some_and(|key| unsigned.iter().any(|it| it.key() == Some(key)));
@@ -73,8 +73,9 @@ impl Replicating<'_> {
         if changes.is_empty() && amendments.is_empty() {
             return;
         }
-        let (ids, retired) =
+        let (mut ids, retired) =
             (Vec::from_iter(changes.iter().map(|it| it.id())), self.replica.amendments.retired().clone());
+        ids.sort_unstable();
         let moved = IdSet::union(changes.iter().filter(|it| it.is_move()).map(|it| self.replica.placed_in(it.unit)));
         self.list_unit_leavers(&moved);
         for &id in amendments.iter().filter(|id| self.replica.resting.get(id.device).is_some()) {

@@ -29,7 +29,9 @@ impl View<'_> {
                 _ => None,
             }));
         moves.pop();
-        let Some(first) = tree.without(&[change.id()]).parent(change.unit) else { return Ok(rows) };
+        let mut ids = Vec::from_iter(tree.moves_of(change.unit).map(|it| it.id()));
+        ids.sort_unstable();
+        let Some(first) = tree.without(&ids).parent(change.unit) else { return Ok(rows) };
         let path = path_before(change, first, Vec::from_iter(moves.iter().map(|&(.., to)| to)));
         for (place, &[from, to]) in path.array_windows().enumerate().rev() {
             let known = moves.pop_if(|&mut (.., known)| known == to);

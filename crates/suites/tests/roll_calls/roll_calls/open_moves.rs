@@ -65,8 +65,7 @@ fn open_a_crew_that_is_moved_on_from_a_moved_team_stays_pending() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2842")]
-fn open_an_old_evacuation_spares_a_crew_that_had_left_before_it() {
+fn an_old_evacuation_spares_a_crew_that_had_left_before_it() {
     let mut cluster = settled("2x2x1x1", false, 1);
     move_unit(&mut cluster, "ic", CREW, "d2-s1");
     cluster.run_for(MINUTE);

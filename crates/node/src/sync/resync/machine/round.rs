@@ -123,7 +123,10 @@ impl Round {
     fn ask_again_if_outdated(&mut self) {
         for section in std::mem::take(&mut self.outdated) {
             if self.is_open(section)
-                || self.pushed.iter().any(|key| matches!(key, Key::TreeChange(_) | Key::TreeSaved(_)))
+                || self
+                    .pushed
+                    .iter()
+                    .any(|key| matches!(key, Key::TreeChange(_) | Key::TreeSaved(_) | Key::Departure(_)))
             {
                 self.outdated.push(section);
             } else {

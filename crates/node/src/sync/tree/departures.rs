@@ -1,0 +1,82 @@
+//! Writes a crew's departures, and merges and spreads those of others.
+
+use std::sync::Arc;
+
+use echelon_crdt::IdSet;
+use echelon_incident::{Cause, Departure, NodeId, TreeChangeId};
+
+use super::class_for;
+use crate::change::Change;
+use crate::disk::Row;
+use crate::peer::{Class, Key, Source};
+use crate::replica::Departures;
+use crate::sync::Replicating;
+use crate::sync::spread::Way;
+
+impl Replicating<'_> {
+    pub(in crate::sync) fn receive_departure(&mut self, departure: Arc<Departure>, left: &Departures, from: NodeId) {
+        if self.replica.tree().departure(departure.key()).is_some() {
+            return self.answer_source(Some(from), Key::Departure(departure.key()), false);
+        }
+        if departure.is_genuine(&self.replica.incident) {
+            self.merge_departure(departure, left, Some(from));
+        } else {
+            self.counters.signatures_refused += 1;
+        }
+    }
+
+    /// On a crew that has saved this move.
+    pub(super) fn depart(&mut self, moved: TreeChangeId) {
+        let tree = self.replica.tree();
+        let Some(held) = tree.change(moved) else { return };
+        let departure = tree.departure_by(self.me, &held.change, Cause::Saved);
+        let present = IdSet::union([self.replica.members(self.me), self.replica.leaving_in(self.me)]);
+        let radios = IdSet::union([self.replica.amendments.predecessors_of(&present), present]);
+        self.sign_departure(Departure { radios, ..departure });
+    }
+
+    /// An earlier release left out the mayday callers that it did not hear.
+    pub(super) fn sign_converted_departures(&mut self) {
+        let unsigned = self.replica.tree().departures_of(self.me).iter().filter(|it| it.signature.is_none());
+        for converted in Vec::from_iter(unsigned.map(|it| Departure::clone(it))) {
+            let callers = self.replica.maydays.callers().filter(|&caller| self.replica.crew_of(caller) == self.me);
+            let radios = IdSet::union([converted.radios.clone(), callers.map(|caller| caller.0).collect()]);
+            self.sign_departure(Departure { radios, ..converted });
+        }
+    }
+
+    fn sign_departure(&mut self, departure: Departure) {
+        let enrolled = self.replica.tree().spares_in(self.me).intersection(self.replica.amendments.enrolled());
+        let departure = Departure { elsewhere: enrolled.minus(&departure.radios), ..departure };
+        self.merge_departure(Arc::new(departure.signed_with(self.signing_key)), &Departures::new(), None);
+        self.saver.save_soon(self.now);
+    }
+
+    fn merge_departure(&mut self, departure: Arc<Departure>, left: &Departures, source: Source) {
+        let (before, key) = (self.replica.tree().clone(), departure.key());
+        let after = before.with_departures([departure.clone()]);
+        // It may take the place of one that this node has converted from its old disk.
+        for same in before.departures_of(departure.crew).iter().filter(|it| it.id() == departure.id()) {
+            self.saver.mark(self.now, Row::Departure(same.key()));
+        }
+        self.saver.mark(self.now, Row::Departure(key));
+        match before.change(departure.moved).filter(|held| held.change.is_move()) {
+            Some(held) => self.reshape(held.change.clone(), after, None, left),
+            None => self.replica.set_tree(after),
+        }
+        self.each_onward(source, |replica, _, way, exchange| {
+            let nearness = |tree| exchange.interest.surroundings(tree).nearness_of_departure(&departure);
+            let class = match way {
+                Way::Up => Class::Roster,
+                Way::Down => class_for(nearness(&before)).min(class_for(nearness(replica.tree()))),
+                Way::Spare => return false,
+            };
+            // It must not overtake its move, nor the receipts of the orders that had been waiting for its radios.
+            exchange.outbox.hurry_receipts();
+            let is_behind = exchange.outbox.is_queued(Class::Repair, Key::TreeChange(departure.moved));
+            exchange.outbox.mark(if is_behind { Class::Repair } else { class }, Key::Departure(key));
+            true
+        });
+        self.changes.push_back(Change::Departure(departure));
+    }
+}
