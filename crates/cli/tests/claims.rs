@@ -200,7 +200,7 @@ fn every_stale_read_names_who_is_unheard() {
 
 #[test]
 fn an_empty_list_is_no_all_clear_for_those_out_of_reach() {
-    let none = ("GET /v1/maydays", json!({"maydays": [], "total": 0, "next": "", "stale": false}));
+    let none = ("GET /v1/maydays", json!({"unit": "Valley", "maydays": [], "total": 0, "next": "", "stale": false}));
     let (in_reach, cut_off) = (("GET /v1/status", device(true)), ("GET /v1/status", device(false)));
     check(&run("maydays", &[none.clone(), in_reach]), 0, &["No mayday is open in Valley.\n"], &["contact"]);
     let partial = |partial| (none.0, with(none.1.clone(), json!({"partial": partial})));
@@ -230,20 +230,19 @@ fn an_empty_list_is_no_all_clear_for_those_out_of_reach() {
 
 #[test]
 fn an_all_clear_names_the_unit_that_it_covers() {
-    let lists = [
-        ("GET /v1/maydays", json!({"maydays": [], "total": 0, "next": "", "stale": false})),
-        ("GET /v1/commands", json!({"commands": []})),
-    ];
-    let crew = status(json!({"node": "Hotshots", "tier": "crew", "chain": [{"unit": "Valley", "in_reach": true}]}));
-    for (node, line, said) in [
-        (status(json!({})), "maydays", "No mayday is open.\n"),
-        (status(json!({})), "orders", "No order stands.\n"),
-        (status(json!({})), "maydays Ridge", "No mayday is open in Ridge."),
-        (crew.clone(), "maydays", "No mayday is open in Hotshots."),
-        (crew, "orders", "No order stands for Hotshots."),
-        (device(true), "orders", "No order stands for Engine 7."),
+    for (node, unit, line, said) in [
+        (status(json!({})), "ic", "maydays", "No mayday is open.\n"),
+        (status(json!({})), "ic", "orders", "No order stands.\n"),
+        (status(json!({})), "Ridge", "maydays Ridge", "No mayday is open in Ridge."),
+        (device(true), "Engine 7", "maydays", "No mayday is open in Engine 7."),
+        (device(true), "Ortiz", "orders", "No order stands for Ortiz."),
     ] {
-        check(&run(line, &[&lists[..], &[("GET /v1/status", node)]].concat()), 0, &[said], &[]);
+        let replies = [
+            ("GET /v1/maydays", json!({"unit": unit, "maydays": [], "total": 0, "next": "", "stale": false})),
+            ("GET /v1/commands", json!({"unit": unit, "commands": []})),
+            ("GET /v1/status", node),
+        ];
+        check(&run(line, &replies), 0, &[said], &[]);
     }
 }
 

@@ -333,3 +333,13 @@ fn calls_of_two_starts_that_nothing_puts_in_order_say_so() {
         }
     }
 }
+
+/// Bug 3008.
+#[test]
+fn a_list_names_the_unit_that_it_covers() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let nodes = [DEVICE, CREW, "d1", "ic"];
+    assert_eq!(nodes.map(|node| list(&mut cluster, node).unit), [STRIKE, CREW, "d1", "ic"]);
+    let orders = |node| cluster.call(node, echelon_api::Request::Commands(Default::default())).unwrap();
+    assert_eq!(nodes.map(orders).map(|reply| echelon_api::body_of!(Commands)(reply).unit), [CREW, CREW, "d1", "ic"]);
+}
