@@ -8,7 +8,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 ## The whole
 
 - [The design, and the arithmetic behind it](design.md)
-- [Where the time of an evacuation goes, at full size](where-the-time-goes.md)
+- [Where the time of an evacuation goes, at full size](where-the-time-goes.md), with [every table](where-the-time-goes-tables.md)
 - [Splitting the node into parts](parts.md)
 - [What a node may know of the tree](topology.md)
 - [Formats that change apart](formats.md)

@@ -46,6 +46,8 @@ An emptied division [takes its roster in slices](../catching-up-at-once.md) from
 Positions are still old after the first row's fault. With two divisions of 100 devices on links of 2.4 kbps, they were 110 s old at p99, against 37 s with no fault, in one run each.
 The full size and the 66 MiB were not measured again. Nor was it traced why the scenario `division-dead` went from 83 s to 122 s after `ab17874`.
 
+In [a later run at full size](../where-the-time-goes.md#harder-days-in-the-same-run), `ic` lacked the newest event of three devices 66 s after their division's node had started again. That misses promise 3's deadline.
+
 ## Cost
 The division asks `ic` for the roster 3 s later.
 
