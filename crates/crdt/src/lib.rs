@@ -36,7 +36,7 @@ pub use mayday::{Clearing, Location, Sighting, Witness};
 pub use memo::{Memo, MemoId, Rulings};
 pub use moves::{LOST_WRITES_MAX, Mark, Movers, OWN_MOVE, Precedence, Span, load_version, store_version};
 pub use order::{Doubt, Holdings, Inbox, Issuing, Next, Numbers, Turn, turns};
-pub use packed::{Packed, PackedMap};
+pub use packed::{Packed, PackedMap, Sifted};
 pub use receipts::Receipts;
 pub use register::{Card, Provenance, Register};
 pub use rollup::{Member, Rollup, Stat, Totals};

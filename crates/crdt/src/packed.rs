@@ -10,6 +10,7 @@ use echelon_incident::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A block is copied when it changes, so it is kept small.
 const BLOCK_IDS: u32 = 32;
@@ -31,6 +32,11 @@ impl Block {
     fn get<T>(&self, id: u32) -> Option<Packed<'_, T>> {
         let bytes = &self.bytes[self.span(id)];
         (!bytes.is_empty()).then_some(Packed { id: NodeId(id), bytes, record: PhantomData })
+    }
+
+    fn hash(&self) -> u64 {
+        let ends = xxh3_64_with_seed(self.ends.map(u32::to_le_bytes).as_flattened(), self.first.into());
+        xxh3_64_with_seed(&self.bytes, ends)
     }
 
     fn set(&mut self, id: u32, bytes: &[u8]) {
@@ -65,8 +71,15 @@ impl<T: DeserializeOwned> Packed<'_, T> {
 
     /// Of the id and the record, and the same on every machine.
     pub fn fingerprint(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64_with_seed(self.bytes, self.id.0.into())
+        xxh3_64_with_seed(self.bytes, self.id.0.into())
     }
+}
+
+/// What [`PackedMap::sift`] has found in each block. It holds for one map and one test.
+#[derive(Debug, Default)]
+pub struct Sifted {
+    /// A hash of the block's contents, and a bit for each record that passed.
+    blocks: Vec<(u64, u32)>,
 }
 
 impl<T> Default for PackedMap<T> {
@@ -106,6 +119,25 @@ impl<T: Serialize + DeserializeOwned> PackedMap<T> {
         self.range(NodeId(0)..NodeId(u32::MAX)).map(|entry| (entry.id, entry.unpack()))
     }
 
+    /// The records that pass a test. It tests only the blocks whose bytes differ from those that `sifted` last saw.
+    pub fn sift(&self, sifted: &mut Sifted, passes: impl Fn(NodeId, &T) -> bool) -> Vec<(NodeId, T)> {
+        sifted.blocks.resize(self.blocks.len(), (0, 0));
+        let mut found = Vec::new();
+        for (block, known) in self.blocks.iter().zip(&mut sifted.blocks) {
+            let records = |places: u32| {
+                let places = (0..BLOCK_IDS).filter(move |place| places >> place & 1 == 1);
+                places.filter_map(|place| block.get::<T>(block.first + place)).map(|it| (it.id, it.unpack()))
+            };
+            let hash = block.hash();
+            if known.0 != hash {
+                let passed = records(u32::MAX).filter(|(id, record)| passes(*id, record));
+                *known = (hash, passed.map(|(id, _)| 1 << (id.0 - block.first)).sum());
+            }
+            found.extend(records(known.1));
+        }
+        found
+    }
+
     /// `None` removes the record.
     pub fn set(&mut self, id: NodeId, record: Option<&T>) {
         let serialise = |record| postcard::to_extend(record, SmallVec::<[u8; 64]>::new()).expect("records serialise");
@@ -141,12 +173,15 @@ mod tests {
             ids in (0..110u32, 0..110u32),
         ) {
             let (mut map, mut model) = (PackedMap::default(), BTreeMap::new());
+            let (mut sifted, passes) = (Sifted::default(), |id: NodeId, it: &Vec<u8>| it.len() % 3 == id.0 as usize % 3);
             for (id, record) in writes {
                 map.set(NodeId(id), record.as_ref());
                 match record {
                     Some(record) => model.insert(NodeId(id), record),
                     None => model.remove(&NodeId(id)),
                 };
+                let passed = model.clone().into_iter().filter(|(id, record)| passes(*id, record));
+                prop_assert_eq!(map.sift(&mut sifted, passes), Vec::from_iter(passed));
             }
             let ids = NodeId(ids.0)..NodeId(ids.1);
             prop_assert_eq!(map.len(), model.len());

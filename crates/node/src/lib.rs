@@ -47,7 +47,7 @@ pub use disk::{Conversion, LONG_READS_AT_START, convert_catalogue, mend_salvaged
 pub use echelon_link::Envelope;
 pub use io::*;
 pub use node::Node;
-pub use replica::{Breach, Invariant};
+pub use replica::{Breach, Checked, Invariant};
 pub use views::page_bytes;
 
 /// For the benchmark of comparisons.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use echelon_api::Request;
 use echelon_incident::{Authority, Credentials, Incident, NodeId, Role, Tier, Topology};
-use echelon_node::{Address, DiskError, Node, Output, RadioId, Write};
+use echelon_node::{Address, Checked, DiskError, Node, Output, RadioId, Write};
 use echelon_scenario::{CallId, Chart, Generator, Ids, Micros, Outcome, SECOND, SnapshotId, StartDisk, generator};
 use rand::Rng;
 
@@ -98,6 +98,7 @@ struct Process {
     /// Events in a row after which the node's timeout was still in the past.
     spins: u32,
     check_at: Micros,
+    checked: Checked,
     calls: BTreeSet<CallId>,
     batch: Option<Vec<Write>>,
     /// While it is paused, what waits for it.
@@ -294,6 +295,7 @@ impl Station {
             due: Micros::MAX,
             spins: 0,
             check_at: now,
+            checked: Checked::default(),
             calls: BTreeSet::new(),
             batch: None,
             backlog: None,
@@ -369,7 +371,9 @@ impl Station {
         process.set_timer(now, effects);
         if now >= process.check_at {
             process.check_at = now + CHECK_PERIOD;
-            self.read_errors.suspend(|| process.node.check()).unwrap_or_else(|breach| panic!("{breach}"));
+            self.read_errors
+                .suspend(|| process.node.check_again(&mut process.checked))
+                .unwrap_or_else(|breach| panic!("{breach}"));
         }
         self.start_hosted(now, provision, effects);
     }

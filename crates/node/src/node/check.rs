@@ -7,7 +7,7 @@ use echelon_incident::Topology;
 
 use super::Node;
 use crate::disk::{CommandRow, Row};
-use crate::replica::{Breach, Invariant};
+use crate::replica::{Breach, Checked, Invariant};
 
 impl Node {
     pub fn tree(&self) -> &Topology {
@@ -34,9 +34,14 @@ impl Node {
     /// Checks each [`Invariant`], at a cost that grows with all that the node holds. It changes nothing. Call it when
     /// `poll_output` has given `None`.
     pub fn check(&self) -> Result<(), Breach> {
+        self.check_again(&mut Checked::default())
+    }
+
+    /// The same check, but quicker for one who makes it often.
+    pub fn check_again(&self, checked: &mut Checked) -> Result<(), Breach> {
         let is_shared = Arc::ptr_eq(&self.incident, &self.replica.incident);
         Invariant::OneTree.require(is_shared, || "the parts are lent another than the replica's".into())?;
-        self.replica.check()?;
+        self.replica.check_again(checked)?;
         self.route.check(self.me, &self.replica, &self.peers)?;
         self.check_saved_first()
     }

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::sync::{Arc, Weak};
 
-use echelon_crdt::IdSet;
-use echelon_incident::NodeId;
+use echelon_crdt::{Card, IdSet, Shift, Sifted};
+use echelon_incident::{Incident, NodeId};
 
 use super::Replica;
 use super::retree::Recount;
@@ -49,9 +50,22 @@ impl Invariant {
     }
 }
 
+/// What earlier checks of one node have read from its cards, so that the next reads only those whose bytes have changed.
+#[derive(Default)]
+pub struct Checked {
+    /// Its tree gives each device's home crew.
+    incident: Weak<Incident>,
+    cards: Sifted,
+}
+
 impl Replica {
+    #[cfg(test)]
     pub fn check(&self) -> Result<(), Breach> {
-        self.check_whereabouts()?;
+        self.check_again(&mut Checked::default())
+    }
+
+    pub fn check_again(&self, checked: &mut Checked) -> Result<(), Breach> {
+        self.check_whereabouts(checked)?;
         let Recount { mut rollup, borders, standing } = self.recount_all();
         Invariant::Standing.agree("standing", &self.standing, &standing)?;
         self.check_ends()?;
@@ -68,16 +82,26 @@ impl Replica {
         tree.children(tree.top()).try_for_each(agree)
     }
 
-    fn check_whereabouts(&self) -> Result<(), Breach> {
-        let (mut away, mut travelled) = (BTreeMap::new(), IdSet::default());
-        for (device, card) in self.cards.iter() {
-            away.extend((card.crew.value != self.home_crew(device)).then_some((device, card.crew.value)));
-            if !card.past.visits.0.is_empty() {
+    fn check_whereabouts(&self, checked: &mut Checked) -> Result<(), Breach> {
+        let incident = Arc::downgrade(&self.incident);
+        if !incident.ptr_eq(&checked.incident) {
+            *checked = Checked { incident, cards: Sifted::default() };
+        }
+        let is_away = |device, card: &Card| card.crew.value != self.home_crew(device);
+        let has_travelled = |card: &Card| !card.past.visits.0.is_empty();
+        let is_off = |card: &Card| card.past.duty.shift() == Shift::Off;
+        let is_listed = |device, card: &Card| is_away(device, card) || has_travelled(card) || is_off(card);
+        let (mut away, mut travelled, mut off_shift) = (BTreeMap::new(), IdSet::default(), IdSet::default());
+        for (device, card) in self.cards.sift(&mut checked.cards, is_listed) {
+            away.extend(is_away(device, &card).then_some((device, card.crew.value)));
+            if has_travelled(&card) {
                 travelled.insert(device.0);
             }
+            if is_off(&card) {
+                off_shift.insert(device.0);
+            }
         }
-        let off_shift = self.cards.iter().filter(|(_, card)| card.past.duty.shift() == echelon_crdt::Shift::Off);
-        Invariant::Whereabouts.agree("off shift", &self.off_shift, &off_shift.map(|(device, _)| device.0).collect())?;
+        Invariant::Whereabouts.agree("off shift", &self.off_shift, &off_shift)?;
         Invariant::Whereabouts.agree("away", &self.away, &away)?;
         Invariant::Whereabouts.agree("travelled", &self.travelled, &travelled)
     }

@@ -32,7 +32,7 @@ use crate::period::Period;
 use amendments::Amendments;
 pub use amendments::NAME_WAIT;
 use borders::Borders;
-pub use check::{Breach, Invariant};
+pub use check::{Breach, Checked, Invariant};
 pub use departures::{AGES_KEPT_FOR, Departures};
 use echelon_crdt::{
     Card, CommandId, CommandLog, Gaps, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps,
