@@ -7,7 +7,7 @@
 
 use echelon_api::CLEAR_KIND;
 use echelon_crdt::{Clearing, EventId, IdSet, Sample, TrackId, Witness};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Tier};
 
 use super::Replicating;
 use super::spread::Way;
@@ -22,13 +22,16 @@ use crate::signing::{Statement, seal_in};
 /// A bound on the clearings that wait for a disk that fails to write, and on those that wait for one that fails to read.
 const WAITING_MAX: usize = 1_024;
 
-/// Whether that side may have kept a mayday from a stay of its caller's, and so would list it again if the caller returned.
-/// A node that has let the caller's card go can't tell where it stayed.
+/// Whether that side may have kept a mayday from a stay of its caller's, and so would list it again if the caller returned. A crew may
+/// have been in other units during that stay. A node that has let the caller's card go can't tell where it stayed.
 fn may_hold_stray(replica: &Replica, side: &Interest, caller: NodeId) -> bool {
-    replica.cards().get(&caller).map_or_else(
-        || !replica.own_interest().wants_maydays_of(replica, caller),
-        |card| card.past.visits.0.iter().any(|visit| side.holds_commands_of(replica.tree(), visit.crew)),
-    )
+    let (tree, card) = (replica.tree(), replica.cards().get(&caller));
+    let visited = card.iter().flat_map(|card| &card.past.visits.0).map(|visit| visit.crew);
+    let units = tree.with_all_ever_above(visited.chain([replica.crew_of(caller)]));
+    let has_held =
+        |unit| if tree.tier(unit) == Tier::Strike { side.touches(tree, unit) } else { side.has_over(tree, unit) };
+    units.iter().map(NodeId).any(has_held)
+        || (card.is_none() && !replica.own_interest().wants_maydays_of(replica, caller))
 }
 
 impl Replicating<'_> {

@@ -1,5 +1,6 @@
 //! A caller who is out of contact may have left a crew before that was moved.
 
+use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use super::{clear, critical, list};
@@ -138,4 +139,28 @@ fn asking_after_many_maydays_of_a_leaver_keeps_no_list_partial() {
     assert_eq!(list(&mut cluster, STRIKE).partial, None);
     let is_behind = |cluster: &mut Cluster| list(cluster, STRIKE).partial.is_some_and(|it| !it.behind.is_empty());
     assert!(!cluster.run_until(20 * MINUTE, is_behind), "bug 2627");
+}
+
+/// Bug 2450. A link drops a mayday that is cleared, though it may have arrived and only its acknowledgment be lost. The caller has
+/// a card, unlike a radio that has never moved.
+#[test]
+fn a_clearing_reaches_an_old_team_mate_that_has_yet_to_acknowledge_the_mayday() {
+    let (caller, mate) = ("d2-s1-c2-u1", "d1-s1-c2-u1");
+    for (seed, unheard) in (1..=8).zip([mate, "d1-s1-c2"].into_iter().cycle()) {
+        let mut cluster = Cluster::changing("2x1x2x2", false, &[], seed);
+        cluster.walk(caller, CREW);
+        cluster.at(caller).call(place(CREW)).unwrap();
+        cluster.run_for(15 * SECOND);
+        cluster.cut_uplink(unheard, CutDirection::Up);
+        let id = cluster.at(caller).emit(critical("mayday", "Broken leg"));
+        cluster.expect("the mate has it", |cluster| list(cluster, mate).total == 1);
+        cluster.relink(CREW, "d2-s1");
+        cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+        cluster.run_for(SECOND);
+        clear(&mut cluster, caller, &id);
+        cluster.run_for(SECOND);
+        cluster.heal();
+        cluster.run_for(40 * SECOND);
+        assert_eq!(cluster.at(mate).counter("held_maydays"), 0, "seed {seed}");
+    }
 }
