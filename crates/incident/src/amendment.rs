@@ -171,6 +171,15 @@ impl Amendment {
         key.is_some_and(|key| self.is_under(key.as_bytes()))
     }
 
+    /// Whether a revoked post has signed it, or for a ban its signer's certificate, and the revocation does not keep that.
+    pub fn is_by_thief(&self, incident @ Incident { tree, keys, .. }: &Incident) -> bool {
+        let mut robbed = tree.chain_of_command(tree.top()).filter(|&post| tree.was_robbed(post));
+        robbed.any(|post| match self.ban() {
+            Some(_) => !self.is_genuine(incident),
+            None => keys.is_by_thief(tree, post, &self.change.signed_bytes(), &self.signature),
+        })
+    }
+
     pub fn is_genuine(&self, incident: &Incident) -> bool {
         let bytes = self.change.signed_bytes();
         match self.ban() {

@@ -231,7 +231,7 @@ fn marked_secret(key: &SigningKey, mark: &[u8]) -> hazmat::ExpandedSecretKey {
 }
 
 /// The authority's key and every unit's. Devices prove theirs with a certificate instead.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublicKeys {
     authority: VerifyingKey,
     units: Vec<[u8; 32]>,
@@ -262,12 +262,25 @@ impl PublicKeys {
         trusted.any(|key| key.verify_strict(statement, signature).is_ok())
     }
 
-    /// Whether a relay that was stolen from the unit has signed it, unknown to the post that said so.
+    /// Whether a thief has signed it for the unit: on a stolen relay, unknown to the post that said so, or on one that a stolen post made.
     pub fn is_by_thief(&self, tree: &Topology, unit: NodeId, statement: &[u8], signature: &Signature) -> bool {
         let voided = tree.voided_keys(unit).filter_map(|key| VerifyingKey::from_bytes(key).ok());
         let known = self.all_of(tree, unit).chain(voided);
         let mut stolen = known.filter(|key| !tree.trusts(unit, key.as_bytes(), signature));
-        tree.was_robbed(unit) && stolen.any(|key| key.verify_strict(statement, signature).is_ok())
+        (tree.was_robbed(unit) && stolen.any(|key| key.verify_strict(statement, signature).is_ok()))
+            || tree.void_relays_of(unit).any(|relay| self.is_by_void_relay(tree, relay, statement, signature))
+    }
+
+    /// Whether it is under the key that this void change gave, and nothing that stands has given the unit that key.
+    pub fn is_by_void_relay(
+        &self,
+        tree: &Topology,
+        void: &TreeChange,
+        statement: &[u8],
+        signature: &Signature,
+    ) -> bool {
+        let is_given = |key: &[u8; 32]| self.all_of(tree, void.unit).any(|given| given.as_bytes() == key);
+        void.key().is_some_and(|key| !is_given(key) && is_signed(key, statement, signature))
     }
 
     /// Whether it is the key of a relay that has been replaced. One that is unknown may be a later relay's.

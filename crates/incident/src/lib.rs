@@ -65,12 +65,12 @@ impl Incident {
     }
 
     pub fn from_parts(tree: Tree, settings: Settings, keys: PublicKeys) -> Self {
-        let founding = Arc::new(tree);
+        let (founding, keys) = (Arc::new(tree), Arc::new(keys));
         Self {
-            tree: founding.clone().into(),
+            tree: Topology::from(founding.clone()).with_keys(keys.clone()),
             founding,
             settings,
-            keys: Arc::new(keys),
+            keys,
             has_unnamed_capabilities: false,
             fingerprint: OnceLock::new(),
         }

@@ -18,6 +18,7 @@ mod ids;
 mod overlay;
 mod pool;
 mod relays;
+mod rulings;
 #[cfg(test)]
 mod tests;
 
@@ -26,12 +27,15 @@ use std::sync::Arc;
 pub use overlay::Held;
 use overlay::{Overlay, among};
 
-use crate::{DEPUTY_NAME, IdSet, Incident, Listing, NodeId, Tier, Tree};
+use crate::{DEPUTY_NAME, IdSet, Incident, Listing, NodeId, PublicKeys, Tier, Tree};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Topology {
     founding: Arc<Tree>,
     overlay: Arc<Overlay>,
+    void: Arc<Vec<Held>>,
+    /// `None` for a tree that is of no incident, in which no change is void.
+    keys: Option<Arc<PublicKeys>>,
     pool: Arc<pool::Pool>,
     deputy_key: Option<[u8; 32]>,
 }
@@ -52,7 +56,8 @@ impl Tier {
 
 impl From<Arc<Tree>> for Topology {
     fn from(founding: Arc<Tree>) -> Self {
-        Self { founding, overlay: Arc::default(), pool: Arc::default(), deputy_key: None }
+        let (overlay, void, pool) = Default::default();
+        Self { founding, overlay, void, keys: None, pool, deputy_key: None }
     }
 }
 

@@ -225,13 +225,7 @@ impl TreeChange {
         unsigned.signed_with(relay, &[])
     }
 
-    /// For a void change that gave its unit a key, the word that all which this key has signed is a thief's.
-    pub fn disown(&self, by: NodeId, secret: &SigningKey) -> Option<Self> {
-        let act = Act::Distrust { key: *self.key()?, kept: Vec::new(), part: Part::WHOLE };
-        Some(Self { unit: self.unit, by, act, seen: Vec::new(), signature: [0; 64].into() }.signed_with(secret, &[]))
-    }
-
-    fn signed_bytes(&self) -> Vec<u8> {
+    pub(crate) fn signed_bytes(&self) -> Vec<u8> {
         layout::to_bytes::<Signed>(&("echelon 1 tree change", self.unit, self.by, &self.act, &self.seen))
     }
 
@@ -403,6 +397,11 @@ impl TreeChange {
             }
         };
         tree.is_unit(self.unit) && self.parents().all(is_above) && fits
+    }
+
+    /// Whether a revoked post has signed it, and the revocation does not keep it.
+    pub fn is_by_thief(&self, Incident { tree, keys, .. }: &Incident) -> bool {
+        tree.is_post(self.by) && keys.is_by_thief(tree, self.by, &self.signed_bytes(), &self.signature)
     }
 
     pub fn is_genuine(&self, incident: &Incident) -> bool {

@@ -7,7 +7,7 @@ use echelon_crdt::{
     Point, Proof, Sample, Seal, Stamp, StreamId, TrackId,
 };
 use echelon_incident::layout::{self, Encode, Tail, layouts};
-use echelon_incident::{Credentials, Incident, NodeId, RadioSignature};
+use echelon_incident::{Credentials, Incident, NodeId, RadioSignature, TreeChange};
 use ed25519_dalek::{Signature, Signer, SigningKey};
 
 /// The format of what is signed. Disks keep signatures, so these bytes can never change. A new statement takes a new number.
@@ -117,7 +117,11 @@ impl<'a> Statement<'a> {
     }
 
     pub fn is_by_thief(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
-        incident.tree.was_robbed(unit) && incident.keys.is_by_thief(&incident.tree, unit, &self.bytes(), signature)
+        incident.tree.has_had_thief(unit) && incident.keys.is_by_thief(&incident.tree, unit, &self.bytes(), signature)
+    }
+
+    pub fn is_by_void_relay(&self, incident: &Incident, void: &TreeChange, signature: &Signature) -> bool {
+        incident.keys.is_by_void_relay(&incident.tree, void, &self.bytes(), signature)
     }
 
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {

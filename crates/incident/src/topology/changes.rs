@@ -15,7 +15,7 @@ fn find(held: &[Held], id: TreeChangeId) -> Option<&Held> {
 // The records.
 impl Topology {
     /// With these too, which are well formed and genuine.
-    pub fn with_changes(&self, changes: impl IntoIterator<Item = impl Into<Held>>) -> Self {
+    pub(super) fn with_standing(&self, changes: impl IntoIterator<Item = impl Into<Held>>) -> Self {
         let (mut held, mut superseded) = (self.overlay.held.clone(), self.overlay.superseded.clone());
         for Held { change, saved_by } in changes.into_iter().map(Into::into) {
             overlay::join(&mut held, &mut superseded, Held { change: self.pool.share(change), saved_by });
@@ -37,9 +37,9 @@ impl Topology {
     }
 
     /// `ids` are sorted. A change that only these had superseded is in force again.
-    pub fn without(&self, ids: &[TreeChangeId]) -> Self {
+    pub(super) fn without_standing(&self, ids: &[TreeChangeId]) -> Self {
         let kept = self.all_changes().filter(|it| ids.binary_search(&it.change.id()).is_err()).cloned();
-        self.with_records(Vec::new(), Vec::new(), self.overlay.departures.clone()).with_changes(kept)
+        self.with_records(Vec::new(), Vec::new(), self.overlay.departures.clone()).with_standing(kept)
     }
 
     /// Those that are in force, in the order of their ids.

@@ -83,7 +83,7 @@ impl Topology {
         self.kept_of(unit, key).next().is_some()
     }
 
-    /// The keys of which nothing is kept. The changes that gave them may be void, and so be gone.
+    /// The keys of which nothing is kept. This node may lack the changes that gave them, as those may be void.
     pub(crate) fn voided_keys(&self, unit: NodeId) -> impl Iterator<Item = &Key> {
         self.changes_of(unit).filter_map(|change| match &change.act {
             Act::Distrust { key, kept, part: Part::WHOLE } if kept.is_empty() => Some(key),

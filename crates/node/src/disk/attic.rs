@@ -135,7 +135,7 @@ impl Saver {
 
     /// From memory, or else from the disk.
     pub fn amendment(&self, replica: &Replica, id: AmendmentId) -> Result<Option<Arc<Amendment>>, DiskError> {
-        match replica.amendments.records().get(&id) {
+        match replica.amendments.record(id) {
             None if replica.holds_amendment(id) => self.get(&under(Table::OldEnrolments, &Row::Amendment(id).key())),
             held => Ok(held.cloned()),
         }

@@ -170,8 +170,8 @@ impl Saving<'_> {
     fn write_row(&self, row: Row) -> Write {
         let (replica, key) = (&self.replica, row.key());
         let write = match row {
-            Row::Amendment(id) => replica.amendments.records().get(&id).map(|amendment| put(key, amendment)),
-            Row::TreeChange(id) => replica.tree().change(id).map(|held| put(key, &(&held.change, &held.saved_by))),
+            Row::Amendment(id) => replica.amendments.record(id).map(|amendment| put(key, amendment)),
+            Row::TreeChange(id) => replica.tree().record(id).map(|held| put(key, &(&held.change, &held.saved_by))),
             Row::Departure(id) => replica.tree().departure(id).map(|departure| put(key, departure)),
             Row::Card(id) => replica.cards().get(&id).map(|card| put(key, &(id, card))),
             Row::Command(id) => write_command(replica, id),

@@ -21,7 +21,9 @@ pub const NAME_WAIT: Timer = Timer::new(20 * SECOND, 6);
 pub struct Amendments {
     /// On `ic`: the revocations, of radios and of relays, that a neighbour has said are on its disk.
     pub saved_elsewhere: BTreeSet<AmendmentId>,
+    /// Those that stand.
     records: BTreeMap<AmendmentId, Arc<Amendment>>,
+    void: BTreeMap<AmendmentId, Arc<Amendment>>,
     /// The spare ids that have been given out, whether or not they have been retired since.
     enrolled: IdSet,
     /// The radios that are off the roster: revoked, replaced, or retired with their units.
@@ -37,6 +39,8 @@ pub struct Amendments {
     revoked_names: Vec<(String, [u8; 4])>,
     /// For each radio that was replaced, the latest one to have its name.
     successors: BTreeMap<NodeId, NodeId>,
+    /// For each other radio whose enrolment is void, the one that has its name.
+    bearers: BTreeMap<NodeId, NodeId>,
     /// When this start heard of each retirement that its disk did not have.
     retired_by: BTreeMap<NodeId, Time>,
     /// On `ic`, the radios that this start has enrolled, each with when.
@@ -51,6 +55,10 @@ pub struct Amendments {
     pub awaited: BTreeMap<NodeId, (Time, Time)>,
     /// The radios whose maydays or commands were on the disk without their enrolment. Their wait began at the start.
     unnamed_on_disk: IdSet,
+}
+
+fn under(all: &BTreeMap<AmendmentId, Arc<Amendment>>, device: NodeId) -> impl Iterator<Item = &Arc<Amendment>> {
+    all.range(AmendmentId { device, tag: 0 }..=AmendmentId { device, tag: u32::MAX }).map(|(_, amendment)| amendment)
 }
 
 impl Amendments {
@@ -72,6 +80,7 @@ impl Amendments {
 
     pub(super) fn follow_tree(&mut self, tree: &Topology) {
         self.retired.insert_all(&tree.retired().intersection(&tree.devices()));
+        self.find_bearers(tree);
     }
 
     /// Whether it is off the roster, and no later radio has its name.
@@ -81,7 +90,7 @@ impl Amendments {
 
     /// Those that enrol or revoke this very id.
     pub fn of(&self, device: NodeId) -> impl Iterator<Item = &Arc<Amendment>> {
-        self.under(device).filter(|amendment| amendment.ban().is_none())
+        under(&self.records, device).filter(|amendment| amendment.ban().is_none())
     }
 
     /// If the radio has just one amendment, which enrols it and replaces no one.
@@ -104,18 +113,13 @@ impl Amendments {
     }
 
     pub fn bans_by(&self, node: NodeId) -> impl Iterator<Item = (AmendmentId, &Ban)> {
-        self.under(node).filter_map(|amendment| Some((amendment.id(), amendment.ban()?)))
+        under(&self.records, node).filter_map(|amendment| Some((amendment.id(), amendment.ban()?)))
     }
 
     /// Every node keeps those with the lowest ids, so all agree.
     pub fn drop_excess_ban(&mut self, node: NodeId) -> Option<AmendmentId> {
         let (id, _) = self.bans_by(node).nth(Ban::PER_NODE_MAX)?;
         self.records.remove(&id).map(|_| id)
-    }
-
-    fn under(&self, device: NodeId) -> impl Iterator<Item = &Arc<Amendment>> {
-        let ids = AmendmentId { device, tag: 0 }..=AmendmentId { device, tag: u32::MAX };
-        self.records.range(ids).map(|(_, amendment)| amendment)
     }
 
     /// The enrolled radios that have had this very name.
@@ -131,9 +135,9 @@ impl Amendments {
         self.of(device).find(|amendment| amendment.newcomer().is_some())?.heritage()
     }
 
-    /// The node itself, unless it is a radio that has been replaced.
+    /// The node itself, unless it is a radio that has been replaced, or a thief's radio whose name another has.
     pub fn current_radio(&self, node: NodeId) -> NodeId {
-        self.successors.get(&node).copied().unwrap_or(node)
+        self.successors.get(&node).or(self.bearers.get(&node)).copied().unwrap_or(node)
     }
 
     /// Whether a radio is that one, or has replaced it.
@@ -141,8 +145,14 @@ impl Amendments {
         radio == earlier || self.newcomer(radio).is_some_and(|newcomer| newcomer.replaces.contains(&earlier))
     }
 
-    /// The node, and the radios whose name it has now.
+    /// The node, and the radios whose name it has now, a thief's too. It takes their orders.
     pub fn with_predecessors(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let void = self.bearers.iter().filter(move |&(_, &bearer)| bearer == node).map(|(&radio, _)| radio);
+        void.chain(self.with_replaced(node))
+    }
+
+    /// The node, and the radios that it has replaced. What those have said counts as its own word.
+    pub fn with_replaced(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let earlier = self.newcomer(node).into_iter().flat_map(|newcomer| newcomer.replaces.iter().copied());
         earlier.chain([node]).filter(move |&other| self.current_radio(other) == node)
     }
@@ -157,6 +167,7 @@ impl Amendments {
     pub fn predecessors_of(&self, devices: &IdSet) -> IdSet {
         self.successors
             .iter()
+            .chain(&self.bearers)
             .filter(|(_, successor)| devices.contains(successor.0))
             .map(|(radio, _)| radio.0)
             .collect()
@@ -200,11 +211,17 @@ impl Replica {
         self.amendments.of(device).map(|amendment| amendment.id()).chain(resting)
     }
 
-    /// Returns whether it is news. Its signature has been checked.
+    /// Returns whether it is news that stands. It has been found genuine, if only before a warrant came.
     pub fn join_amendment(&mut self, amendment: &Arc<Amendment>) -> bool {
         if self.holds_amendment(amendment.id()) {
             return false;
         }
+        if amendment.is_by_thief(&self.incident) {
+            self.amendments.void.insert(amendment.id(), amendment.clone());
+            self.follow_void_radios();
+            return false;
+        }
+        self.amendments.void.remove(&amendment.id());
         if amendment.ban().is_some() {
             self.amendments.records.insert(amendment.id(), amendment.clone());
             return true;
@@ -214,6 +231,7 @@ impl Replica {
             self.borders.follow_move(&self.incident.tree, device, [self.crew_of(device), self.incident.tree.top()]);
         }
         self.amendments.insert(amendment.clone());
+        self.follow_void_radios();
         self.moves += 1;
         for &device in amendment.retires().iter().chain([&amendment.id().device]) {
             self.recount_commands_for(self.amendments.current_radio(device));
@@ -255,6 +273,11 @@ impl Replica {
         !self.tree().is_listed(device) && !self.amendments.enrolled.contains(device.0)
     }
 
+    /// Whether this node has no enrolment of that radio, not even a void one.
+    pub fn lacks_name(&self, device: NodeId) -> bool {
+        self.lacks_enrolment(device) && self.amendments.void_enrolment(device).is_none()
+    }
+
     /// Leaves out those that have been retired, and those of whose enrolment this node has yet to hear.
     pub fn on_roster(&self, devices: &IdSet) -> IdSet {
         let Amendments { enrolled, retired, .. } = &self.amendments;
@@ -274,7 +297,8 @@ impl Replica {
             return self.names(node).join(" or ");
         }
         // A replaced radio's own enrolment may have been lost.
-        let listing = self.listing(node).or_else(|| self.listing(self.amendments.current_radio(node)));
+        let void = || Some(self.amendments.void_enrolment(node)?.newcomer()?.listing());
+        let listing = self.listing(node).or_else(|| self.listing(self.amendments.current_radio(node))).or_else(void);
         listing.map_or_else(|| self.tree().code(self.tree().host_of(node)), |listing| listing.name.to_owned())
     }
 
@@ -330,7 +354,7 @@ impl Replica {
     }
 
     pub fn awaits_name(&self, device: NodeId, now: Time) -> bool {
-        self.lacks_enrolment(device) && {
+        self.lacks_name(device) && {
             let awaited = self.amendments.awaited.get(&device);
             now - awaited.map_or(self.started_at, |&(since, _)| since) < NAME_WAIT.at(self.path_period)
         }

@@ -30,7 +30,10 @@ impl Replica {
         let is_named = |heritage: &Heritage| heritage.overruled.contains(&id.mark());
         let is_over =
             self.amendments.heritage(device).is_some_and(is_named) || version <= self.over_up_to(radio, device);
-        (!is_over).then_some(Register { version: version % OWN_MOVE, value })
+        // The versions of a thief's radio say nothing of this one's own moves, so only their ages can put those in order.
+        let own_moves =
+            if self.amendments.speaks_for(device, radio) { 0 } else { self.card(device).crew.version / OWN_MOVE };
+        (!is_over).then_some(Register { version: own_moves * OWN_MOVE + version % OWN_MOVE, value })
     }
 
     /// Whether a reassignment may be for an earlier radio of this device's call sign.

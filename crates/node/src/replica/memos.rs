@@ -132,7 +132,9 @@ impl Replica {
     pub fn thefts_for(&self, memo: &Memo) -> u32 {
         let (tree, host) = (self.tree(), self.tree().host_of(memo.to));
         let changes = [host].into_iter().chain(tree.other_post(host)).flat_map(|unit| tree.changes_of(unit));
-        changes.filter(|change| change.tells_of_theft()).count() as u32
+        // A stolen post can have made a relay for any unit.
+        let revoked_posts = if tree.is_post(host) { 0 } else { tree.short_revocations().count() };
+        (changes.filter(|change| change.tells_of_theft()).count() + revoked_posts) as u32
     }
 
     /// Whether its unit's receipt may be a stolen relay's. No relay gives another for a memo that is closed.

@@ -31,9 +31,9 @@ impl Replica {
     /// The tree must be of this incident. No record changes.
     pub fn retree(&mut self, tree: Topology) {
         if tree != *self.tree() {
-            self.amendments.follow_tree(&tree);
             self.set_tree(tree);
         }
+        self.amendments.follow_tree(&self.incident.tree);
         let Recount { rollup, borders, standing } = self.recount_all();
         (self.rollup, self.borders, self.standing) = (rollup.into(), borders, standing);
     }

@@ -51,10 +51,12 @@ const ASK_UPSTREAM_AFTER: Timer = Timer::new(5 * SECOND, 4);
 
 impl Replicating<'_> {
     pub(super) fn receive_amendment(&mut self, amendment: &Arc<Amendment>, from: NodeId) {
-        if self.replica.amendments.records().contains_key(&amendment.id()) || amendment.is_genuine(self.incident) {
+        let replica = &*self.replica;
+        if replica.amendments.records().contains_key(&amendment.id()) || amendment.is_genuine(&replica.incident) {
             self.merge_amendment(amendment, Some(from));
         } else {
             self.counters.signatures_refused += 1;
+            self.receive_void_enrolment(amendment, from);
         }
     }
 
@@ -133,7 +135,7 @@ impl Replicating<'_> {
 
     /// Events, commands and receipts are passed on at once, so they can overtake their radio's enrolment. Whoever sent them is asked for it.
     pub(super) fn ask_name(&mut self, device: NodeId, source: Source) {
-        let Some(peer) = source.filter(|_| self.replica.lacks_enrolment(device)) else { return };
+        let Some(peer) = source.filter(|_| self.replica.lacks_name(device)) else { return };
         let asked_at = self.replica.await_name(device, self.now);
         let exchange = self.peers.exchange_mut(peer).filter(|to| to.outbox.message_count() < QUEUED_MAX);
         if let Some(exchange) = exchange.filter(|to| self.now >= asked_at.saturating_add(ASK_PERIOD.at(to.period))) {
@@ -172,7 +174,7 @@ impl Replicating<'_> {
     fn is_unnamed_newcomer(&self, device: NodeId) -> bool {
         let tree = &self.incident.tree;
         tree.is_device(device)
-            && self.replica.lacks_enrolment(device)
+            && self.replica.lacks_name(device)
             && tree.parent(device).is_some_and(|home| tree.is_added(home))
     }
 

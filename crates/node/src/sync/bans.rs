@@ -36,7 +36,7 @@ impl Replicating<'_> {
     /// For a new radio, which may have compared with this node before this node knew whose place it takes.
     pub(super) fn bequeath_bans(&mut self, heir: NodeId) {
         let amendments = &self.replica.amendments;
-        let bans = amendments.with_predecessors(heir).flat_map(|radio| amendments.bans_by(radio));
+        let bans = amendments.with_replaced(heir).flat_map(|radio| amendments.bans_by(radio));
         for (id, ban) in Vec::from_iter(bans.map(|(id, ban)| (id, ban.clone()))) {
             self.spread_ban(id, &ban, None);
         }

@@ -124,7 +124,7 @@ impl Replicating<'_> {
 
     /// A radio answers for the maydays of those that it replaces, so they follow it to any team.
     pub(super) fn send_inherited_maydays(&mut self, heir: NodeId) {
-        let earlier = self.replica.amendments.with_predecessors(heir).filter(|&radio| radio != heir);
+        let earlier = self.replica.amendments.with_replaced(heir).filter(|&radio| radio != heir);
         let open: Vec<EventId> = earlier.flat_map(|radio| self.replica.maydays.open_of(radio)).collect();
         if open.is_empty() {
             return;

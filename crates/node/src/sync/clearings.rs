@@ -100,6 +100,8 @@ impl Replicating<'_> {
         };
         if holds {
             self.merge_clearing(id, clearing, source);
+        } else {
+            self.answer_refused_clearing(id, clearing, source);
         }
     }
 

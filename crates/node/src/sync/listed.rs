@@ -212,7 +212,7 @@ impl Replicating<'_> {
     /// A roll call names a call sign, so a new radio is listed wherever the last was, and any cancellation follows it. The issuer
     /// may be out of reach, and `ic` is not.
     fn list_heir(&mut self, device: NodeId) {
-        let earlier: IdSet = self.replica.amendments.with_predecessors(device).map(|radio| radio.0).collect();
+        let earlier: IdSet = self.replica.amendments.with_replaced(device).map(|radio| radio.0).collect();
         if earlier.len() < 2 {
             return;
         }

@@ -211,6 +211,7 @@ impl Replicating<'_> {
                     self.note_arrival_of(Key::Command(id, part));
                 }
                 self.spread_command(id, part, source);
+                self.send_void_enrolments_after(id, source);
             }
         }
         self.answer_as_crew(id);

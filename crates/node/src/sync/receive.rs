@@ -256,7 +256,7 @@ impl Replicating<'_> {
         } else {
             self.counters.signatures_refused += 1;
             self.ask_for_units_of(id, &entry.header, origin.peer);
-            self.report_forgery(crate::wire::Forgery::Command(id, entry.header, signed), None);
+            self.report_forgery(crate::wire::Forgery::Command(id, entry.header, signed));
         }
     }
 
@@ -297,7 +297,7 @@ impl Replicating<'_> {
             Message::StartOrder(starts, is_so) => self.state.post_starts.note_answer(starts, is_so, origin.peer),
             Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
             Message::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
-            Message::Forgery(forgery) => self.report_forgery(*forgery, Some(origin.peer)),
+            Message::Forgery(evidence) => self.receive_evidence(*evidence, origin.peer),
             Message::WhoIs(device) => self.tell_name(device, origin.peer),
             Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
             Message::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),

@@ -12,7 +12,7 @@ impl Replicating<'_> {
     pub(super) fn is_within_authority(&self, id: CommandId, header: &Header) -> bool {
         let tree = &self.incident.tree;
         // A void unit has no key, so all that can hold of its order is a post's cancellation.
-        let is_void = || tree.was_robbed(id.issuer()) && self.incident.keys.unit(tree, id.issuer()).is_none();
+        let is_void = || tree.may_name_void_changes() && self.incident.keys.unit(tree, id.issuer()).is_none();
         tree.is_device(header.target) || tree.has_ever_commanded(id.issuer(), header.target) || is_void()
     }
 

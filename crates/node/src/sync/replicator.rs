@@ -261,6 +261,7 @@ impl Replicating<'_> {
             Change::Compared(Section::Orders, _) => {
                 self.state.arrival = None;
                 self.ask_about_hearsay_afresh();
+                self.report_orders_of_void_relays();
                 self.answer_all_as_crew();
             }
             Change::Readiness | Change::Link => self.ask_about_hearsay(),

@@ -170,6 +170,7 @@ pub fn shared(
         }
         Section::Roster => {
             listing.roster();
+            listing.void_enrolments();
             listing.maydays();
         }
         Section::History => {
@@ -315,6 +316,17 @@ impl Listing<'_> {
                 let is_named = || section == Section::History && named.contains(id.device.0);
                 let is_shared = interest.section_of(replica, amendment).map_or_else(is_named, |of| of == section);
                 is_shared.then(|| fingerprint(&(id.device, id.tag)))
+            });
+        }
+    }
+
+    /// Each node keeps one for each id, which need not be the same one.
+    fn void_enrolments(&mut self) {
+        let Self { replica, interest, .. } = *self;
+        for &id in replica.amendments.void().keys() {
+            self.add(AMENDMENTS + u64::from(id.device.0), Key::Amendment(id), || {
+                let is_kept = replica.amendments.void_enrolment(id.device).is_some_and(|it| it.id() == id);
+                (is_kept && interest.wants_void_enrolment_of(replica, id.device)).then(|| fingerprint(&id.device))
             });
         }
     }

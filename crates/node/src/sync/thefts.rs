@@ -3,11 +3,15 @@
 //! Its clearings are undone wherever they are. Its orders and cancellations can't be, as people have acted on them, and the unit may
 //! have meant them before the theft. They stay with those who took them, who offer them in each comparison. The first unit to refuse
 //! one passes it to the posts, where it is an alarm until a post has cancelled that order. No disk keeps it, as it keeps coming.
+//!
+//! A relay that a stolen post has made counts as stolen too. Only the void change shows that, and a neighbour may lack it. So those who
+//! took that relay's orders pass them to the posts themselves, with that change.
 
 mod arrivals;
 mod evidence;
 mod posts;
 mod rivals;
+mod void_radios;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,10 +20,10 @@ use echelon_incident::{NodeId, TreeChange};
 
 use super::Replicating;
 use crate::change::Change;
-use crate::peer::{Cue, Source};
+use crate::peer::{Class, Cue, Source};
 use crate::replica::{Call, is_mayday};
 use crate::signing::{Statement, is_cancelled_by_thief};
-use crate::wire::Forgery;
+use crate::wire::{Evidence, Forgery, Message, Signed};
 
 /// An alarm outlasts the longest wait between two comparisons.
 const SHOWN_FOR: Time = 900 * SECOND;
@@ -35,9 +39,9 @@ enum Subject {
 #[derive(Default)]
 pub struct Forgeries {
     /// On a post, each with when it last came.
-    held: BTreeMap<Subject, (Time, Forgery)>,
+    held: BTreeMap<Subject, (Time, Evidence)>,
     /// What is passed on, the latest last.
-    evidence: Vec<evidence::Evidence>,
+    evidence: Vec<evidence::Passing>,
     /// On a relay that has a rival, since when it has been the one that is served.
     served_since: Option<Time>,
     /// On a post, the orders and cancellations of a relay that it doubts, each with when that was last so.
@@ -47,34 +51,66 @@ pub struct Forgeries {
 }
 
 impl Forgeries {
-    pub fn all(&self) -> impl Iterator<Item = &Forgery> {
-        self.held.values().map(|(_, forgery)| forgery)
+    pub fn all(&self) -> impl Iterator<Item = &Evidence> {
+        self.held.values().map(|(_, evidence)| evidence)
     }
 
     pub fn withheld_issuers(&self) -> BTreeSet<NodeId> {
         self.withheld.keys().map(|(id, _)| id.issuer()).collect()
     }
 
-    pub fn of(&self, id: CommandId) -> Option<&Forgery> {
-        self.held.get(&Subject::Command(id)).map(|(_, forgery)| forgery)
+    pub fn of(&self, id: CommandId) -> Option<&Evidence> {
+        self.held.get(&Subject::Command(id)).map(|(_, evidence)| evidence)
     }
 }
 
 impl Replicating<'_> {
     /// For anything whose signature does not count.
-    pub(super) fn report_forgery(&mut self, forgery: Forgery, source: Source) {
-        let subject = match forgery {
+    pub(super) fn report_forgery(&mut self, forgery: Forgery) {
+        self.report(Evidence::new(&self.replica.incident, forgery), None);
+    }
+
+    pub(super) fn receive_evidence(&mut self, evidence: Evidence, from: NodeId) {
+        if let Forgery::Clearing(id, clearing) = &evidence.forgery
+            && evidence.thief(&self.replica.incident).is_some()
+            && self.saver.clearing(&self.replica.maydays, *id).is_ok_and(|held| held.as_ref() == Some(clearing))
+        {
+            self.reopen(*id);
+        }
+        self.report(evidence, Some(from));
+    }
+
+    /// A neighbour that offers a void relay's clearing may have dropped that relay's change, as the history of a retired unit.
+    pub(super) fn answer_refused_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
+        let evidence = Evidence::new(&self.replica.incident, Forgery::Clearing(id, clearing));
+        if let Some(peer) = source.filter(|_| evidence.relay.is_some()) {
+            self.peers.post(self.now, peer, Class::Roster, Message::Forgery(evidence.into()), evidence::has_room);
+        }
+    }
+
+    /// After each comparison of orders.
+    pub(super) fn report_orders_of_void_relays(&mut self) {
+        let held = self.replica.commands().iter().take_while(|_| !self.replica.tree().void_changes().is_empty());
+        let signed = held.filter(|(_, entry)| !entry.expired).filter_map(|(&id, entry)| {
+            let signed = entry.cancel.clone().map(Signed::Cancel).or(entry.body.clone().map(Signed::Body))?;
+            Some(Evidence::new(&self.replica.incident, Forgery::Command(id, entry.header.clone(), signed)))
+        });
+        Vec::from_iter(signed.filter(|it| it.relay.is_some())).into_iter().for_each(|it| self.report(it, None));
+    }
+
+    fn report(&mut self, evidence: Evidence, source: Source) {
+        let subject = match evidence.forgery {
             Forgery::Command(id, ..) => Subject::Command(id),
             Forgery::Clearing(id, _) => Subject::Mayday(id),
         };
-        if self.is_settled(subject) || forgery.thief(&self.replica.incident).is_none() {
+        if self.is_settled(subject) || evidence.thief(&self.replica.incident).is_none() {
             return;
         }
-        self.keep_evidence(&forgery, source);
+        self.keep_evidence(&evidence, source);
         let tree = &self.incident.tree;
         let held = &mut self.state.forgeries.held;
         if tree.is_post(self.me) && (held.len() < HELD_MAX || held.contains_key(&subject)) {
-            held.insert(subject, (self.now, forgery));
+            held.insert(subject, (self.now, evidence));
             self.changes.push_back(Change::Link);
         }
     }
@@ -88,7 +124,10 @@ impl Replicating<'_> {
     }
 
     fn is_settled(&self, subject: Subject) -> bool {
-        let Subject::Command(id) = subject else { return false };
+        let id = match subject {
+            Subject::Command(id) => id,
+            Subject::Mayday(id) => return self.replica.maydays.is_cleared(id) == Some(true),
+        };
         let has_ended =
             |entry: &Entry| entry.expired || (entry.is_dead() && !is_cancelled_by_thief(self.incident, id, entry));
         self.replica.commands().get(&id).is_some_and(has_ended)
@@ -99,9 +138,7 @@ impl Replicating<'_> {
         let mut held = std::mem::take(&mut self.state.forgeries.held);
         let is_open = |subject| matches!(subject, Subject::Mayday(id) if self.replica.maydays.open().contains_key(&id));
         let is_over = |&subject: &Subject, (at, _): &mut (Time, _)| {
-            let is_cleared =
-                matches!(subject, Subject::Mayday(id) if self.replica.maydays.is_cleared(id) == Some(true));
-            self.is_settled(subject) || is_cleared || (self.now - *at > SHOWN_FOR && !is_open(subject))
+            self.is_settled(subject) || (self.now - *at > SHOWN_FOR && !is_open(subject))
         };
         let has_any_ended = held.extract_if(.., is_over).count() > 0;
         self.changes.extend(has_any_ended.then_some(Change::Link));
@@ -113,11 +150,12 @@ impl Replicating<'_> {
     }
 
     pub(super) fn note_theft(&mut self, change: &TreeChange) {
-        self.follow_warrant(change);
         self.release_withheld(change.claimant().map(|_| change.unit));
         if self.replica.tree().was_robbed(change.unit) {
             self.state.has_weighed_thefts = false;
             self.undo_stolen_clearings();
+            // A second revocation may have kept the relay that signed one.
+            self.clear_by_notices();
         }
     }
 
@@ -126,22 +164,22 @@ impl Replicating<'_> {
         if std::mem::replace(&mut self.state.has_weighed_thefts, true) {
             return;
         }
-        let thefts = self.replica.tree().changes().iter().filter(|it| it.change.tells_of_theft());
-        let robbed = BTreeSet::<NodeId>::from_iter(thefts.map(|it| it.change.unit));
-        if robbed.is_empty() {
+        let tree = self.replica.tree();
+        if !tree.changes().iter().any(|it| it.change.tells_of_theft()) {
             return;
         }
         let is_suspect = |clearing: &Clearing| {
             matches!(clearing, Clearing::ByRadio { .. })
-                || clearing.by_unit().is_some_and(|(by, _)| robbed.contains(&by))
+                || clearing.by_unit().is_some_and(|(by, _)| tree.has_had_thief(by))
         };
         let clearings = self.saver.clearings_where(&self.replica.maydays, is_suspect);
         self.state.has_weighed_thefts = clearings.is_ok();
         for (id, clearing) in clearings.unwrap_or_default() {
             let is_by_void_radio = self.is_by_void_radio(id, &clearing);
-            let forgery = Forgery::Clearing(id, clearing);
-            if is_by_void_radio || forgery.thief(&self.replica.incident).is_some() {
-                self.reopen(id, forgery);
+            let evidence = Evidence::new(&self.replica.incident, Forgery::Clearing(id, clearing));
+            if is_by_void_radio || evidence.thief(&self.replica.incident).is_some() {
+                self.reopen(id);
+                self.report(evidence, None);
             }
         }
     }
@@ -153,7 +191,7 @@ impl Replicating<'_> {
     }
 
     /// A node that lacks the event gets the mayday back from one that has it.
-    fn reopen(&mut self, id: EventId, forgery: Forgery) {
+    fn reopen(&mut self, id: EventId) {
         let Ok(event) = self.saver.critical(id) else { return self.state.has_weighed_thefts = false };
         self.void_clearing(id);
         // A node keeps one clearing of a mayday, but another unit's is still in that unit's notice.
@@ -166,6 +204,5 @@ impl Replicating<'_> {
             self.save_mayday_row(crate::disk::Row::Mayday(id));
         }
         self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, Cue::SideChanged));
-        self.report_forgery(forgery, None);
     }
 }

@@ -145,7 +145,10 @@ impl Replicating<'_> {
             && self.progress.heard.lacking(self.replica).minus(&before.posts()).is_empty();
         self.saver.mark(self.now, Row::TreeChange(id));
         let made_since = made_since.or(is_new.then_some(self.started_at));
-        self.reshape(change.clone(), before.with_changes([change.clone()]), made_since, left);
+        let (after, is_warrant) = (before.with_changes([change.clone()]), change.is_warrant(&before));
+        is_warrant.then(|| self.prepare_for_warrant(&after));
+        self.reshape(change.clone(), after, made_since, left);
+        is_warrant.then(|| self.follow_warrant(change, &before));
         if change.is_move() && !self.is_device {
             let movers = self.replica.members(change.unit);
             movers.iter().for_each(|device| self.list_if_brought_in_unknown(NodeId(device), Some(&before), source));

@@ -16,7 +16,7 @@ const UNCONFIRMED: &str = "Since it started, this node has not heard some units,
 impl View<'_> {
     pub(super) fn bans(&self) -> Bans {
         let amendments = &self.replica.amendments;
-        let bans = amendments.with_predecessors(self.me).flat_map(|node| amendments.bans_by(node));
+        let bans = amendments.with_replaced(self.me).flat_map(|node| amendments.bans_by(node));
         let certificates: BTreeSet<_> = bans.map(|(_, ban)| hex::encode(ban.fingerprint)).collect();
         let tree = &self.incident.tree;
         let units = IdSet::union([tree.units_in(tree.top()), tree.posts()]);

@@ -123,7 +123,7 @@ impl View<'_> {
             worst: worst.unwrap_or_default(),
             kind: note.kind,
             text: note.text,
-            revoked: self.replica.amendments.shut_out().contains(track.device.0),
+            revoked: self.replica.is_revoked(track.device),
             doubts: Vec::from_iter(bound),
         }
     }

@@ -333,7 +333,7 @@ impl View<'_> {
             position: event.point.map(position),
             last_position,
             last_position_age_ms: self.age_ms(at),
-            revoked: self.replica.amendments.shut_out().contains(device.0),
+            revoked: self.replica.is_revoked(device),
             doubts: doubts.into_iter().flatten().collect(),
         })
     }

@@ -140,7 +140,7 @@ impl View<'_> {
         }
         let inherited = on_roll(&heirs).minus(&bound).minus(&roll.applied).minus(&roll.maybe_targets);
         for (heir, receipts) in inherited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {
-            let answer = replica.amendments.with_predecessors(heir).filter_map(|radio| receipts.answer(radio)).last();
+            let answer = replica.amendments.with_replaced(heir).filter_map(|radio| receipts.answer(radio)).last();
             answer.into_iter().for_each(|is_unable| roll.answered(heir, is_unable));
         }
         if entry.area().is_some() {

@@ -124,7 +124,7 @@ impl View<'_> {
         let given = receipts.later_answers().filter(|(_, said)| !said.reason.is_empty());
         let counts = |&(radio, _): &(NodeId, _)| {
             let current = amendments.current_radio(radio);
-            let last = amendments.with_predecessors(current).filter(|&it| receipts.answer(it).is_some()).last();
+            let last = amendments.with_replaced(current).filter(|&it| receipts.answer(it).is_some()).last();
             last == Some(radio) && [&roll.accepted, &roll.unable].iter().any(|list| list.contains(current.0))
         };
         given.filter(counts).map(|(radio, said)| (self.name(radio), said.reason.to_string())).collect()

@@ -199,7 +199,7 @@ impl View<'_> {
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         let mut behind = self.behind(&sources, self.progress.caught_up_for(self.replica, id));
         // A list can overtake the enrolment of a radio that it names.
-        let is_unknown = |radio| tree.is_device(radio) && self.replica.lacks_enrolment(radio);
+        let is_unknown = |radio| tree.is_device(radio) && self.replica.lacks_name(radio);
         let mut serving = entry.targets().filter(|radio| !self.replica.amendments.retired().contains(radio.0));
         awaited.extend((issuer != self.me && serving.any(is_unknown)).then_some(issuer));
         let unnamed = self.replica.carried_off(id).minus(self.replica.amendments.retired());

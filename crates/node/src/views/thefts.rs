@@ -6,28 +6,28 @@ use echelon_incident::NodeId;
 
 use super::View;
 use crate::signing::Statement;
-use crate::wire::Forgery;
+use crate::wire::{Evidence, Forgery};
 
 impl View<'_> {
     pub(super) fn doubts_of_thefts(&self) -> impl Iterator<Item = Doubt> {
-        self.replicator.forgeries.all().filter_map(|forgery| self.doubt_of(forgery))
+        self.replicator.forgeries.all().filter_map(|evidence| self.doubt_of(evidence))
     }
 
     /// The alarms for the orders that a post's list about this node lacks, though others have taken them.
     pub(super) fn doubts_of_refused_orders(&self, node: NodeId) -> impl Iterator<Item = Doubt> {
         let (tree, unit) = (&self.incident.tree, self.replica.unit_of(node));
-        let is_lacking = move |forgery: &&Forgery| {
-            let Forgery::Command(id, ..) = forgery else { return false };
+        let is_lacking = move |evidence: &&Evidence| {
+            let Forgery::Command(id, ..) = &evidence.forgery else { return false };
             (tree.contains(unit, id.issuer()) || tree.may_command(id.issuer(), unit))
                 && self.replica.commands().get(id).is_none_or(|entry| entry.body.is_none())
         };
-        self.replicator.forgeries.all().filter(is_lacking).filter_map(|forgery| self.doubt_of(forgery))
+        self.replicator.forgeries.all().filter(is_lacking).filter_map(|evidence| self.doubt_of(evidence))
     }
 
     /// On a post, an order's alarm. On a node that took the thief's word before it had the news, a warning.
     pub(super) fn doubt_of_theft(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
-        if let Some(forgery) = self.replicator.forgeries.of(id).filter(|_| !entry.is_dead()) {
-            return self.doubt_of(forgery);
+        if let Some(evidence) = self.replicator.forgeries.of(id).filter(|_| !entry.is_dead()) {
+            return self.doubt_of(evidence);
         }
         let (statement, unit, signature, code, deed) = match (&entry.cancel, entry.body.as_deref()) {
             _ if entry.expired => return None,
@@ -46,9 +46,9 @@ impl View<'_> {
         })
     }
 
-    fn doubt_of(&self, forgery: &Forgery) -> Option<Doubt> {
-        let thief = format!("The relay that was stolen from {}", self.name(forgery.thief(self.incident)?));
-        let (code, id, text) = match forgery {
+    fn doubt_of(&self, evidence: &Evidence) -> Option<Doubt> {
+        let thief = format!("The relay that was stolen from {}", self.name(evidence.thief(self.incident)?));
+        let (code, id, text) = match &evidence.forgery {
             Forgery::Clearing(id, _) => {
                 let caller = self.name(id.device());
                 let text =

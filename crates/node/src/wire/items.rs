@@ -240,7 +240,7 @@ pub enum Message {
     /// Asks whether the revocation of this radio, with this tag, is on the receiver's disk. No answer means not yet.
     IsSaved(NodeId, u32),
     Saved(NodeId, u32),
-    Forgery(Box<super::Forgery>),
+    Forgery(Box<super::Evidence>),
     /// Asks for the body of a cancelled command.
     AskWords(CommandId),
     /// For one unit: the IP address and port at which a crew has heard a radio.

@@ -11,7 +11,7 @@ mod vetting;
 mod word;
 
 pub use beyond::Beyond;
-pub use forgery::Forgery;
+pub use forgery::{Evidence, Forgery};
 pub use items::*;
 pub use mates::MateFixes;
 pub use next_item::{LastItem, NextCard, NextItem};

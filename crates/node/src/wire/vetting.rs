@@ -45,7 +45,7 @@ impl Item {
                     && tree.is_device(*radio)
                     && address.parse::<std::net::SocketAddr>().is_ok_and(|it| it.to_string() == *address)
             }
-            Self::Message { message: Message::Forgery(forgery), .. } => match forgery.as_ref().clone() {
+            Self::Message { message: Message::Forgery(evidence), .. } => match evidence.forgery.clone() {
                 super::Forgery::Command(id, header, signed) => {
                     let (dated, age, slack) = (super::Dating::Unknown, Default::default(), Default::default());
                     Self::Command { id, header, dated, age, slack, signed }.is_well_formed(incident)

@@ -20,7 +20,7 @@ impl Drafting<'_> {
     fn find_mayday(&self, name: &str) -> Outcome<(EventId, Option<Clearing>)> {
         let (maydays, id) = (&self.replica.maydays, self.parse_mayday_name(name));
         let may_clear = |radio: NodeId| {
-            self.replica.placed_in(self.me).contains(radio.0) || self.replica.amendments.current_radio(radio) == self.me
+            self.replica.placed_in(self.me).contains(radio.0) || self.replica.amendments.speaks_for(self.me, radio)
         };
         let is_listed = |id: &EventId| may_clear(id.device()) && maydays.open().contains_key(id);
         let known = id.map(|id| self.saver.clearing(maydays, id)).transpose()?.flatten();
@@ -52,7 +52,7 @@ impl Drafting<'_> {
         let Some((named, _)) = parse_clearing(self.me, text) else { return Ok(()) };
         let (maydays, start) = (&self.replica.maydays, named.track.incarnation);
         let of = |device| TrackId { device, ..named.track }.event(named.number);
-        let radios = Vec::from_iter(self.replica.amendments.with_predecessors(self.me));
+        let radios = Vec::from_iter(self.replica.amendments.with_replaced(self.me));
         let is_open = |device| maydays.open().contains_key(&of(device));
         let is_accounted_for = start == self.incarnation
             || maydays.callers().any(is_open)

@@ -211,8 +211,9 @@ impl Drafting<'_> {
             self.replica.cards().get(&NodeId(id)).is_some()
                 || self.replica.receipts.values().flat_map(|all| all.rungs()).any(|(_, nodes)| nodes.contains(id))
         };
-        let taken = [amendments.enrolled(), amendments.retired(), &voided];
-        let free = candidates.find(|&id| taken.iter().all(|ids| !ids.contains(id)) && !has_traces(id));
+        let taken = [amendments.retired(), &voided];
+        let is_named = |id| !self.replica.lacks_name(NodeId(id));
+        let free = candidates.find(|&id| taken.iter().all(|ids| !ids.contains(id)) && !is_named(id) && !has_traces(id));
         free.map(NodeId).ok_or_else(|| {
             let (crew, most) = (self.name(crew), ids.len());
             conflict(format!("{crew} has had its {most} enrolments; enrol the device in another crew, and move it"))

@@ -265,7 +265,7 @@ impl Writing<'_> {
             .or_else(|| replica.cards().get(&self.sync.me)?.past.maybe_set);
         self.put_question_on_card();
         let replica = &self.sync.replica;
-        let earlier = replica.amendments.with_predecessors(self.sync.me).filter(|&radio| radio != self.sync.me);
+        let earlier = replica.amendments.with_replaced(self.sync.me).filter(|&radio| radio != self.sync.me);
         let evidence = earlier
             .map(|radio| {
                 fingerprint(&(self.sync.progress.ready && self.sync.saver.meta.filled, replica.card(radio).crew))

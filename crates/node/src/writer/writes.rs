@@ -294,7 +294,7 @@ impl Drafting<'_> {
     }
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {
-        let forgery = self.parse_command_id(name).and_then(|id| self.replicator.forgeries.of(id));
+        let forgery = self.parse_command_id(name).and_then(|id| self.replicator.forgeries.of(id)).map(|it| &it.forgery);
         // A stolen relay's order is kept nowhere here, but its cancellation finds those who have it.
         if let Some(crate::wire::Forgery::Command(id, header, signed)) = forgery
             && let (Some(body), None) = (signed.body(), self.in_full(*id))

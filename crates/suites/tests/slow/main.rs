@@ -7,3 +7,4 @@ mod open_bounds;
 mod open_deadlines;
 mod regressions;
 mod season;
+mod void_records;

@@ -1,9 +1,13 @@
-//! The roster only grows, but for this: the authority can void what a stolen post has signed.
+//! An amendment that a stolen post has signed is *void* once the authority has revoked that post, unless a revocation keeps it.
+//! The roster is folded from the others. A void one is kept, as a second revocation may keep it, and as it ties an id to a name.
 
-use echelon_crdt::{SECOND, Time};
-use echelon_incident::{AmendmentId, Topology};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::Amendments;
+use echelon_crdt::{IdSet, SECOND, Time};
+use echelon_incident::{Amendment, AmendmentId, NodeId, Topology, name};
+
+use super::{Amendments, under};
 use crate::period::Timer;
 use crate::replica::Replica;
 
@@ -11,22 +15,70 @@ use crate::replica::Replica;
 const ASKS_EVERY: Time = 300 * SECOND;
 const ASKS_FOR: Timer = Timer::new(15 * SECOND, 12);
 
+impl Amendments {
+    pub fn void(&self) -> &BTreeMap<AmendmentId, Arc<Amendment>> {
+        &self.void
+    }
+
+    /// Whether it stands or is void, if it is in memory.
+    pub fn record(&self, id: AmendmentId) -> Option<&Arc<Amendment>> {
+        self.records.get(&id).or_else(|| self.void.get(&id))
+    }
+
+    /// For an id that only a thief has given out.
+    pub fn void_enrolment(&self, radio: NodeId) -> Option<&Arc<Amendment>> {
+        under(&self.void, radio).find(|it| it.newcomer().is_some() && !self.enrolled.contains(radio.0))
+    }
+
+    /// The radios that have the names which a thief gave to radios of its own.
+    pub fn bearers(&self) -> IdSet {
+        self.bearers.values().map(|radio| radio.0).collect()
+    }
+
+    /// It goes by the name, as a thief can say that its radio replaces any other.
+    pub(super) fn find_bearers(&mut self, tree: &Topology) {
+        let bearer = |id: &AmendmentId| {
+            let name = &self.void_enrolment(id.device)?.newcomer()?.name;
+            let founder = tree.find(&name::lower(name)).filter(|&node| tree.is_device(node));
+            let rank = |&radio: &NodeId| (!self.retired.contains(radio.0), self.generation(radio));
+            Some((id.device, founder.into_iter().chain(self.named(name)).max_by_key(rank)?))
+        };
+        let unreplaced = self.void.keys().filter(|id| !self.successors.contains_key(&id.device));
+        self.bearers = unreplaced.filter_map(bearer).collect();
+    }
+}
+
 impl Replica {
-    /// `tree` may lack changes that this one has.
-    pub fn take_back(&mut self, tree: Topology, void: &[AmendmentId], now: Time) {
-        self.voided_at = now;
+    /// Works out the roster afresh, with these amendments void too.
+    pub fn refold_roster(&mut self, void: impl IntoIterator<Item = Arc<Amendment>>, now: Time) {
+        let (tree, amendments) = (self.tree().clone(), &mut self.amendments);
+        for amendment in void {
+            amendments.records.remove(&amendment.id());
+            amendments.awaited.remove(&amendment.id().device);
+            self.resting.drop_enrolment(amendment.id());
+            amendments.void.insert(amendment.id(), amendment);
+        }
         let Amendments { records, enrolled, retired, shut_out, contested, by_name, revoked_names, successors, .. } =
-            &mut self.amendments;
+            amendments;
         (*enrolled, *retired, *shut_out, *contested, *by_name, *revoked_names, *successors) = Default::default();
-        void.iter().for_each(|id| _ = records.remove(id));
-        std::mem::take(records).into_values().for_each(|amendment| self.amendments.insert(amendment));
-        void.iter().for_each(|&id| self.resting.drop_enrolment(id));
-        self.resting.enrolments(0..u32::MAX).for_each(|id| self.amendments.leave_to_disk(id));
-        self.amendments.follow_tree(&tree);
+        std::mem::take(records).into_values().for_each(|amendment| amendments.insert(amendment));
+        self.resting.enrolments(0..u32::MAX).for_each(|id| amendments.leave_to_disk(id));
+        (self.voided_at, self.moves) = (now, self.moves + 1);
+        self.retree(tree);
         let Amendments { retired, retired_by, .. } = &mut self.amendments;
         retired_by.retain(|radio, _| retired.contains(radio.0));
-        self.moves += 1;
-        self.retree(tree);
+    }
+
+    /// After one amendment has been joined. A start does this once, when it has read them all.
+    pub(super) fn follow_void_radios(&mut self) {
+        if !self.is_loading {
+            self.amendments.find_bearers(&self.incident.tree);
+        }
+    }
+
+    /// Whether its key is revoked, or was given out by a thief.
+    pub fn is_revoked(&self, radio: NodeId) -> bool {
+        self.amendments.shut_out.contains(radio.0) || self.amendments.void_enrolment(radio).is_some()
     }
 
     /// Whether this radio knows that it is revoked, and so would only be told so again. Its revocation may be a thief's, so it still

@@ -60,9 +60,7 @@ impl Replicating<'_> {
                 self.state.forgeries.withheld.insert(key, (self.now, entry));
             } else if !is_genuine(&self.replica.incident, id, &entry, self.replica.commands().get(&id)) {
                 let signed = entry.cancel.map(Signed::Cancel).or(entry.body.map(Signed::Body));
-                signed
-                    .into_iter()
-                    .for_each(|it| self.report_forgery(Forgery::Command(id, entry.header.clone(), it), None));
+                signed.into_iter().for_each(|it| self.report_forgery(Forgery::Command(id, entry.header.clone(), it)));
             } else if !is_claimed && self.now - at < RELEASE_AFTER.at(self.replica.path_period) {
                 self.state.forgeries.withheld.insert(key, (at, entry));
             } else if !self.withholds(id, &entry) {

@@ -1,0 +1,204 @@
+//! One node gets three deeds of two posts and two revocations, in every order, with and without restarts. It must always end with the
+//! tree, the names and the trust of a node that got only the deeds which stand.
+
+use std::sync::Arc;
+
+use echelon_api::*;
+use echelon_incident::{
+    Act, Amendment, Credentials, Deed, Edit, Newcomer, NodeId, Settings, Topology, Tree, TreeChange,
+};
+use echelon_node::wire::Item;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+use echelon_suites::*;
+
+const NODE: &str = "d1";
+const SHAPE: &str = "1x3x1x2";
+const MOVER: &str = "d1-s2-c1";
+/// It brings the records, and no deed concerns it.
+const CARRIER: &str = "d1-s3";
+
+/// Only the node under test runs.
+fn lone_node() -> Cluster {
+    let shape = SHAPE.parse().unwrap();
+    let chart = echelon_scenario::Chart::new(shape, true, &[]).unwrap();
+    let link = echelon_radio::LinkConditions { loss: 0.0, ..Default::default() };
+    let mut cluster = Cluster::charted(Tree::from_shape(shape), chart.clone(), Settings::default(), link, 1);
+    chart.nodes().map(|node| chart.name(node)).filter(|name| name != NODE).for_each(|name| cluster.kill(&name));
+    // Their first hellos are still on their way.
+    cluster.run_for(2 * SECOND);
+    cluster
+}
+
+/// Returns whether the node has refused any signature.
+fn bring(cluster: &mut Cluster, items: &[Item]) -> bool {
+    let mut carrier = Captured::with(cluster, cluster.authority().credentials(cluster.id(CARRIER)));
+    carrier.link(cluster, NODE);
+    let refused = cluster.at(NODE).counter("signatures_refused");
+    carrier.say(cluster, NODE, items);
+    cluster.at(NODE).counter("signatures_refused") > refused
+}
+
+fn item_of(deed: &Deed) -> Item {
+    match deed.clone() {
+        Deed::Tree(change) => Item::TreeChange { change, age: None, left: Default::default() },
+        Deed::Roster(amendment) => Item::Amendment(amendment),
+        Deed::Other(_) => unreachable!("these tests make none"),
+    }
+}
+
+/// The deeds, each made with all before it known.
+struct Plot {
+    cluster: Cluster,
+    tree: Topology,
+    deeds: Vec<(NodeId, Deed)>,
+    /// The relays that the deeds make.
+    relays: Vec<Credentials>,
+}
+
+impl Plot {
+    fn new() -> Self {
+        let cluster = lone_node();
+        Self { tree: cluster.incident().tree.clone(), cluster, deeds: Vec::new(), relays: Vec::new() }
+    }
+
+    fn post(&self, name: &str) -> Credentials {
+        self.cluster.authority().credentials(self.cluster.id(name))
+    }
+
+    fn change(mut self, post: &str, unit: &str, act: impl FnOnce(&Self, NodeId) -> Act) -> Self {
+        let (unit, post) = (self.cluster.id(unit), self.post(post));
+        let change = Arc::new(TreeChange::sign(&self.tree, unit, act(&self, unit), &post, &[]));
+        self.tree = self.tree.with_changes([change.clone()]);
+        self.deeds.push((post.node, Deed::Tree(change)));
+        self
+    }
+
+    fn new_relay(mut self, post: &str, unit: &str) -> Self {
+        let (act, relay) = self.post(post).for_new_relay(self.cluster.id(unit), [self.deeds.len() as u8; 8], false);
+        self.relays.push(relay);
+        self.change(post, unit, |_, _| act)
+    }
+
+    fn retire(self, post: &str, unit: &str) -> Self {
+        let act = |it: &Self, unit| it.tree.act_to_retire(it.tree.units_in(unit), it.tree.listed_in(unit), true);
+        self.change(post, unit, act)
+    }
+
+    fn amend(mut self, post: &str, edit: Edit) -> Self {
+        let post = self.post(post);
+        self.deeds.push((post.node, Deed::Roster(Arc::new(Amendment::sign(edit, &post)))));
+        self
+    }
+
+    fn revoke(self, post: &str, device: &str) -> Self {
+        let edit = Edit::Revoke(self.cluster.id(device));
+        self.amend(post, edit)
+    }
+
+    /// The next radio of `DEVICE`.
+    fn new_radio(self, post: &str) -> Self {
+        let replaces = Vec::from_iter([self.cluster.id(DEVICE)].into_iter().chain(self.radios()));
+        let device = NodeId(self.tree.spares_in(self.cluster.id(CREW)).iter().nth(self.deeds.len()).unwrap());
+        let (name, kind, capabilities, moves) =
+            (DEVICE.to_owned(), String::new(), Default::default(), vec![0; replaces.len()]);
+        self.amend(post, Edit::Enrol(Box::new(Newcomer { device, name, kind, capabilities, replaces, moves })))
+    }
+
+    fn radios(&self) -> impl Iterator<Item = NodeId> {
+        self.deeds.iter().filter_map(|(_, deed)| match deed {
+            Deed::Roster(amendment) => amendment.newcomer().map(|newcomer| newcomer.device),
+            _ => None,
+        })
+    }
+
+    /// What the node makes of these records, and the targets that it shows for an order to each new radio. It gets again each that it has refused, as it would in a comparison.
+    fn outcome(&self, records: &[&Vec<Item>], restarts: bool) -> (String, Vec<String>) {
+        let (mut cluster, mut refused) = (lone_node(), Vec::new());
+        let team = Captured::with(&cluster, cluster.authority().credentials(cluster.id(STRIKE)));
+        let to_radios = Vec::from_iter(self.radios().map(|radio| team.evacuation(team.id(), radio)));
+        bring(&mut cluster, &to_radios);
+        for &items in records {
+            refused.extend(bring(&mut cluster, items).then_some(items));
+            if restarts {
+                cluster.run_for(MINUTE);
+                cluster.restart(NODE, StartDisk::Kept);
+            }
+        }
+        refused.into_iter().for_each(|items| _ = bring(&mut cluster, items));
+
+        let is_trusted = |relay: &Credentials| {
+            let order = Captured::with(&cluster, relay.clone()).evacuation(relay.node, relay.node);
+            let Item::Command { mut id, header, .. } = order else { unreachable!() };
+            id.stream.incarnation = *relay.public_key().first_chunk().unwrap();
+            let signed = Captured::with(&cluster, relay.clone()).body(id, &header, echelon_crdt::Action::Notice, "");
+            !bring(&mut cluster, &[command_item(id, header, signed)])
+        };
+        let trust = Vec::from_iter(self.relays.iter().map(is_trusted));
+        let roster = Request::Roster(UnitQuery { stale: Some(Stale::Ok), ..unit(NODE) });
+        let members = cluster.call(NODE, roster).map(body_of!(Roster)).unwrap().members;
+        let members = Vec::from_iter(members.into_iter().map(|member| (member.device, member.crew, member.radio)));
+        let orders = Request::Commands(CommandsQuery {
+            unit: Some(STRIKE.to_owned()),
+            stale: Some(Stale::Ok),
+            ..CommandsQuery::default()
+        });
+        let orders = cluster.call(NODE, orders).map(body_of!(Commands)).unwrap().commands;
+        let evacuations = orders.into_iter().filter(|order| order.kind == CommandKind::Evacuate);
+        let targets = Vec::from_iter(evacuations.map(|order| order.target));
+        let units = units_at(&mut cluster, NODE).units.into_iter();
+        let units = Vec::from_iter(units.map(|it| (it.name, it.parent, it.relays, it.address, it.also_under)));
+        (format!("{units:?} {members:?} {trust:?}"), targets)
+    }
+
+    /// The second revocation keeps nothing, and the first each choice of its post's deeds in turn.
+    fn assert_same_in_every_order(self, revoked: [&str; 2]) {
+        let ([first, second], authority) = (revoked.map(|post| self.cluster.id(post)), self.cluster.authority());
+        let own = Vec::from_iter(self.deeds.iter().filter(|(post, _)| *post == first).map(|(_, deed)| deed.clone()));
+        let mut outcomes = std::collections::BTreeSet::new();
+        for choice in 0..1 << own.len() {
+            let kept = Vec::from_iter((0..own.len()).filter(|bit| choice >> bit & 1 == 1).map(|bit| own[bit].clone()));
+            let revocation = |post, kept: &[Deed]| {
+                Vec::from_iter(authority.revoke_post(post, 0, kept).into_iter().map(|it| item_of(&Deed::Tree(it))))
+            };
+            let deeds = self.deeds.iter().map(|(_, deed)| vec![item_of(deed)]);
+            let records = Vec::from_iter(deeds.chain([revocation(first, &kept), revocation(second, &[])]));
+            let stands = |(post, deed): &(NodeId, Deed)| kept.contains(deed) || ![first, second].contains(post);
+            let standing = records.iter().zip(&self.deeds).filter(|(_, deed)| stands(deed)).map(|(items, _)| items);
+            let names = vec![DEVICE.to_owned(); self.radios().count()];
+            let expected = (self.outcome(&Vec::from_iter(standing), false).0, names);
+            outcomes.insert(expected.clone());
+            for order in orders_of(records.len()) {
+                for restarts in [false, true] {
+                    let outcome = self.outcome(&Vec::from_iter(order.iter().map(|&it| &records[it])), restarts);
+                    assert_eq!(outcome, expected, "kept {choice:b}, order {order:?}, restarts: {restarts}");
+                }
+            }
+        }
+        assert!(outcomes.len() > 1, "to keep a deed makes no difference");
+    }
+}
+
+fn orders_of(count: usize) -> Vec<Vec<usize>> {
+    let longer = |order: Vec<usize>| (0..count).map(move |at| [&order[..at], &[count - 1], &order[at..]].concat());
+    if count == 0 { vec![Vec::new()] } else { orders_of(count - 1).into_iter().flat_map(longer).collect() }
+}
+
+#[test]
+fn relays_are_trusted_alike() {
+    let plot = Plot::new().new_relay("ic", MOVER).new_relay("ic2", MOVER).new_relay("ic", "d1-s2");
+    plot.assert_same_in_every_order(["ic", "ic"]);
+}
+
+#[test]
+fn radios_are_named_alike() {
+    Plot::new().new_radio("ic").new_radio("ic2").revoke("ic", MATE).assert_same_in_every_order(["ic", "ic"]);
+}
+
+#[test]
+fn both_posts_can_be_revoked() {
+    Plot::new()
+        .new_radio("ic")
+        .retire("ic2", MOVER)
+        .new_relay("ic2", "d1-s2")
+        .assert_same_in_every_order(["ic2", "ic"]);
+}
