@@ -136,7 +136,7 @@ pub struct Body {
     pub text: String,
     /// If its client gave a key.
     pub token: Option<OrderToken>,
-    /// From a post, the radios that it has just shut out, as a command is faster than that news.
+    /// The radios that its issuer knows to have just been shut out, as a command is faster than that news.
     pub shuts_out: Box<[NodeId]>,
     /// The issuer's, over the id, the header and the rest of the body.
     pub signature: Signature,

@@ -180,7 +180,9 @@ impl Records<'_> {
     }
 
     fn command(&self, exchange: &Exchange, id: CommandId, part: Part) -> Option<Item> {
-        let entry = self.replica.commands().get(&id)?;
+        let is_revoked = |radio| exchange.interest.is_device() && exchange.interest.serves(radio);
+        let is_withheld = self.replica.amendments.withheld_from(id).any(is_revoked);
+        let entry = self.replica.commands().get(&id).filter(|_| !is_withheld)?;
         let may_lead_to_issuer = self.is_upstream || exchange.interest.has_over(self.replica.tree(), id.issuer());
         // Among orders it would hold up those that stand, so a unit gets it with the next comparison.
         let is_for_roll_call = || {

@@ -20,7 +20,7 @@ pub struct IssuerNotes {
     pub hidden_places: Vec<HiddenSpan>,
     /// The present start of each post that it hears, and any that is yet to be saved, each with when it was heard.
     pub post_starts: Vec<(Incarnation, Time)>,
-    /// On a post, the radios that its orders are to shut out, each with since when, and the latest first.
+    /// The radios that its orders are to shut out, each with since when, and the latest first.
     pub just_shut_out: Vec<(NodeId, Time)>,
 }
 

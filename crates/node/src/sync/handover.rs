@@ -1,4 +1,5 @@
 //! Presses a revocation on every neighbour until one on another machine has saved it, for a client that waits to hear so.
+//! A radio's also waits for that radio's team, so that no order which is given afterwards reaches it (`just_shut_out.rs`).
 //!
 //! A link acknowledges a record before any disk has it, so a neighbour that has acknowledged is then asked.
 //! A stolen relay is revoked by changes to the tree. Here they too are named by a node and a tag.
@@ -20,6 +21,7 @@ const QUEUED_MAX: usize = 128;
 
 pub struct Handover {
     records: Vec<AmendmentId>,
+    radios: Vec<NodeId>,
     until: Time,
     ask_at: Time,
     /// How many sessions had opened when the records were last queued. A later session has never had them to deliver.
@@ -29,9 +31,11 @@ pub struct Handover {
 impl Replicating<'_> {
     /// For the revocations of every radio that has had this name.
     pub fn hand_over_revocations(&self, name: &str) -> Handover {
-        let amendments = self.replica.namesakes(name).into_iter().flat_map(|radio| self.replica.amendments.of(radio));
+        let radios = self.replica.namesakes(name);
+        let amendments = radios.iter().flat_map(|&radio| self.replica.amendments.of(radio));
         let records = amendments.filter(|each| each.newcomer().is_none()).map(|each| each.id());
-        self.hand_over(records.collect())
+        let handover = self.hand_over(records.collect());
+        Handover { radios, ..handover }
     }
 
     /// For the changes that gave a unit the relay with this key, if that was after a theft.
@@ -56,6 +60,7 @@ impl Replicating<'_> {
     fn hand_over(&self, records: Vec<AmendmentId>) -> Handover {
         Handover {
             records,
+            radios: Vec::new(),
             until: self.now + PATIENCE.at(self.replica.path_period),
             ask_at: self.now,
             queued_after: None,
@@ -63,7 +68,7 @@ impl Replicating<'_> {
     }
 
     /// Once it is worth waiting no longer, returns whether any neighbour has saved them.
-    pub fn press(&mut self, Handover { records, until, ask_at, queued_after }: &mut Handover) -> Option<bool> {
+    pub fn press(&mut self, Handover { records, radios, until, ask_at, queued_after }: &mut Handover) -> Option<bool> {
         let is_elsewhere = |id| !self.incident.tree.share_a_machine(id, self.me);
         let linked = self.peers.iter().filter(|&(&id, peer)| peer.exchange.is_some() && is_elsewhere(id));
         let linked: Vec<NodeId> = linked.map(|(&id, _)| id).collect();
@@ -89,7 +94,8 @@ impl Replicating<'_> {
         }
         let is_passed_on = records.is_empty();
         let may_be = self.now < *until && linked.iter().any(|id| self.peers[id].is_alive);
-        (is_passed_on || !may_be).then_some(is_passed_on)
+        let is_done = is_passed_on && radios.iter().all(|&radio| self.is_shut_out_below(radio));
+        (is_done || !may_be).then_some(is_passed_on)
     }
 
     pub(super) fn tell_if_saved(&mut self, id: AmendmentId, peer: NodeId) {

@@ -244,7 +244,7 @@ impl Replicating<'_> {
                 .body
                 .iter()
                 .filter(|_| is_new)
-                .for_each(|body| self.bar_as_ordered(body, origin.built_at - age.span()));
+                .for_each(|body| self.bar_as_ordered(id, body, origin.built_at - age.span()));
             self.merge_entry(id, &entry, Some(origin.peer));
             self.weigh_copy(id, &signed, origin.peer, is_new);
             if is_new && entry.body.is_some() {
@@ -297,6 +297,7 @@ impl Replicating<'_> {
             Message::StartOrder(starts, is_so) => self.state.post_starts.note_answer(starts, is_so, origin.peer),
             Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
             Message::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
+            Message::ShutOut(radio) => self.receive_shut_out(radio, origin.peer),
             Message::Forgery(evidence) => self.receive_evidence(*evidence, origin.peer),
             Message::WhoIs(device) => self.tell_name(device, origin.peer),
             Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),

@@ -38,6 +38,7 @@ use echelon_crdt::TrackId;
 pub struct Replicator {
     pub forgeries: super::thefts::Forgeries,
     pub post_starts: super::post_starts::Inquiries,
+    pub(super) shut_out_by: super::just_shut_out::HeardBy,
     /// Whether the clearings that it holds have been checked against every theft that it knows of.
     pub(super) has_weighed_thefts: bool,
     // Commands.
@@ -93,6 +94,7 @@ impl Replicator {
             arrival: None,
             forgeries: Default::default(),
             post_starts: Default::default(),
+            shut_out_by: Default::default(),
             has_weighed_thefts: false,
             hearsay: Hearsay::of_disk(replica, now),
             outstanding: Outstanding::default(),
@@ -255,6 +257,7 @@ impl Replicating<'_> {
             Change::Tree(_) => self.answer_all_as_crew(),
             Change::Amendment(ref amendment) => {
                 self.note_arrival_of(crate::peer::Key::Amendment(amendment.id()));
+                self.tell_of_shut_out();
                 amendment.newcomer().into_iter().for_each(|_| self.note_enrolment(amendment.id().device));
             }
             Change::Twin(id) => self.raise_clash(id),

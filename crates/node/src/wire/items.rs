@@ -254,6 +254,8 @@ pub enum Message {
     /// A post asks whether the receiver has heard these two of its starts, in this order.
     AskStartOrder([Incarnation; 2]),
     StartOrder([Incarnation; 2], bool),
+    /// The sender has shut this radio out, and so has each unit below it that is in reach and in that radio's team.
+    ShutOut(NodeId),
 }
 
 /// Who says that a command stands.

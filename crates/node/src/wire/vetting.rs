@@ -58,7 +58,7 @@ impl Item {
                     body.text.len() <= TEXT_BYTES_MAX
                         && body.action.fits(tree)
                         && body.shuts_out.len() <= Body::SHUTS_OUT_MAX
-                        && body.shuts_out.iter().all(|&radio| tree.is_post(id.issuer()) && tree.is_device(radio))
+                        && body.shuts_out.iter().all(|&radio| tree.is_device(radio))
                 };
                 header.fits(tree, *id) && signed.body().is_none_or(|body| is_sound(body))
             }

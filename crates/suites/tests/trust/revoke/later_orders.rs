@@ -8,8 +8,8 @@ use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use echelon_suites::*;
 
-fn assert_reaches_only_the_mate(mut cluster: Cluster, post: &str, seed: u64) {
-    let order = cluster.at(post).evacuate("ic");
+fn assert_reaches_only_the_mate(mut cluster: Cluster, issuer: &str, seed: u64) {
+    let order = cluster.at(issuer).evacuate(if issuer == "ic2" { "ic" } else { issuer });
     cluster.expect_delivery(MATE, &order);
     cluster.expect("the radio is told", |cluster| cluster.at(DEVICE).status().revoked);
     cluster.run_for(20 * SECOND);
@@ -121,14 +121,60 @@ fn a_captured_relays_order_shuts_no_one_out() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2370")]
-fn open_nor_does_a_divisions_order() {
-    for seed in 1..=20 {
+fn nor_does_a_lower_units_order() {
+    for (seed, issuer) in (1..=20).flat_map(|seed| ["d1", STRIKE, CREW].map(|issuer| (seed, issuer))) {
         let mut cluster = Cluster::ready("2x2x2x2", seed);
         cluster.run_for(20 * SECOND);
         revoke(&mut cluster, DEVICE);
-        let order = cluster.at("d1").evacuate("d1");
+        assert_reaches_only_the_mate(cluster, issuer, seed);
+    }
+}
+
+/// No reply can wait for a crew that is cut off, so the order and the revocation come to it together.
+#[test]
+fn nor_does_an_order_that_waits_with_the_revocation_for_a_crew_that_is_cut_off() {
+    for (seed, issuer) in (1..=10).flat_map(|seed| ["ic", "d1", STRIKE].map(|issuer| (seed, issuer))) {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.cut(CREW);
+        cluster.run_for(2 * MINUTE);
+        revoke(&mut cluster, DEVICE);
+        cluster.run_for(5 * MINUTE);
+        let order = cluster.at(issuer).evacuate(issuer);
         cluster.run_for(20 * SECOND);
-        assert!(cluster.at(DEVICE).entries_for(&order).is_empty(), "bug 2370, seed {seed}");
+        cluster.heal();
+        cluster.expect_delivery(MATE, &order);
+        cluster.expect("the radio is told", |cluster| cluster.at(DEVICE).status().revoked);
+        assert!(cluster.at(DEVICE).entries_for(&order).is_empty(), "{issuer}, seed {seed}");
+    }
+}
+
+#[test]
+fn nor_does_one_that_follows_more_revocations_than_an_order_can_name() {
+    for seed in 1..=10 {
+        let mut cluster = Cluster::ready("1x1x5x9", seed);
+        cluster.run_for(20 * SECOND);
+        let others = (2..=5).flat_map(|crew| (1..=9).map(move |radio| format!("d1-s1-c{crew}-u{radio}")));
+        let names = [DEVICE.to_owned()].into_iter().chain(others);
+        for call in Vec::from_iter(names.map(|name| cluster.begin_call("ic", revocation(&name)))) {
+            cluster.expect("it has a reply", |cluster| cluster.take_outcome(call).is_some());
+        }
+        assert_reaches_only_the_mate(cluster, "ic", seed);
+    }
+}
+
+#[test]
+fn a_lower_units_order_reaches_a_radio_whose_revocation_was_voided() {
+    for seed in 1..=10 {
+        let mut cluster = Cluster::changing("1x1x1x2", true, &[], seed);
+        cluster.cut(CREW);
+        revoke(&mut cluster, DEVICE);
+        cluster.run_for(20 * SECOND);
+        let order = cluster.at("d1").evacuate("d1");
+        for part in cluster.authority().revoke_post(NodeId::IC, 0, &[]) {
+            cluster.call("ic2", warrant(&part)).unwrap();
+        }
+        cluster.run_for(20 * SECOND);
+        cluster.heal();
+        assert!(cluster.run_until(45 * SECOND, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()), "{seed}");
     }
 }
