@@ -145,6 +145,13 @@ impl Topology {
         (0..count).all(|index| self.kept_of(unit, key).any(|(part, _)| part == Part { index, count }))
     }
 
+    /// The serving units whose relays link to a post.
+    pub fn relays_under_posts(&self) -> Vec<NodeId> {
+        let units = self.units_in(self.top()).minus(self.retired()).minus(&self.posts());
+        let is_next = |&unit: &NodeId| !self.is_hosted(unit) && self.named_parent(unit) == Some(self.top());
+        units.iter().map(NodeId).filter(is_next).collect()
+    }
+
     pub fn was_robbed(&self, unit: NodeId) -> bool {
         self.overlay.robbed.contains(unit.0)
     }

@@ -74,7 +74,8 @@ impl Replicating<'_> {
         let mut below = self.peers.iter().filter(|&(&id, peer)| peer.is_alive && is_below(id));
         self.replica.notes.just_shut_out.iter().all(|&(other, _)| other != radio)
             || below.all(|(&id, peer)| {
-                let leads_there = peer.exchange.as_ref().is_some_and(|with| with.interest.holds_commands_of(tree, crew));
+                let leads_there =
+                    peer.exchange.as_ref().is_some_and(|with| with.interest.holds_commands_of(tree, crew));
                 !leads_there || self.state.shut_out_by.contains(&(radio, id))
             })
     }
@@ -88,7 +89,8 @@ impl Replicating<'_> {
 
     pub(super) fn tell_of_shut_out(&mut self) {
         let (tree, radios) = (&self.incident.tree, self.replica.notes.just_shut_out.iter().map(|&(radio, _)| radio));
-        let is_due = |&radio: &NodeId| !self.state.shut_out_by.contains(&(radio, self.me)) && self.is_shut_out_below(radio);
+        let is_due =
+            |&radio: &NodeId| !self.state.shut_out_by.contains(&(radio, self.me)) && self.is_shut_out_below(radio);
         for radio in Vec::from_iter(radios.filter(is_due)) {
             self.state.shut_out_by.insert((radio, self.me));
             let above = self.peers.iter().filter(|&(&id, peer)| peer.is_alive && tree.tier(id) < tree.tier(self.me));

@@ -1,5 +1,5 @@
 //! A post's disk can't tell whether a start on another disk came before or after one of its own. But one start ends before the next
-//! begins, so a unit that has heard both can. Each saves when it heard a start, and the post asks those in reach.
+//! begins, so a unit that has heard both can. Each saves when it heard a start, and the post asks each that it has links to.
 
 use std::collections::BTreeMap;
 
@@ -23,13 +23,18 @@ pub struct Inquiries(BTreeMap<Starts, Inquiry>);
 #[derive(Default)]
 struct Inquiry {
     answers: BTreeMap<NodeId, bool>,
+    /// That of those in reach.
     verdict: Option<bool>,
+    has_all_answers: bool,
 }
 
 impl Inquiries {
-    /// Whether any unit has heard them in this order. `None` until one says so, or all in reach have answered.
-    pub fn are_in_order(&self, starts: Starts) -> Option<bool> {
-        self.0.get(&starts)?.verdict
+    /// Whether a unit has heard them in this order. `None` while one that is out of reach may have, unless another has heard them in
+    /// the other order. That takes both inquiries.
+    pub fn are_in_order(&self, [first, next]: Starts) -> Option<bool> {
+        let inquiry = self.0.get(&[first, next])?;
+        let is_refuted = || self.0.get(&[next, first]).is_some_and(|reverse| reverse.verdict == Some(true));
+        inquiry.verdict.filter(|&is_so| is_so || inquiry.has_all_answers || is_refuted())
     }
 
     pub(super) fn note_answer(&mut self, starts: Starts, is_so: bool, from: NodeId) {
@@ -62,12 +67,15 @@ impl Replicating<'_> {
     }
 
     fn ask_start_order(&mut self, starts: Starts) {
-        let Inquiry { answers, verdict } = self.state.post_starts.0.entry(starts).or_default();
+        let Inquiry { answers, verdict, has_all_answers } = self.state.post_starts.0.entry(starts).or_default();
         answers.retain(|&node, _| self.incident.tree.is_unit(node));
         let in_reach = self.peers.iter().filter(|&(&id, peer)| peer.is_alive && self.incident.tree.is_unit(id));
         let awaited = Vec::from_iter(in_reach.map(|(&id, _)| id).filter(|id| !answers.contains_key(id)));
         let is_so = answers.values().any(|&is_so| is_so);
         *verdict = (is_so || (self.progress.ready && awaited.is_empty() && !answers.is_empty())).then_some(is_so);
+        let tree = &self.incident.tree;
+        let mut witnesses = tree.relays_under_posts().into_iter().chain(tree.other_post(self.me));
+        *has_all_answers = witnesses.all(|unit| answers.contains_key(&unit));
         for unit in awaited {
             let question = Message::AskStartOrder(starts);
             let is_new = |outbox: &Outbox| outbox.count_messages(|queued| *queued == question) == 0;

@@ -83,9 +83,8 @@ impl View<'_> {
     /// Whatever has left a post has gone to the other one, or to a relay right below them.
     fn staleness_of_deeds(&self) -> (bool, Vec<String>) {
         let (tree, (stale, mut unheard)) = (&self.incident.tree, self.staleness(self.me));
-        let lost = tree.units_in(tree.top()).minus(tree.retired()).minus(self.replica.reach()).minus(&tree.posts());
-        let is_next = |&unit: &NodeId| !tree.is_hosted(unit) && tree.named_parent(unit) == Some(tree.top());
-        unheard.extend(lost.iter().map(NodeId).filter(is_next).map(|unit| self.name(unit)));
+        let lost = tree.relays_under_posts().into_iter().filter(|unit| !self.replica.reach().contains(unit.0));
+        unheard.extend(lost.map(|unit| self.name(unit)));
         unheard.sort();
         unheard.dedup();
         (stale || !unheard.is_empty(), unheard)

@@ -299,7 +299,9 @@ impl Drafting<'_> {
         if let Some(((revoked_in, later), enrolled_in)) = earlier_start.zip(enrolled_in) {
             match self.replicator.post_starts.are_in_order([*revoked_in, enrolled_in]) {
                 _ if later.contains(&enrolled_in) => return,
-                None => return self.own.starts_to_order.push([*revoked_in, enrolled_in]),
+                None => {
+                    return self.own.starts_to_order.extend([[*revoked_in, enrolled_in], [enrolled_in, *revoked_in]]);
+                }
                 Some(true) => {
                     later.push(enrolled_in);
                     return draft.own.writes.push(put(open_revocation(open.radio), open));

@@ -139,7 +139,9 @@ impl Framing<'_> {
         // A revoked radio can read every broadcast for as long as it has a session.
         let is_secret = matches!(key, Key::Command(id, _)
             if self.replica.amendments.withheld_from(id).any(|radio| self.peers.get(&radio).is_some()));
-        let waits = |id: &NodeId| is_shareable(key) && !is_secret && self.outbox(*id).is_some_and(|it| it.is_waiting(class, key));
+        let waits = |id: &NodeId| {
+            is_shareable(key) && !is_secret && self.outbox(*id).is_some_and(|it| it.is_waiting(class, key))
+        };
         let all = Vec::from_iter(listeners.iter().copied().filter(waits));
         let fits = || is_news(key) || self.item_bytes(all[0], key) <= RECORD_FRAMES_MAX * sending.net.item_bytes();
         // By letters, a roster needs a turn for every few frames, and more for those that are lost.

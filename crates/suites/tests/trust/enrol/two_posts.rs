@@ -150,8 +150,7 @@ fn a_disk_that_is_put_back_spares_the_radio_that_its_post_gave_out_meanwhile() {
 
 /// The division that heard both starts is out of reach only when the first disk comes back.
 #[test]
-#[should_panic(expected = "bug 2037")]
-fn open_a_disk_that_is_put_back_spares_that_radio_while_the_witness_is_out_of_reach() {
+fn a_disk_that_is_put_back_spares_that_radio_while_the_witness_is_out_of_reach() {
     let mut cluster = Cluster::ready("2x1x1x2", 1);
     let copy = cluster.snapshot("ic");
     cluster.cut("d1");
@@ -172,6 +171,7 @@ fn open_a_disk_that_is_put_back_spares_that_radio_while_the_witness_is_out_of_re
     cluster.kill("d2");
     cluster.restart("ic", first_disk);
     cluster.run_for(MINUTE);
+    assert!(cluster.at("ic").status().doubts.iter().any(|doubt| doubt.code == "maybe_revoked"), "bug 2037");
     cluster.start("d2", StartDisk::Kept);
     cluster.run_for(MINUTE);
     assert!(!cluster.at(DEVICE).status().revoked, "bug 2037");
@@ -180,7 +180,17 @@ fn open_a_disk_that_is_put_back_spares_that_radio_while_the_witness_is_out_of_re
 /// The same two disks, in the other order.
 #[test]
 fn a_revocation_shuts_out_the_radio_of_an_earlier_start_that_the_units_have_heard() {
-    let mut cluster = Cluster::ready("2x1x1x2", 1);
+    shut_out_the_radio_of_an_earlier_start(Cluster::ready("2x1x1x2", 1));
+}
+
+#[test]
+fn one_unit_that_has_heard_both_starts_is_enough_for_that_while_another_is_dead() {
+    let mut cluster = Cluster::ready("3x1x1x2", 1);
+    cluster.kill("d3");
+    shut_out_the_radio_of_an_earlier_start(cluster);
+}
+
+fn shut_out_the_radio_of_an_earlier_start(mut cluster: Cluster) {
     let copy = cluster.snapshot("ic");
     cluster.restart("ic", StartDisk::Kept);
     cluster.run_for(MINUTE);
