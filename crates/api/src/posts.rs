@@ -71,7 +71,7 @@ pub struct Deed {
     /// This post has had it for at least so long. Any more of its age is its signer's word.
     #[serde(default)]
     pub held_ms: u64,
-    /// For a move, the unit and the parent that it had.
+    /// For a move that no other signer's has superseded, the unit and the parent that it had.
     pub moved: Option<[String; 2]>,
     /// For a move, the deed that it took the place of, if that is listed too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -79,9 +79,6 @@ pub struct Deed {
     /// It only fills a tier, and gives no one a key or a name. Honest radios may have been put there since, so a revocation keeps it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub harmless: bool,
-    /// This post missed it, and knows of it only from a later move. Any post's relay may have made it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub unseen: bool,
     /// A revocation has kept it, and no later one can void it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub kept: bool,

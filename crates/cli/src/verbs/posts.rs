@@ -84,19 +84,17 @@ impl Ruling {
         let fate = |(place, deed): (usize, &Deed)| match last.map(|last| &deeds[last]) {
             _ if void.contains(&place) => Some(Fate::Void),
             _ if deed.harmless || keep.contains(&place) || last == Some(place) => Some(Fate::Keep),
-            _ if deed.unseen => self.unsure,
             Some(last) if deed.is_surely_before(last) => Some(Fate::Keep),
             Some(last) if deed.is_dated_before(last) => self.earlier.or(self.unsure.filter(|&it| it == Fate::Keep)),
             Some(last) if !last.is_dated_before(deed) => self.unsure,
             _ => Some(Fate::Void),
         };
         let unsettled = deeds.iter().enumerate().filter(|&it| fate(it).is_none()).map(|(_, deed)| deed);
-        let is_said_earlier =
-            |deed: &&Deed| !deed.unseen && last.is_some_and(|last| deed.is_dated_before(&deeds[last]));
+        let is_said_earlier = |deed: &&Deed| last.is_some_and(|last| deed.is_dated_before(&deeds[last]));
         let (earlier, unsure): (Vec<_>, Vec<_>) = unsettled.partition(is_said_earlier);
         ensure!(
             unsure.is_empty(),
-            "that post can't tell whether these came before {}, or are another relay's: {}. Nothing was changed. \
+            "that post can't tell whether these came before {}: {}. Nothing was changed. \
              Name each with --keep or --void, or settle the rest with --unsure keep or --unsure void",
             self.after,
             in_words(&unsure)
@@ -317,7 +315,7 @@ fn revoke(relay: &RelayOfPost, ruling: &Ruling, takes_stale: bool) -> Result<()>
         "an earlier revocation has kept these, so they stay valid for good: {}. Nothing was changed. Name each with --keep, and undo it by an ordinary verb",
         in_words(&kept)
     );
-    // Only a move that is signed before the warrant comes after the thief's, and after all that the thief's took the place of.
+    // Voiding alone would put a unit back at once. A move that is signed before the warrant keeps it in both chains until it has heard.
     // Until then, a name that the thief has given again finds the thief's unit.
     let is_thiefs = |name: &String| additions(&void).any(|it| it.name().map(name::fold) == Some(name::fold(name)));
     let (mut moves, now): (Vec<_>, Vec<_>) =

@@ -1,7 +1,5 @@
 //! All that one relay of a command post has signed, so that a person can say where its thief took over.
 
-mod earlier_moves;
-
 use std::ops::Range;
 
 use echelon_api::{ApiError, Deeds, DeedsQuery, ErrorCode};
@@ -30,6 +28,10 @@ fn read_cursor(cursor: &str, prefix: &str) -> Outcome<(u32, Time)> {
         let cause = "this node has restarted since, the post has a new relay, or it is no page's `next`";
         ApiError::new(ErrorCode::Conflict, format!("after is {cursor:?}, but {cause}; read from the first page"))
     })
+}
+
+fn id_of(signature: &Signature) -> String {
+    hex::encode(&signature_digest(signature)[..6])
 }
 
 /// When a deed was made.
@@ -62,10 +64,7 @@ impl View<'_> {
         let nodes = first..end.unwrap_or(u32::MAX);
 
         let mut deeds = Vec::from_iter(if cursor.is_none() { self.old_deeds(post)? } else { None });
-        for (change, row) in self.changes_under(post, key, &nodes) {
-            let is_rivalled = self.rival_move(change, key).is_some();
-            deeds.extend(if is_rivalled { vec![row] } else { self.with_earlier_moves(change, row, query.back)? });
-        }
+        deeds.extend(self.changes_under(post, key, &nodes));
         deeds.extend(self.amendments_under(key, &nodes)?);
         if cursor.is_none() {
             deeds.extend(self.commands_under(post, key));
@@ -93,8 +92,10 @@ impl View<'_> {
     /// A page is for a range of nodes, so none is missed as records come and go. `None` for the last page.
     fn end_of_deeds_page(&self, first: u32) -> Option<u32> {
         let end = |nodes: &mut dyn Iterator<Item = NodeId>| nodes.filter(|node| node.0 > first).nth(PAGE_RECORDS);
+        let mut units = Vec::from_iter(self.incident.tree.all_changes().map(|held| held.change.unit));
+        units.sort_unstable();
         let ends = [
-            end(&mut self.incident.tree.changes().iter().map(|held| held.change.unit)),
+            end(&mut units.into_iter()),
             end(&mut self.replica.amendments.records().keys().map(|id| id.device)),
             end(&mut self.replica.resting.enrolments(first..u32::MAX).map(|id| id.device)),
         ];
@@ -114,7 +115,6 @@ impl View<'_> {
     }
 
     fn deed(&self, signature: &Signature, what: String, made: Made, record: Deed) -> Row {
-        let id = hex::encode(&signature_digest(signature)[..6]);
         let min_age_ms = self.age_ms(made.latest.map(|at| at.min(self.now))).unwrap_or(0);
         let came_by = made.came_at.or(self.replicator.forgeries.unwitnessed_by()).max(Some(self.started_at));
         let (tree, digest) = (&self.incident.tree, signature_digest(signature));
@@ -122,7 +122,7 @@ impl View<'_> {
         let kept =
             warrants.any(|it| matches!(&it.act, Act::Distrust { kept, .. } if kept.binary_search(&digest).is_ok()));
         Row {
-            id,
+            id: id_of(signature),
             what,
             kept,
             age_ms: self.age_ms(made.earliest),
@@ -133,19 +133,34 @@ impl View<'_> {
         }
     }
 
-    fn changes_under(&self, post: NodeId, key: &Key, nodes: &Range<u32>) -> impl Iterator<Item = (&TreeChange, Row)> {
-        let changes = self.incident.tree.changes().iter().map(|held| &held.change);
+    fn changes_under(&self, post: NodeId, key: &Key, nodes: &Range<u32>) -> impl Iterator<Item = Row> {
+        let changes = self.incident.tree.all_changes().map(|held| &held.change);
         let changes = changes.filter(|change| nodes.contains(&change.unit.0));
         changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
             let at =
                 self.made(Record::TreeChange(change.id()), self.replica.tree_changed_at.get(&change.id()).copied());
-            let from = self.rival_move(change, key).map_or(change.parents().nth(1), |rival| rival.parents().next());
+            let (from, earlier) = self.way_back(change, key).unzip();
             let moved = from.map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
             let filler = change.parents().next().map(Act::add_hosted);
             let harmless = self.incident.tree.changes_of(change.unit).all(|each| Some(&each.act) == filler.as_ref());
             let row = self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone()));
-            (&**change, Row { moved, harmless, ..row })
+            Row { moved, earlier: earlier.flatten(), harmless, ..row }
         })
+    }
+
+    /// For a move that no other signer's has superseded: the parent that its unit has without it, and the id of the move just before
+    /// it if that is under this key too.
+    fn way_back(&self, change: &TreeChange, key: &Key) -> Option<(NodeId, Option<String>)> {
+        let (tree, from) = (&self.incident.tree, change.parents().nth(1)?);
+        if tree.moves_of(change.unit).any(|it| it.supersedes(change) && !it.is_under(key)) {
+            return None;
+        }
+        let rivals = tree.changes_of(change.unit).filter(|it| it.is_move() && !it.is_under(key));
+        if let Some(rival) = rivals.max_by_key(|it| it.version()).filter(|_| !tree.is_superseded(change.id())) {
+            return Some((rival.parents().next()?, None));
+        }
+        let earlier = tree.moves_of(change.unit).filter(|it| change.supersedes(it)).max_by_key(|it| it.version());
+        Some((from, earlier.filter(|it| it.is_under(key)).map(|it| id_of(&it.signature))))
     }
 
     fn describe_change(&self, change: &TreeChange) -> String {

@@ -79,6 +79,14 @@ impl Plot {
         self.change(post, unit, |_, _| act)
     }
 
+    fn transfer(self, post: &str, parent: &str) -> Self {
+        self.change(post, MOVER, |it, unit| it.tree.act_to_move(unit, it.cluster.id(parent)))
+    }
+
+    fn address(self, post: &str, address: &str) -> Self {
+        self.change(post, MOVER, |_, _| Act::Address(address.to_owned()))
+    }
+
     fn retire(self, post: &str, unit: &str) -> Self {
         let act = |it: &Self, unit| it.tree.act_to_retire(it.tree.units_in(unit), it.tree.listed_in(unit), true);
         self.change(post, unit, act)
@@ -192,6 +200,18 @@ fn relays_are_trusted_alike() {
 #[test]
 fn radios_are_named_alike() {
     Plot::new().new_radio("ic").new_radio("ic2").revoke("ic", MATE).assert_same_in_every_order(["ic", "ic"]);
+}
+
+#[test]
+fn a_unit_is_placed_alike() {
+    let plot = Plot::new().transfer("ic", STRIKE).transfer("ic2", "d1-s3").transfer("ic", "d1-s2");
+    plot.assert_same_in_every_order(["ic", "ic"]);
+}
+
+#[test]
+fn a_unit_is_dialled_alike() {
+    let plot = Plot::new().address("ic2", "192.0.2.1:1").address("ic", "192.0.2.2:1").address("ic", "192.0.2.3:1");
+    plot.assert_same_in_every_order(["ic", "ic"]);
 }
 
 #[test]

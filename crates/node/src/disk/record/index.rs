@@ -72,12 +72,7 @@ pub fn visitor_key(crew: NodeId, device: u32) -> Vec<u8> {
     key(b'v', &crew.0.to_be_bytes(), device.into())
 }
 
-/// That row is a copy of an entry on a unit's move or new relay, and stays for good too.
-pub fn unit_key(unit: u32, number: u64) -> Vec<u8> {
-    key(b'u', &unit.to_be_bytes(), number)
-}
-
-/// Likewise for an entry on a voided name.
+/// That row is a copy of an entry on a voided name, and stays for good too. Earlier releases also wrote rows under `u`.
 pub fn voided_key(number: u64) -> Vec<u8> {
     key(b'w', &[], number)
 }
@@ -104,9 +99,6 @@ pub fn write_log<'a>(entries: impl Iterator<Item = &'a Noted>) -> (Vec<Write>, u
         let nodes = entry.nodes.iter();
         match entry.fact {
             Fact::Moved { to } => writes.extend(nodes.map(|device| put(visitor_key(to, device), &device))),
-            Fact::UnitMoved { .. } | Fact::RelayReplaced { .. } => {
-                writes.extend(nodes.map(|unit| put(unit_key(unit, entry.number), entry)))
-            }
             Fact::Voided { .. } => writes.push(put(voided_key(entry.number), entry)),
             _ => {}
         }

@@ -9,9 +9,7 @@ use echelon_incident::NodeId;
 use super::Recorder;
 use super::archive::{archived, archived_ahead};
 use super::facts::{Fact, Noted, Subject, WallMs};
-use super::index::{
-    Span, by_shelf, scan, scan_log, shelf_key, span_key, subject_key, unit_key, visitor_key, voided_key,
-};
+use super::index::{Span, by_shelf, scan, scan_log, shelf_key, span_key, subject_key, visitor_key, voided_key};
 use crate::disk::Saver;
 use crate::{Disk, DiskError};
 
@@ -126,13 +124,6 @@ impl Record<'_> {
         scan_log(self.disk, from, |entry, _| goes_on(&entry))?;
         self.recorder.shown_unsaved().all(goes_on);
         Ok(first.unwrap_or(0))
-    }
-
-    /// The entries on a unit's moves and new relays, oldest first.
-    pub fn changes_of(self, unit: NodeId) -> Result<Vec<Noted>, DiskError> {
-        self.kept_for_good([0, u64::MAX].map(|number| unit_key(unit.0, number)), |entry| {
-            matches!(entry.fact, Fact::UnitMoved { .. } | Fact::RelayReplaced { .. }) && entry.nodes.contains(unit.0)
-        })
     }
 
     /// Oldest first.

@@ -249,6 +249,17 @@ fn a_post_that_missed_the_first_of_a_thiefs_two_moves_lists_both() {
     assert!(list.iter().any(|deed| deed.earlier.as_ref() == Some(&first.id)));
 }
 
+#[test]
+fn no_way_back_is_given_from_a_move_that_the_other_post_has_superseded() {
+    let mut cluster = Cluster::changing("4x1x1x1", true, &[], 1);
+    for (post, parent) in [("ic", "d2"), ("ic2", "d3"), ("ic", "d4")] {
+        cluster.call(post, transfer(STRIKE, parent)).unwrap();
+        cluster.run_for(MINUTE);
+    }
+    let ways = Vec::from_iter(deeds(&mut cluster, "ic2", "ic", 0).deeds.into_iter().map(|it| (it.moved, it.earlier)));
+    assert_eq!(ways, [(None, None), (Some([STRIKE, "d3"].map(str::to_owned)), None)]);
+}
+
 /// Bug 2266.
 #[test]
 fn the_way_back_from_a_thiefs_move_is_to_where_the_other_post_put_the_unit_meanwhile() {
