@@ -7,7 +7,7 @@ use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, layouts};
-use crate::{Amounts, Ban, Credentials, Incident, Listing, NodeId, mark_test, name, sign_marked};
+use crate::{Amounts, Ban, Credentials, DepartureId, Incident, Listing, NodeId, mark_test, name, sign_marked};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Newcomer {
@@ -42,6 +42,8 @@ pub enum Edit {
     RevokeName(NodeId, String),
     /// Either kind of enrolment, with the start of its post that made it.
     InStart(Box<Newcomer>, Option<Box<Heritage>>, [u8; 4]),
+    /// The same in a crew that has moved, with the last of that crew's departures that its post held.
+    AfterDepartures(Box<Newcomer>, Option<Box<Heritage>>, [u8; 4], Vec<DepartureId>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +72,7 @@ layouts! { Signed:
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> }, 4 = RevokeName { 0: NodeId, 1: String },
         5 = InStart { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: [u8; 4] },
+        6 = AfterDepartures { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: [u8; 4], 3: Vec<DepartureId> },
     }
 }
 
@@ -80,6 +83,15 @@ impl Newcomer {
 }
 
 impl Edit {
+    /// In the shortest form that has all of this.
+    pub fn enrol(newcomer: Newcomer, heritage: Heritage, start: [u8; 4], departures: Vec<DepartureId>) -> Self {
+        let heritage = (heritage != Heritage::default()).then(|| Box::new(heritage));
+        match departures.is_empty() {
+            true => Self::InStart(Box::new(newcomer), heritage, start),
+            false => Self::AfterDepartures(Box::new(newcomer), heritage, start, departures),
+        }
+    }
+
     fn signed_bytes(&self) -> Vec<u8> {
         layout::to_bytes::<Signed>(&("echelon 1 amendment", self))
     }
@@ -101,7 +113,10 @@ impl Amendment {
 
     pub fn id(&self) -> AmendmentId {
         let device = match &self.change {
-            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::InStart(newcomer, ..) => newcomer.device,
+            Edit::Enrol(newcomer)
+            | Edit::Replace(newcomer, _)
+            | Edit::InStart(newcomer, ..)
+            | Edit::AfterDepartures(newcomer, ..) => newcomer.device,
             Edit::Revoke(device) | Edit::RevokeName(device, _) => *device,
             Edit::Ban(ban) => ban.by,
         };
@@ -110,23 +125,34 @@ impl Amendment {
     }
 
     pub fn newcomer(&self) -> Option<&Newcomer> {
-        if let Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::InStart(newcomer, ..) = &self.change {
-            Some(newcomer)
-        } else {
-            None
+        match &self.change {
+            Edit::Enrol(newcomer)
+            | Edit::Replace(newcomer, _)
+            | Edit::InStart(newcomer, ..)
+            | Edit::AfterDepartures(newcomer, ..) => Some(newcomer),
+            Edit::Revoke(_) | Edit::RevokeName(..) | Edit::Ban(_) => None,
         }
     }
 
     pub fn heritage(&self) -> Option<&Heritage> {
-        if let Edit::Replace(_, heritage) | Edit::InStart(_, Some(heritage), _) = &self.change {
-            Some(heritage)
+        match &self.change {
+            Edit::Replace(_, heritage) => Some(heritage),
+            Edit::InStart(_, heritage, _) | Edit::AfterDepartures(_, heritage, ..) => heritage.as_deref(),
+            _ => None,
+        }
+    }
+
+    pub fn start(&self) -> Option<[u8; 4]> {
+        if let Edit::InStart(.., start) | Edit::AfterDepartures(.., start, _) = self.change {
+            Some(start)
         } else {
             None
         }
     }
 
-    pub fn start(&self) -> Option<[u8; 4]> {
-        if let Edit::InStart(.., start) = self.change { Some(start) } else { None }
+    /// For an enrolment, the last departures of its crew that its post held. One from a release without departures names none.
+    pub fn departures(&self) -> &[DepartureId] {
+        if let Edit::AfterDepartures(.., departures) = &self.change { departures } else { &[] }
     }
 
     pub fn revoked_name(&self) -> Option<&str> {
@@ -140,9 +166,8 @@ impl Amendment {
     /// The devices whose keys it kills.
     pub fn retires(&self) -> &[NodeId] {
         match &self.change {
-            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) | Edit::InStart(newcomer, ..) => &newcomer.replaces,
             Edit::Revoke(device) | Edit::RevokeName(device, _) => std::slice::from_ref(device),
-            Edit::Ban(_) => &[],
+            _ => self.newcomer().map_or(&[], |newcomer| &newcomer.replaces),
         }
     }
 
@@ -158,6 +183,7 @@ impl Amendment {
         };
         self.retires().iter().all(|&device| tree.is_device(device))
             && self.newcomer().is_none_or(is_sound)
+            && self.departures().iter().all(|departure| tree.is_crew(departure.crew))
             && self.revoked_name().is_none_or(|name| name::check(name).is_ok())
             && self.ban().is_none_or(|ban| tree.has(ban.by))
     }

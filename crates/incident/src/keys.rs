@@ -11,7 +11,7 @@ pub use warrant::Deed;
 
 use crate::Topology;
 use crate::layout::{self, Tail, layouts};
-use crate::{Act, Amendment, Amounts, Ban, Edit, Heritage, Incident, Newcomer, NodeId, Tree, TreeChange};
+use crate::{Act, Amendment, Amounts, Ban, DepartureId, Edit, Heritage, Incident, Newcomer, NodeId, Tree, TreeChange};
 
 /// The incident's root secret. The key of every node of the tree derives from it; no node holds it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,6 +92,7 @@ layouts! { EnrolledKey:
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> }, 4 = RevokeName { 0: NodeId, 1: String },
         5 = InStart { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: [u8; 4] },
+        6 = AfterDepartures { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: [u8; 4], 3: Vec<DepartureId> },
     }
 }
 

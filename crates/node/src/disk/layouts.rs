@@ -9,7 +9,7 @@ use echelon_crdt::{
     StreamId, Sweep, Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
 use echelon_incident::layout::{Decode, Encode, Result, Tail, encode_list, layouts};
-use echelon_incident::{Amendment, Amounts, Ban, Edit, Heritage, Newcomer, NodeId, RadioSignature};
+use echelon_incident::{Amendment, Amounts, Ban, DepartureId, Edit, Heritage, Newcomer, NodeId, RadioSignature};
 use ed25519_dalek::Signature;
 
 use super::schema::{CardParts, Counts, InboxLine, Ledger, LineKind, Meta};
@@ -36,6 +36,7 @@ layouts! { Stored:
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> }, 4 = RevokeName { 0: NodeId, 1: String },
         5 = InStart { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: [u8; 4] },
+        6 = AfterDepartures { 0: Box<Newcomer>, 1: Option<Box<Heritage>>, 2: [u8; 4], 3: Vec<DepartureId> },
     }
 
     struct Register<Values> { version: u64, value: Values }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked, UnitAdded};
 use echelon_crdt::{IdSet, Receipts, fingerprint};
 use echelon_incident::layout::Tail;
-use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newcomer, NodeId, Tier, name};
+use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Newcomer, NodeId, Tier, name};
 
 use super::Draft;
 use super::Drafting;
@@ -180,8 +180,8 @@ impl Drafting<'_> {
             moves,
             replaces,
         };
-        let heritage = (heritage != Heritage::default()).then(|| Box::new(heritage));
-        let change = Edit::InStart(Box::new(newcomer), heritage, self.incarnation);
+        let change =
+            Edit::enrol(newcomer, heritage, self.incarnation, self.incident.tree.last_departures_of(berth.unit));
         let tree = self.draft_berth(draft, &berth);
         let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
         let key = self.credentials.for_newcomer(enrolment).to_start_in(&tree).to_text();

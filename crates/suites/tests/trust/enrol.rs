@@ -253,3 +253,28 @@ fn no_unit_shows_a_newcomers_events_before_it_knows_its_name() {
         }
     }
 }
+
+#[test]
+fn an_enrolment_signs_the_last_departure_of_its_crew_and_comes_back_from_every_disk() {
+    let mut cluster = Cluster::changing("1x3x1x1", false, &[], 1);
+    let mut named = Vec::new();
+    for (name, parent) in [("First", None), ("Second", Some("d1-s2")), ("Third", Some("d1-s3"))] {
+        if let Some(parent) = parent {
+            cluster.call("ic", transfer(CREW, parent)).unwrap();
+            cluster.relink(CREW, parent);
+            cluster.run_for(MINUTE);
+        }
+        let key = enrol(&mut cluster, newcomer(name, CREW));
+        assert!(cluster.incident().owns(&key));
+        named.push(key.enrolment.unwrap().departures().to_vec());
+    }
+    assert_eq!(Vec::from_iter(named.iter().map(Vec::len)), [0, 1, 1]);
+    assert!(named[1] != named[2] && named[2][0].crew == cluster.id(CREW));
+
+    cluster.run_for(MINUTE);
+    for (node, disk) in [("d1", StartDisk::Kept), ("ic", StartDisk::Empty)] {
+        cluster.restart(node, disk);
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at(node).member("Third").crew, CREW);
+    }
+}
