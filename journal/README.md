@@ -107,6 +107,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The day's roster](the-days-roster.md)
 - [Single resources](single-resources.md)
 - [A stolen command post](stolen-posts.md)
+- [Void records stay](void-records.md)
 
 ## Shared channels
 

@@ -35,7 +35,7 @@ The list goes in parts of about 400 digests. Each part speaks for its own share 
 
 ## Coming back
 
-The tree and the roster were sets that only grow. A node now drops the void records, and works out the rest afresh. Three things needed more:
+The tree and the roster were sets that only grow. A node now drops the void records, and works out the rest afresh. [It has since come to keep them](void-records.md). Three things needed more:
 
 - A radio that had been told of its revocation never dialled again. It now dials for 15 s after each start, and every five minutes.
 - A move takes the place of the one before it, so voiding it would send the unit to its first parent. `post revoke` moves it back to the last.

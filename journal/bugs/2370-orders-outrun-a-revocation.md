@@ -17,17 +17,29 @@ A unit that gets such an order ends the radio's session before it sends anything
 
 Only the revocation lasts. [2802](2802-barred-radio-is-welcomed.md) has what happens if it is voided as a thief's.
 
-The list has the last 32 radios, as each adds about 3 B to every hop of an evacuation. If more are shut out within a minute, the earlier ones race as before. So does the order of a lower unit, which may not shut anyone out.
+A lower unit signs the radios of its own that it knows to be revoked in the same way. It may be captured, and must silence no one. So a crew keeps only that order from the radio, and does not broadcast it while that radio has a session.
+A unit could always withhold its own order, so this gives a thief nothing. Any issuer goes on naming a radio for as long as its crew is out of reach, as the two records then arrive together.
+
+That leaves the issuer which has not heard. So the reply to `revoke` now waits, within its 5 s, until each unit on the way to the radio's team has said that it and all below it have the news. After that no order can reach the radio there, whoever gives it.
+
+## What is left
+An order names 32 radios at most, as each adds about 3 B to every hop of an evacuation. If more are revoked while their crews are cut off, the first of them race as before when contact returns. We would not hold up an evacuation to prevent that.
+
+An issuer that is itself cut off from the revocation can't name the radio. Its packets are the same as if there had been none, and its order must not wait. The same holds for an order from before a crew's start once a post has been stolen ([2802](2802-barred-radio-is-welcomed.md)):
+the crew can't tell a radio that is truly revoked from a thief's victim.
 
 ## What failed
 These were judged on paper. To send revocations in the orders' class is not enough, as their frame is lost three times in ten while the order's arrives. To have one ride on every frame with a later order costs about 85 B where its id costs 3,
-and needs a rule for each of spare links, pieces and broadcasts. An unsigned hint would let a captured relay silence any radio. To withhold only that order would leave a net's key with the thief.
+and needs a rule for each of spare links, pieces and broadcasts. An unsigned hint would let a captured relay silence any radio. To withhold only that order would leave a net's key with the thief, which is why it then goes to each station alone.
+
+For lower units we also weighed holding an order on each link until the revocation is acknowledged. That needs no list, but a link that is open only one way would then hold up an evacuation.
+To put the post's signature in the order would cost about 80 B for each radio.
 
 That a cut-off division can't revoke is no fault. If its relay could, so could whoever had captured it, and each radio that it revoked would have no mayday. The packets of the two are the same.
 
 ## Cost
-By count, an order in that minute is 3 B longer, and up to 3 B more for each radio. Every order takes 16 B more memory.
+By count, an order in that minute is 3 B longer, and up to 3 B more for each radio. Every order takes 16 B more memory. A revocation costs one short message on each link of the radio's team and above it, and its reply takes a round trip to the crews.
 
 ## Test
 Three tests in `revoke::later_orders` failed without the fix: after a revocation or a replacement, after a restart of the post, and from the other post.
-`open_nor_does_a_divisions_order` is expected to fail.
+So did three more for lower units, for a crew that is cut off, and for 37 revocations at once. `open_nor_does_one_after_as_many_in_a_crew_that_is_cut_off` is expected to fail.

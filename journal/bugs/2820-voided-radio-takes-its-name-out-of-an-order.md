@@ -12,6 +12,8 @@ A stolen `ic` replaced a radio, and the deputy evacuated a list with that name. 
 The order held the id of the thief's radio. Voiding dropped the enrolment, which alone tied that id to the name.
 
 ## Fix
+[Void records stay](../void-records.md) has since replaced this fix.
+
 A unit that drops a void enrolment puts the radio that has the name again on the rung `CARRIED_OFF` of each order that names the void one (`sync/thefts/posts/made.rs`). That rung is saved and replicated, so nodes that never held the enrolment follow it too. It now binds for notices as well as evacuations. Reassignments are left, as bug 2824.
 
 ## What failed

@@ -12,6 +12,8 @@ A stolen `ic` replaced a division's relay, or added a division. That relay clear
 Voiding dropped the change that gave the relay its key. The key was then unknown rather than stolen, so nothing that it had signed was weighed again.
 
 ## Fix
+[Void records stay](../void-records.md) has since replaced this fix.
+
 A post that drops such a change signs a `Distrust` of its key that keeps nothing (`sync/thefts/posts/made.rs`), and the relay then fares as any stolen one. Every other node that drops the change undoes that key's clearings by itself. The orders of a relay that no post has held are left, as bug 2823.
 
 ## What failed

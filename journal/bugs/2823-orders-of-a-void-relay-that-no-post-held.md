@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2823: The orders of a void relay that no post has held have no doubt
 
@@ -12,10 +12,7 @@ A stolen `ic` replaces a relay while the deputy is cut off, and that relay gives
 Only a post can sign the word that a key is stolen, and no post learns this key, as the void change is refused everywhere.
 
 ## Fix
-None yet. A unit could pass the void change to the posts as evidence, as it does a thief's order.
-
-## What failed
-Nothing was tried, for lack of time.
+[Void records stay](../void-records.md). A node that took the relay's order still has the void change, so it shows the doubt itself. It also passes the order to the posts with that change, which any unit can check.
 
 ## Test
-`open_2823_an_order_of_a_void_relay_that_no_post_has_held_is_doubted`, in `crates/sim/tests/cluster/new_relays/voided.rs`, is expected to fail.
+`an_order_of_a_void_relay_that_no_post_has_held_is_doubted`, in `crates/suites/tests/trust/new_relays/voided.rs`, was an expected failure.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2824: A reassignment that named a voided radio loses that name
 
@@ -12,10 +12,7 @@ A stolen `ic` replaces a radio, and the deputy reassigns that name. After `post 
 As in bug 2820. But a reassignment signs each mover's id with the version of its crew, which a receipt can't carry over to another radio.
 
 ## Fix
-None yet. The operator issues the reassignment again.
-
-## What failed
-Nothing was tried, for lack of time.
+[Void records stay](../void-records.md#reassignments). The void enrolment ties the id to the name, and the true radio takes the reassignment as a replacement would.
 
 ## Test
-`open_2824_a_reassignment_that_named_a_thiefs_radio_awaits_the_true_one`, in `crates/sim/tests/cluster/new_relays/voided.rs`, is expected to fail.
+`a_reassignment_that_named_a_thiefs_radio_moves_the_true_one`, in `crates/suites/tests/trust/new_relays/voided.rs`. Its first half was an expected failure.

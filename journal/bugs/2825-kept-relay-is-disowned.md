@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2825: A relay that only one of two revocations keeps is disowned for good
 
@@ -13,7 +13,9 @@ But its new evacuations got `stolen_order` and reached no radio, and a mayday th
 The post that voids the replacement signs a lasting `Distrust` of its key (`sync/thefts/posts/made.rs`). The kept lists are united, so the replacement comes back, but nothing takes that word back.
 
 ## Fix
-None was tried. We kept the fix of 2822, as that bug lost a mayday in silence after a single revocation, and this one needs two that disagree. By reading, `unit replace` ends it.
+[Void records stay](../void-records.md). No post signs a `Distrust` by itself any more, and the key holds again once a revocation keeps its change.
+
+A `Distrust` that an earlier release has signed stays valid, as it can't be told from one that a person asked for. `unit replace` gives such a unit a relay that works.
 
 ## Test
-None.
+`a_relay_that_either_of_two_revocations_keeps_works_on`, in `crates/suites/tests/trust/new_relays/voided.rs`, failed without the fix.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2826: An order that named a void radio stays partial on the other post
 
@@ -12,7 +12,7 @@ The order reached the true radio. On the post that had not given it, the roll ca
 By reading, `views/sight.rs` waits for an enrolment that never comes.
 
 ## Fix
-None was tried.
+[Void records stay](../void-records.md). A void enrolment goes wherever an order that names it does, so the wait ends and the target has its name.
 
 ## Test
-None.
+`a_node_that_never_held_a_void_enrolment_names_its_radio_in_an_order`, in `crates/suites/tests/trust/new_relays/voided.rs`, failed without the fix.

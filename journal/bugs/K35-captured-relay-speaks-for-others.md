@@ -88,3 +88,11 @@ A replacement's is about 170 B. A node reads the clearing from its disk when a c
 
 ## A second reading
 A second reader, a model, accepted the proofs for a relay's own orders, its own unit's clearings, and ages. Clearings for the next crew, and the order of what it passes on, are trade-offs against air time, and are not proved.
+
+## A further attempt
+This was on paper, and found no proof for what is left, so the bug stays open.
+
+**Clearings for the next crew** could be refused for less than we had counted. The cost of 160 B was for every card that has moved, but only a caller's card need be signed, and only if it has left its home crew. A clearing would then carry that card, and hold only from a unit that has been above the crew in it.
+Two things stopped us. Disks hold clearings with no card, which must stay valid, so a mayday must say under its seal that it needs one. And a post or a team must still be able to clear the mayday of a silent caller whose signed card never came. To refuse that clearing would keep a false alarm open.
+
+**Receipts** need something from each device that its relay can't make. We found no way to get that without the shared keys and the air that are counted above. To check a few devices of each order would be cheap, but it catches a relay only by chance, and a roll call must name everyone.

@@ -178,3 +178,19 @@ fn a_lower_units_order_reaches_a_radio_whose_revocation_was_voided() {
         assert!(cluster.run_until(45 * SECOND, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()), "{seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 2370")]
+fn open_nor_does_one_after_as_many_in_a_crew_that_is_cut_off() {
+    for seed in 1..=10 {
+        let mut cluster = Cluster::ready("1x1x1x35", seed);
+        cluster.cut(CREW);
+        cluster.run_for(2 * MINUTE);
+        (1..=35).filter(|&radio| radio != 2).for_each(|radio| revoke(&mut cluster, &format!("{CREW}-u{radio}")));
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.run_for(20 * SECOND);
+        cluster.heal();
+        cluster.expect_delivery(MATE, &order);
+        assert!(cluster.at(DEVICE).entries_for(&order).is_empty(), "bug 2370, seed {seed}");
+    }
+}
