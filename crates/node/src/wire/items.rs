@@ -240,6 +240,8 @@ pub enum Message {
     /// Asks whether the revocation of this radio, with this tag, is on the receiver's disk. No answer means not yet.
     IsSaved(NodeId, u32),
     Saved(NodeId, u32),
+    /// The sender has shut this radio out, and so has each unit below it that is in reach and in that radio's team.
+    ShutOut(NodeId),
     Forgery(Box<super::Evidence>),
     /// Asks for the body of a cancelled command.
     AskWords(CommandId),
@@ -254,8 +256,6 @@ pub enum Message {
     /// A post asks whether the receiver has heard these two of its starts, in this order.
     AskStartOrder([Incarnation; 2]),
     StartOrder([Incarnation; 2], bool),
-    /// The sender has shut this radio out, and so has each unit below it that is in reach and in that radio's team.
-    ShutOut(NodeId),
 }
 
 /// Who says that a command stands.
