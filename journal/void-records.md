@@ -48,6 +48,7 @@ It also covers a thief's move on a disk of an earlier release, which had erased 
 
 - The first draft called a change void whenever its signature did not hold. A change whose warrant had been lost in a salvage would then have made its relay a thief's. A change is void only if a revoked key is seen to have signed it.
 - We first counted a void relay as a theft of its unit. But that decides which changes two neighbours compare, and which receipts of a message count, and only one end may hold the void change. A message now counts revoked posts instead, which all nodes know of.
+  Our next try had every reader await a new receipt after a post's revocation. The upgrade test showed that a message on an old disk then stopped being `received`, so only those that hold a void relay of that unit await one.
 - A void ban was at first judged by its own signature. It rests on its signer's certificate.
 
 ## What it costs

@@ -132,8 +132,9 @@ impl Replica {
     pub fn thefts_for(&self, memo: &Memo) -> u32 {
         let (tree, host) = (self.tree(), self.tree().host_of(memo.to));
         let changes = [host].into_iter().chain(tree.other_post(host)).flat_map(|unit| tree.changes_of(unit));
-        // A stolen post can have made a relay for any unit.
-        let revoked_posts = if tree.is_post(host) { 0 } else { tree.short_revocations().count() };
+        // Not every node holds a void change. So the true relay answers again after any post's revocation, and those that do await that.
+        let may_be_void = tree.host_of(self.me) == host || tree.void_relays_of(host).next().is_some();
+        let revoked_posts = if may_be_void && !tree.is_post(host) { tree.short_revocations().count() } else { 0 };
         (changes.filter(|change| change.tells_of_theft()).count() + revoked_posts) as u32
     }
 
