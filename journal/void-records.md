@@ -32,6 +32,9 @@ Whether a record is void is a function of the records held, and a void record is
 A void change travels only inside the evidence of an order, a cancellation or a clearing that its relay signed. That is kept in memory, under the cap of 64 that evidence already had, and it keeps coming.
 Before, the first unit to refuse a thief's order reported it. That unit may lack the void change, so now the holders report it after each comparison.
 
+A team forgets a retired unit of another division once no order names it, but keeps that unit's clearings. So a node that refuses a void relay's clearing sends the evidence back, and a holder of that clearing saves the change.
+At first it did not save it, and the mayday then stayed closed one tier further down.
+
 A void enrolment is compared wherever an order that names its id is. A node takes one for each such id, and only from a unit. We had planned a cap of 64 here too. But a list can name more radios than that, and the orders held bound it already.
 
 ## Reassignments

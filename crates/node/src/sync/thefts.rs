@@ -20,6 +20,7 @@ use echelon_incident::{NodeId, TreeChange};
 
 use super::Replicating;
 use crate::change::Change;
+use crate::disk::Row;
 use crate::peer::{Class, Cue, Source};
 use crate::replica::{Call, is_mayday};
 use crate::signing::{Statement, is_cancelled_by_thief};
@@ -70,12 +71,19 @@ impl Replicating<'_> {
         self.report(Evidence::new(&self.replica.incident, forgery), None);
     }
 
+    /// A node that holds a void relay's clearing takes the change that explains it.
     pub(super) fn receive_evidence(&mut self, evidence: Evidence, from: NodeId) {
-        if let Forgery::Clearing(id, clearing) = &evidence.forgery
-            && evidence.thief(&self.replica.incident).is_some()
+        let (incident, tree) = (&self.replica.incident, self.replica.tree());
+        if let Evidence { forgery: Forgery::Clearing(id, clearing), relay: Some(void) } = &evidence
+            && tree.record(void.id()).is_none()
             && self.saver.clearing(&self.replica.maydays, *id).is_ok_and(|held| held.as_ref() == Some(clearing))
+            && void.is_well_formed(tree)
+            && evidence.is_by_its_relay(incident)
         {
-            self.reopen(*id);
+            self.replica.set_tree(tree.with_changes([void.clone()]));
+            self.saver.mark(self.now, Row::TreeChange(void.id()));
+            self.state.has_weighed_thefts = false;
+            self.undo_stolen_clearings();
         }
         self.report(evidence, Some(from));
     }
@@ -201,7 +209,7 @@ impl Replicating<'_> {
         }
         if let Some(event) = event.filter(is_mayday) {
             self.raise_mayday(id, Call { event, witness: None }, None);
-            self.save_mayday_row(crate::disk::Row::Mayday(id));
+            self.save_mayday_row(Row::Mayday(id));
         }
         self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, Cue::SideChanged));
     }

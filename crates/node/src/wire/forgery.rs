@@ -54,10 +54,13 @@ impl Evidence {
     /// The unit in whose name a thief has signed it, if one has.
     pub fn thief(&self, incident: &Incident) -> Option<NodeId> {
         let (statement, unit, signature) = self.forgery.signed()?;
-        let has_made_it = |void: &TreeChange| {
+        (statement.is_by_thief(incident, unit, signature) || self.is_by_its_relay(incident)).then_some(unit)
+    }
+
+    /// Whether the change that comes with it is void, and gave the key that has signed it.
+    pub fn is_by_its_relay(&self, incident: &Incident) -> bool {
+        self.forgery.signed().zip(self.relay.as_deref()).is_some_and(|((statement, unit, signature), void)| {
             void.unit == unit && void.is_by_thief(incident) && statement.is_by_void_relay(incident, void, signature)
-        };
-        (statement.is_by_thief(incident, unit, signature) || self.relay.as_deref().is_some_and(has_made_it))
-            .then_some(unit)
+        })
     }
 }

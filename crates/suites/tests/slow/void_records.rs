@@ -222,3 +222,43 @@ fn both_posts_can_be_revoked() {
         .new_relay("ic2", "d1-s2")
         .assert_same_in_every_order(["ic2", "ic"]);
 }
+
+/// Teams and crews drop the history of units that have gone home from other divisions.
+#[test]
+fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
+    const ADDED: &str = "d2-s1-c2";
+    let mut cluster = Cluster::changing("2x1x1x1", true, &[("d2-s1", "1")], 1);
+    let id = cluster.at(DEVICE).emit(NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, None) });
+    let key = key_from(&mut cluster, "ic", addition(ADDED, "d2-s1"));
+    cluster.arrive(ADDED);
+    cluster.start_new(ADDED, &key);
+    let walk_to = |cluster: &mut Cluster, crew| {
+        cluster.run_for(MINUTE);
+        cluster.walk(DEVICE, crew);
+        cluster.call(DEVICE, place(crew)).unwrap();
+        cluster.run_for(MINUTE);
+    };
+    walk_to(&mut cluster, ADDED);
+    cluster.call(ADDED, Request::ClearMayday { id, clearing: Clearing::default(), key: None }).unwrap();
+    walk_to(&mut cluster, CREW);
+    // Until the notice of the clearing has expired, and has been swept.
+    cluster.run_for(14 * 60 * MINUTE);
+    cluster.call("ic", retirement(ADDED, true)).unwrap();
+    cluster.kill(ADDED);
+    cluster.run_for(30 * MINUTE);
+    let held = ["d1", STRIKE].map(|node| cluster.at(node).counter("held_tree_changes"));
+    assert!(held[1] < held[0], "{held:?}");
+    cluster.kill("ic");
+    for part in cluster.authority().revoke_post(NodeId::IC, 0, &[]) {
+        cluster.call("ic2", warrant(&part)).unwrap();
+    }
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(
+        ["ic2", "d1", STRIKE, CREW, DEVICE].map(|node| cluster
+            .call(node, Request::Maydays(Default::default()))
+            .map(body_of!(Maydays))
+            .unwrap()
+            .total),
+        [1; 5]
+    );
+}

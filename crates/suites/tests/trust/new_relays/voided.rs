@@ -284,29 +284,3 @@ fn a_message_that_a_void_relay_confirmed_awaits_the_true_one() {
     cluster.start_new(STRIKE, &own);
     cluster.expect("the true relay confirms it", is_received);
 }
-
-/// Teams and crews drop the history of units that have gone home from other divisions.
-#[test]
-fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
-    let mut cluster = Cluster::changing("2x1x1x1", true, &[("d2", "1x1")], 1);
-    let id = cluster.at(DEVICE).emit(NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, None) });
-    let key = key_from(&mut cluster, "ic", addition("d2-s2", "d2"));
-    cluster.arrive("d2-s2");
-    cluster.start_new("d2-s2", &key);
-    cluster.call("ic", transfer(CREW, "d2-s2")).unwrap();
-    cluster.relink(CREW, "d2-s2");
-    cluster.run_for(2 * MINUTE);
-    cluster.call("d2-s2", Request::ClearMayday { id, clearing: Clearing::default(), key: None }).unwrap();
-    cluster.run_for(MINUTE);
-    cluster.call("ic", transfer(CREW, STRIKE)).unwrap();
-    cluster.relink(CREW, STRIKE);
-    cluster.run_for(150 * MINUTE);
-    cluster.call("ic", retirement("d2-s2", true)).unwrap();
-    cluster.kill("d2-s2");
-    cluster.run_for(30 * MINUTE);
-    let held = ["d1", STRIKE].map(|node| cluster.at(node).counter("held_tree_changes"));
-    assert!(held[1] < held[0], "{held:?}");
-    void_all_of_ic(&mut cluster);
-    cluster.run_for(2 * MINUTE);
-    assert_eq!(["ic2", "d1", STRIKE, CREW, DEVICE].map(|node| open_maydays(&mut cluster, node)), [1; 5]);
-}
