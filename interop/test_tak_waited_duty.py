@@ -1,5 +1,7 @@
 """A change of duty that has waited for the node."""
 
+import time
+
 from interop.gateway import GatewayCase
 from interop.handset import remarks
 from interop.rig import DEVICE
@@ -10,13 +12,15 @@ class WaitedDutyTest(GatewayCase):
         handset = self.alone()
         chat = handset.expect("b-t-f")
         self.stop(DEVICE)
-        handset.send(handset.answer(chat, "on shift"))
-        handset.expect_chat("NOT SENT YET")
+        for _ in range(2):
+            handset.send(handset.answer(chat, "on shift"))
+            handset.expect_chat("NOT SENT YET")
         self.pause(f"tak-{DEVICE}")
         self.start(DEVICE)
         self.run_verb("duty", "off", "--node", DEVICE)
         self.resume(f"tak-{DEVICE}")
-        handset.expect_chat("put off shift since")
+        for _ in range(2):
+            handset.expect_chat("put off shift since")
         self.assertTrue(self.read("status", "--node", DEVICE).get("off_shift"))
 
     def test_it_does_overrule_an_earlier_one(self) -> None:
@@ -30,7 +34,7 @@ class WaitedDutyTest(GatewayCase):
         handset.expect_chat("Saved on the radio")
         self.assertFalse(self.read("status", "--node", DEVICE).get("off_shift"))
 
-    def test_open_2410_a_later_going_off_stands_after_a_restart_of_the_node(self) -> None:
+    def test_a_later_going_off_stands_after_a_restart_of_the_node(self) -> None:
         handset = self.alone()
         chat = handset.expect("b-t-f")
         self.stop(DEVICE)
@@ -45,5 +49,18 @@ class WaitedDutyTest(GatewayCase):
         self.resume(f"tak-{DEVICE}")
         while not any(outcome in remarks(chat) for outcome in ("Saved on the radio", "NOT SENT:")):
             chat = handset.expect("b-t-f")
-        with self.assertRaisesRegex(AssertionError, "bug 2410"):
-            self.assertTrue(self.read("status", "--node", DEVICE).get("off_shift"), "bug 2410")
+        self.assertTrue(self.read("status", "--node", DEVICE).get("off_shift"))
+
+    def test_an_earlier_one_gives_way_after_a_restart_of_the_node(self) -> None:
+        self.start(DEVICE)
+        self.run_verb("duty", "off", "--node", DEVICE)
+        self.gateway()
+        handset = self.handset()
+        chat = handset.expect("b-t-f")
+        time.sleep(2)  # The gateway reads the duty in the background.
+        self.stop(DEVICE)
+        handset.send(handset.answer(chat, "on shift"))
+        handset.expect_chat("NOT SENT YET")
+        self.start(DEVICE)
+        handset.expect_chat("Saved on the radio")
+        self.assertFalse(self.read("status", "--node", DEVICE).get("off_shift"))

@@ -81,6 +81,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Enrolment and revocation](enrolment.md)
 - [The console](console.md)
 - [Keeping what is new in view](console-layout.md)
+- [A fix keeps its source and its bounds](fixes.md)
 - [The TAK gateway](tak.md)
 - [The TAK gateway's finer rules](tak-rules.md)
 - [Areas, terrain and wall maps in the console](console-areas.md)

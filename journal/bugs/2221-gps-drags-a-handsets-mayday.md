@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2221: A radio's own GPS dragged a handset's mayday away from the caller
 
@@ -12,18 +12,13 @@ An engine's radio had `--gps`, and a handset 330 m away raised an emergency. `ic
 A device has one position. The gateway settled which handset gives it, and knew nothing of the receiver. So a handset could also drag a mayday that the engine's crew had raised on the radio.
 
 ## Fix
-A radio's list of maydays gives the receiver's fixes of the last 10 s. A call follows the radio only while its caller's last point is within about 50 m of that trail, so a handset in a moving engine is still followed. Otherwise the gateway raises it apart, at once or as soon as the two have parted. Every node then draws the alert's earlier maydays at that point too.
-
-While a mayday that was raised on the radio is open and the receiver has a fix, no handset gives the position.
+A mayday names the source that raised it, and every node draws it at that source's last point. [The design](../fixes.md) has the rest.
 
 ## What failed
-Two other designs were weighed by reading. To raise every call apart would stop following an engine that flees. To let the receiver give way would hide the engine from orders to areas.
+The first fix had the gateway compare the caller's last point with the receiver's fixes of the last 10 s, and raise a second mayday once the two were 50 m apart.
+An engine that drove off carried a silent caller's mayday for about 11 s, and for as long as the gateway was down. Each parting and each return opened one more mayday.
 
-## Cost
-A parting opens one more mayday, and so does an alert after a return. A caller who is apart is followed only by new alerts, for up to eight maydays, as a second handset is. A caller whose handset dies in the cab looks like one who was left behind, and stays at the last point that it gave.
-
-## Still open
-An engine that drives off from a silent caller carries the mayday for about 11 s before the gateway can tell, and for as long as the gateway is down.
+Two other designs were weighed by reading. To raise every call apart would stop following an engine that flees. To let the receiver give way would hide the engine from command.
 
 ## Test
-`interop/test_tak_parting.py`, and `test_a_handset_s_mayday_stays_with_it_though_the_radio_has_a_receiver` in `interop/test_gpsd.py`. In the first, `test_open_2221_a_silent_caller_is_not_carried_off_while_the_gateway_is_down` is the expected failure.
+`interop/test_tak_parting.py`, in which `test_nor_while_the_gateway_is_down_nor_after_a_restart` was the expected failure, and `crates/suites/tests/maydays/sources.rs`.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2410: Four small faults of the clients
 
@@ -20,16 +20,16 @@ A model testing from outside, and one that read the gateway.
 ## Fix
 1. It refuses, and names the crews.
 2. Another reason stands unless the answer's version proves that it is the earlier. The chat quotes it.
-3. A radio's tallies have `duty_age_ms`, and a later `off` stands.
+3. A radio's tallies have `duty_age_ms` and `duty_version`. The `on shift` is saved only if one of them shows that the `off` is the earlier. Otherwise the chat asks the holder to say it again.
 4. It reads the node's `former` evacuations at each start and move.
 
-## Still open
-If the node has restarted since the later `off`, nothing dates that `off`. The gateway takes the safe side, so an `on shift` that has waited still overrules it.
+## What failed
+The first fix of 3 had only the age, which a restart of the node loses, and in doubt it saved the `on shift`. It also let any `on shift` through that had waited behind another word of duty, so saying it twice overruled the `off`.
 
-A model that read the code also suspects that a gateway which is paused before its first try skips the guard. No one has reproduced that.
+A gateway that is paused before it reads the chat can't know how long that lay in its socket, and takes it as new.
 
 ## Test
 1. `interop/test_tak_namesakes.py`
 2. `interop/test_tak_waited_reason.py`
-3. `interop/test_tak_waited_duty.py`, in which `test_open_2410_a_later_going_off_stands_after_a_restart_of_the_node` is the expected failure
+3. `interop/test_tak_waited_duty.py`, in which `test_a_later_going_off_stands_after_a_restart_of_the_node` was the expected failure
 4. `test_a_gateway_that_first_starts_after_the_move_tells_of_the_former_evacuation` in `interop/test_tak_former_units.py`

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2761: A handset's fix that was up to 10 s old passed for new
 
@@ -15,7 +15,7 @@ The gateway refused a fix of over 10 s, and dated any other by its arrival.
 It dates a fix by its `start`, on the clock that it keeps for that handset. The node drops a position that is older than its last, so none is dated before the one that came ahead of it.
 
 ## Cost
-A handset whose clock is up to 10 s slow gives fixes that look that much older. The point of a new mayday is still dated by its saving, as every critical event is. Since 2765, a point placed by hand and the new point of a repeated alert are dated by their arrival.
+A handset whose clock is up to 10 s slow gives fixes that look that much older. The point of a new mayday is still dated by its saving, as every critical event is.
 
 ## Test
 `test_a_fix_is_as_old_as_its_start` and `test_so_is_one_that_was_held_up` in `interop/test_tak_fix_quality.py`.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2765: A point placed by hand was lost if the handset's clock was a few seconds slow
 
@@ -12,10 +12,13 @@ A handset's clock was 8 s slow. The radio saved a position from another source, 
 The gateway dated the point 8 s back. The node drops a position that is older than its last, but takes the write, so the gateway never sent the point again. The new point of a repeated alert was lost in the same way.
 
 ## Fix
-Those two kinds of point, which no fix may follow, are dated by their arrival, as they were before 2761. A receiver's fixes are still dated by their `start`.
+A fix has [an earliest and a latest time](../fixes.md). Its age counts from the first, and it is dropped only if the second is before the radio's last position.
 
-## Still open
-Such a point looks up to 10 s newer than it is if it was really held up on its way, against promise 11. That is the rest of [2761](2761-late-handset-fix-passes-for-new.md).
+## What failed
+The first fix dated those two kinds of point by their arrival. One that was really held up then looked up to 10 s too new. No single date can serve both ends.
+
+## Cost
+A new mayday's own point is still dated by its saving, as every critical event is, unless it repeats the handset's last point.
 
 ## Test
-`test_a_slow_clock_loses_no_point_placed_by_hand` and `test_nor_the_new_point_of_an_emergency` in `interop/test_tak_fix_quality.py`. There, `test_open_2765_a_point_placed_by_hand_that_was_held_up_is_not_new` is the expected failure.
+`test_a_slow_clock_loses_no_point_placed_by_hand`, `test_nor_the_new_point_of_an_emergency` and `test_a_point_placed_by_hand_that_was_held_up_is_not_new` in `interop/test_tak_fix_quality.py`. The last was the expected failure.

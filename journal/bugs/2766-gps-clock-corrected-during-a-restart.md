@@ -1,4 +1,4 @@
-Status: open
+Status: limit
 
 # 2766: A GPS clock that is corrected while the node is stopped makes later fixes look old
 
@@ -11,12 +11,16 @@ The machine's clock was a minute out. A receiver's clock stepped back 18 s while
 ## Cause
 The receiver's lag now outlasts a restart, in `data/gps.json`. A step back that the break hides looks like a wait in a buffer, and a machine's clock that is wrong can't vouch for it, as in 2075.
 
-## What failed
-No fix was built. A receiver whose fixes began to wait 18 s in a buffer during the stop gives the same bytes at the same times, so the node takes the safe side. To undo the fix of 2661 would let such fixes pass for new and spare a radio an evacuation, which is worse.
+## Fix
+The receiver's last time is now noted every 5 s, in place of every 10 minutes. A first fix that is before it shows that the clock was set, as no buffer runs backwards. That covers any step that is 5 s longer than the stop.
 
-One part could be narrowed, and was not. The noted time of the last fix is up to 10 minutes old, so the node also misses a step that is longer than the stop.
+## Proof of the limit
+Let the node stop for 20 s. In one history the receiver's clock is set back by 18 s meanwhile. In the other its sentences begin to wait 18 s in a buffer. Afterwards gpsd gives the same times at the same uptimes,
+and a machine's clock that is a minute out agrees with neither. To take the fixes as prompt would spare a radio an evacuation in the second history, as in 2661. So the node takes the safe side.
+
+gpsd's count of leap seconds would tell the commonest step from a wait, but plain NMEA carries none.
 
 To clear it, stop the node, delete `data/gps.json` and start it again.
 
 ## Test
-`test_open_2766_a_clock_corrected_during_a_restart_is_no_backlog` in `interop/test_gps_backlog.py` is the expected failure.
+`test_a_clock_that_is_set_back_by_more_than_a_restart_takes_is_no_backlog` in `interop/test_gps_backlog.py`. There, `test_nor_does_a_restart` plays the second history.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2768: An emergency that repeats a fix without its error lets an area's evacuation spare the caller
 
@@ -11,8 +11,8 @@ A handset's fixes were 500 m from an area, with a `ce` of 999. Its alert repeate
 ## Cause
 The mayday takes only the alert's own error, and a point placed by hand has none. The node then takes the point for exact.
 
-## What failed
-No fix was tried, for lack of time. The one to try is to give an alert the error of the handset's last report if the point is the same.
+## Fix
+An alert's point is never taken as measured, so it can't replace a fix or spare the radio. [The design](../fixes.md) has the rest.
 
 ## Test
-`test_open_2768_an_emergency_that_repeats_a_fix_keeps_the_error_of_that` in `interop/test_tak_fix_quality.py` is the expected failure.
+`test_an_emergency_that_repeats_a_fix_keeps_the_error_of_that` in `interop/test_tak_fix_quality.py` was the expected failure. `crates/crdt/tests/course.rs` tests the rule.

@@ -20,7 +20,7 @@ pub struct Apart {
     pub point: Position,
     /// Whether the caller was there when the mayday was raised, and not at some time before.
     pub is_current: bool,
-    /// Whether the radio's own GPS had it elsewhere. The alert's earlier maydays then no longer follow the radio.
+    /// Whether an earlier release found the radio's own GPS elsewhere. The alert's earlier maydays then no longer follow the radio.
     pub has_left: bool,
 }
 
@@ -90,6 +90,11 @@ pub fn alert_tag(text: &str) -> Option<&str> {
     Some(text.strip_suffix(')')?.rsplit_once(" (TAK ")?.1)
 }
 
+/// The point that a gateway has put in a mayday's text, as it was too old or too rough to be the event's own.
+pub fn former_point(text: &str) -> Option<Position> {
+    last_point(before_mark(text, "")?).filter(|(words, _)| words.ends_with(" Was")).map(|(_, point)| point)
+}
+
 /// The rest of a text that ends in this mark and a gateway's tag.
 fn before_mark<'a>(text: &'a str, mark: &str) -> Option<&'a str> {
     let (words, tag) = text.strip_suffix(')')?.rsplit_once(". (TAK ")?;
@@ -106,8 +111,7 @@ fn last_point(text: &str) -> Option<(&str, Position)> {
 
 impl NewEvent {
     pub fn mayday(text: String, position: Option<Position>) -> Self {
-        let (class, kind) = (EventClass::Critical, Some(MAYDAY_KIND.to_owned()));
-        Self { class, position, error_m: None, uptime_ms: None, readings: [].into(), kind, text: Some(text) }
+        Self { position, kind: Some(MAYDAY_KIND.to_owned()), text: Some(text), ..Self::new(EventClass::Critical) }
     }
 }
 
@@ -140,8 +144,8 @@ pub struct Mayday {
     pub age_ms: Option<u64>,
     /// As the event gave it.
     pub position: Option<Position>,
-    /// The newest that this node has of the radio that called, even if that has since been revoked or replaced. For a TAK caller who
-    /// does not give that radio's position, it is the point of the alert. It is null while such a caller has given no point.
+    /// The newest that this node has of the event's `source`, or else of the radio that called, even if that has since been revoked or
+    /// replaced. For a TAK caller who does not give that radio's position, it is the point of the alert, or null while there is none.
     #[serde(default)]
     pub last_position: Option<Position>,
     /// Null if there is none, or this node can't know.
@@ -201,9 +205,6 @@ pub struct Maydays {
     /// On a device, the last few of its own maydays that units have cleared, newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cleared: Vec<ClearedMayday>,
-    /// On a device, the fixes that its own GPS has given in the last 10 s, oldest first. Its maydays follow them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub gps_fixes: Vec<Position>,
     /// With `id`, whether this node holds a clearing of that mayday. One can also leave the list because its caller has left the
     /// unit, or because every disk that held it is lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]

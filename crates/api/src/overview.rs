@@ -111,6 +111,9 @@ pub struct Tallies {
     /// tell whether a word that has waited is still its holder's last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub duty_age_ms: Option<u64>,
+    /// On a device, a number that changes whenever it is told to go on or off shift. It outlasts a restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub duty_version: Option<u32>,
     /// How many `tallies` there are without their limit.
     pub total: u64,
     /// How many of those stand.

@@ -119,16 +119,47 @@ pub struct NewEvent {
     /// How far out the position may be, in metres. An order to an area spares the device only beyond that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error_m: Option<f64>,
-    /// When telemetry was measured, by the `uptime_ms` of the node's status, or 0 if that is unknown. The event's
+    /// Whether the position was placed by hand, or may not be a receiver's. It can then bind the device to an area, but not spare it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub estimated: bool,
+    /// Any name for what gives the position, if that may be apart from the radio, as a handset may. A mayday that has one follows
+    /// only the positions with the same name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+    /// When telemetry was measured at the earliest, by the `uptime_ms` of the node's status, or 0 if that is unknown. The event's
     /// age is unknown unless this is within 10 s of its saving. Without it, the event counts as new.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uptime_ms: Option<u64>,
+    /// When it was measured at the latest, if that is not `uptime_ms`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_uptime_ms: Option<u64>,
     #[serde(default)]
     pub readings: Readings,
     #[schemars(length(max = KIND_BYTES_MAX))]
     pub kind: Option<String>,
     #[schemars(length(max = TEXT_BYTES_MAX))]
     pub text: Option<String>,
+}
+
+impl NewEvent {
+    /// Why the position of a named source is left out, while the radio's own mayday follows the radio's own fixes.
+    pub const POSITION_IS_KEPT: &str = "the radio has a mayday open at a position of its own";
+
+    /// One that says nothing.
+    pub fn new(class: EventClass) -> Self {
+        Self {
+            class,
+            position: None,
+            error_m: None,
+            estimated: false,
+            source: None,
+            uptime_ms: None,
+            latest_uptime_ms: None,
+            readings: Readings::new(),
+            kind: None,
+            text: None,
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -4,7 +4,7 @@ use echelon_incident::{NodeId, RadioSignature};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::{EventId, Fix, Incarnation, Proof, Seal};
+use crate::{EventId, Fix, Incarnation, Proof, Seal, SourceId};
 
 /// A crew's word that a device has raised or cleared a mayday. A device is believed only about itself, so this lets its
 /// team-mates hand the record back if they hold the last copies. It costs the way up nothing.
@@ -64,6 +64,19 @@ impl Clearing {
             Self::ByUnit { unit, text, .. } | Self::SealedByUnit { unit, text, .. } => Some((*unit, text)),
             Self::Own(_) | Self::ByCaller(..) | Self::ByRadio { .. } => None,
         }
+    }
+}
+
+/// Whom a mayday follows: its radio, or one source of that radio's positions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Caller {
+    pub device: NodeId,
+    pub source: Option<SourceId>,
+}
+
+impl From<NodeId> for Caller {
+    fn from(device: NodeId) -> Self {
+        Self { device, source: None }
     }
 }
 

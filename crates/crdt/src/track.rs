@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Guess, IdSet, Incarnation, Join, Stamp, Time, Values, raise};
+use crate::{Guess, IdSet, Incarnation, Join, SourceId, Stamp, Time, Values, raise};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TrackId {
@@ -86,6 +86,8 @@ pub struct Note {
     pub kind: Option<String>,
     pub text: Option<String>,
     pub stamp: Stamp,
+    /// Of a mayday that follows this source, and not its radio.
+    pub source: Option<SourceId>,
 }
 
 /// One event, whole. A time of `None` is unknown, and counts as older than any other.
@@ -100,6 +102,10 @@ pub struct Sample {
 impl Sample {
     pub fn stamp(&self) -> Stamp {
         self.note.as_ref().map(|note| note.stamp).unwrap_or_default()
+    }
+
+    pub fn source(&self) -> Option<SourceId> {
+        self.note.as_ref()?.source
     }
 
     pub fn text(&self) -> &str {

@@ -111,9 +111,7 @@ impl Follower {
             if let Some((point, made_by)) = fix.filter(|_| is_recent(asked_at)) {
                 let made_by = now.saturating_sub(since_boot.saturating_sub(made_by));
                 let (class, position, uptime_ms) = (EventClass::Telemetry, Some(point), Some(asked_at.min(made_by)));
-                let event =
-                    NewEvent { class, position, error_m, uptime_ms, readings: [].into(), kind: None, text: None };
-                self.node.note_gps_fix(point);
+                let event = NewEvent { position, error_m, uptime_ms, ..NewEvent::new(class) };
                 let saved = self.node.call(Request::Emit { event, key: None }).await;
                 self.note(saved.err().map(|refusal| refusal.message));
                 fixed_at = now;

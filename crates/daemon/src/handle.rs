@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use echelon_api::{ApiError, ErrorCode, Position, Reply, Request, Status};
+use echelon_api::{ApiError, ErrorCode, Reply, Request, Status};
 use echelon_node::{Micros, RequestId};
 use tokio::sync::{mpsc, oneshot};
 
@@ -12,8 +12,6 @@ use crate::clock;
 
 /// A hosted unit that takes longer is still opening its store, and so has no links.
 const HOSTED_WAIT: Duration = Duration::from_millis(250);
-
-const GPS_FIXES_FOR: Micros = 10_000_000;
 
 /// Whether a counter is of the disk, or of what was refused. The rest count records, which pass through the host too.
 fn counts_for_the_machine(name: &str) -> bool {
@@ -30,13 +28,6 @@ pub enum Message {
     Stop,
 }
 
-/// What one client has done that another must know of.
-#[derive(Default)]
-struct Recent {
-    duty_set_at: Option<Micros>,
-    gps_fixes: Vec<(Micros, Position)>,
-}
-
 #[derive(Clone)]
 pub struct Handle {
     /// Bounded by the server's limit on connections, as each has one call out at most.
@@ -45,7 +36,8 @@ pub struct Handle {
     /// The calls that were refused as busy before they reached the node, and so are in no count of its own.
     turned_away: Arc<AtomicU64>,
     hosted: Arc<Mutex<Vec<Self>>>,
-    recent: Arc<Mutex<Recent>>,
+    /// When a client last set the duty, of which another client must know.
+    duty_set_at: Arc<Mutex<Option<Micros>>>,
 }
 
 impl Handle {
@@ -57,7 +49,7 @@ impl Handle {
                 next_id: Arc::default(),
                 turned_away: Arc::default(),
                 hosted: Arc::default(),
-                recent: Arc::default(),
+                duty_set_at: Arc::default(),
             },
             receiver,
         )
@@ -79,14 +71,8 @@ impl Handle {
         self.turned_away.fetch_add(1, Ordering::Relaxed);
     }
 
-    fn recent(&self) -> MutexGuard<'_, Recent> {
-        let (mut recent, now) = (self.recent.lock().expect("nothing panics under this lock"), clock::now());
-        recent.gps_fixes.retain(|&(at, _)| now - at < GPS_FIXES_FOR);
-        recent
-    }
-
-    pub fn note_gps_fix(&self, point: Position) {
-        self.recent().gps_fixes.push((clock::now(), point));
+    fn duty_set_at(&self) -> MutexGuard<'_, Option<Micros>> {
+        self.duty_set_at.lock().expect("nothing panics under this lock")
     }
 
     /// Dropping the future makes the node forget a read. A write goes ahead.
@@ -95,11 +81,8 @@ impl Handle {
         let mut reply = self.ask(request).await;
         match &mut reply {
             Ok(Reply::Status(status)) => self.complete(status).await,
-            Ok(Reply::Duty(_)) => self.recent().duty_set_at = came_at,
-            Ok(Reply::Tallies(list)) => {
-                list.duty_age_ms = self.recent().duty_set_at.map(|at| (clock::now() - at) / 1000)
-            }
-            Ok(Reply::Maydays(list)) => list.gps_fixes = self.recent().gps_fixes.iter().map(|&(_, fix)| fix).collect(),
+            Ok(Reply::Duty(_)) => *self.duty_set_at() = came_at,
+            Ok(Reply::Tallies(list)) => list.duty_age_ms = self.duty_set_at().map(|at| (clock::now() - at) / 1000),
             _ => {}
         }
         reply

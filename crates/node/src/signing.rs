@@ -37,7 +37,7 @@ layouts! { Signed:
 impl Encode<Signed> for Sample {
     fn encode(&self, out: &mut Vec<u8>) {
         let Self { at, point, readings, note } = self;
-        let note = note.as_deref().map(|Note { kind, text, stamp }| (kind, text, Tail(*stamp)));
+        let note = note.as_deref().map(|Note { kind, text, stamp, source }| (kind, text, Tail(*stamp), Tail(*source)));
         Encode::<Signed>::encode(&(at, point, readings, note), out);
     }
 }

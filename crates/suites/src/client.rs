@@ -4,15 +4,7 @@ use echelon_api::*;
 use echelon_sim::Cluster;
 
 pub fn event(class: EventClass, text: Option<&str>) -> NewEvent {
-    NewEvent {
-        class,
-        position: None,
-        error_m: None,
-        uptime_ms: None,
-        readings: [].into(),
-        kind: None,
-        text: text.map(str::to_owned),
-    }
+    NewEvent { readings: [].into(), text: text.map(str::to_owned), ..NewEvent::new(class) }
 }
 
 pub fn reading(name: &str, value: f64) -> NewEvent {

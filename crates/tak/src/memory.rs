@@ -51,6 +51,8 @@ pub struct Kept {
     pub givers: Vec<String>,
     #[serde(default)]
     pub accepted: BTreeSet<String>,
+    #[serde(default)]
+    pub duty_version: Option<u32>,
 }
 
 pub struct Memory {
@@ -101,7 +103,7 @@ impl Memory {
         let mut receptions = gateway.histories.receptions.subscribe();
         let (mut carrier, mut accepted) = (uplink.positions.carrier.subscribe(), uplink.accepted.0.subscribe());
         let (mut placing, mut givers) = (uplink.positions.placing.subscribe(), uplink.positions.givers.subscribe());
-        let mut presence = uplink.positions.presence.subscribe();
+        let (mut presence, mut duty_version) = (uplink.positions.presence.subscribe(), uplink.duty_version.subscribe());
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
         let (mut checks, mut left_as) = (interval(RETRY), None);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -114,6 +116,7 @@ impl Memory {
                 _ = placing.changed() => {}
                 _ = givers.changed() => {}
                 _ = accepted.changed() => {}
+                _ = duty_version.changed() => {}
                 _ = owner.changed() => {}
                 _ = callers.changed() => {}
                 _ = errands.changed() => {}
@@ -147,6 +150,7 @@ impl Memory {
                 placing: *placing.borrow_and_update(),
                 givers: givers.borrow_and_update().clone(),
                 accepted: accepted.borrow_and_update().clone(),
+                duty_version: *duty_version.borrow_and_update(),
                 // They change only with the errands.
                 marks: gateway.marks.borrow().clone(),
             };
@@ -224,4 +228,20 @@ fn write(file: &Path, bytes: &[u8], is_first: bool) -> Result<Stamp> {
     files::make_folder(&folder)?;
     files::replace(file, bytes)?;
     stamp(file).with_context(|| format!("{} has gone", file.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// That gateway had raised a second mayday, as the radio's GPS had left the caller, and had a CASEVAC waiting.
+    #[test]
+    fn the_memory_of_release_431e3c65_opens_whole() {
+        let released = include_str!("memory-431e3c65.json");
+        let mut written = serde_json::to_value(serde_json::from_str::<Kept>(released).unwrap()).unwrap();
+        written.as_object_mut().unwrap().remove("duty_version");
+        // The call is also marked as passed on, which is all that now matters of it.
+        let released: serde_json::Value = serde_json::from_str(&released.replace(r#","has_left":true"#, "")).unwrap();
+        assert_eq!((&written, released["format"].as_u64()), (&released, Some(FORMAT.into())));
+    }
 }

@@ -31,15 +31,8 @@ fn emit_kilobytes_of(
 ) {
     for number in numbers {
         let text = Some("x".repeat(940));
-        let event = NewEvent {
-            error_m: None,
-            uptime_ms: None,
-            class: EventClass::Critical,
-            position: None,
-            readings: [].into(),
-            kind: kind.map(Into::into),
-            text,
-        };
+        let event =
+            NewEvent { readings: [].into(), kind: kind.map(Into::into), text, ..NewEvent::new(EventClass::Critical) };
         let emitted =
             Reply::Emitted(Emitted { id: String::new(), log: "Critical".into(), number, ignored: Vec::new() });
         history.add(write(at + number, device, Request::Emit { event, key: None }, Outcome::Reply(emitted)));

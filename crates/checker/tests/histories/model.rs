@@ -259,13 +259,11 @@ impl Model {
         };
         let kind = text.clone();
         let event = NewEvent {
-            class,
             position,
-            error_m: None,
-            uptime_ms: None,
             readings: readings.clone(),
             kind: kind.clone(),
             text: text.clone(),
+            ..NewEvent::new(class)
         };
         let id = format!("{origin}/{log}/{number}");
         let emitted = Emitted { id: id.clone(), log: log.clone(), number, ignored: Vec::new() };

@@ -71,12 +71,8 @@ fn event(device: NodeId) -> NewEvent {
         _ => &["battery_pct"],
     };
     NewEvent {
-        error_m: None,
-        uptime_ms: None,
-        class: EventClass::Telemetry,
         position: Some(Position { lat: 39.0 + spread, lon: -121.0 + f64::from(device.0) / 50_000.0 }),
         readings: names.iter().map(|&name| (name.to_owned(), 100.0 * spread)).collect(),
-        kind: None,
-        text: None,
+        ..NewEvent::new(EventClass::Telemetry)
     }
 }

@@ -45,7 +45,7 @@ fn write_starts(device: NodeId, season: &Season, last_shift: u32, meta: &mut Met
             let is_mayday = random.random_bool(MAYDAY_SHARE);
             let (kind, text) =
                 (if is_mayday { "mayday" } else { "spot_fire" }, "Two acres across the line, at the saddle");
-            let note = Note { kind: Some(kind.to_owned()), text: Some(text.to_owned()), stamp: Default::default() };
+            let note = Note { kind: Some(kind.to_owned()), text: Some(text.to_owned()), ..Note::default() };
             let event = Sample { at: None, point: Some(point), readings: Default::default(), note: Some(note.into()) };
             let order = meta.ledger.counts.criticals;
             writes.extend(meta.ledger.append_critical([0; 4], id.event(1), &event));

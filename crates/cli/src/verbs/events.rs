@@ -47,13 +47,11 @@ pub fn emit(args: EmitArgs) -> Result<()> {
     let key = args.key.key.map(|key| if is_critical { key } else { or_usage("--key", parse::key(&key)) });
     let session = args.session.open()?;
     let event = NewEvent {
-        error_m: None,
-        uptime_ms: None,
-        class: if is_critical { EventClass::Critical } else { EventClass::Telemetry },
         position,
         readings,
         kind: args.kind,
         text: args.text,
+        ..NewEvent::new(if is_critical { EventClass::Critical } else { EventClass::Telemetry })
     };
     let emitted = call!(session, Request::Emit { event, key } => Emitted)?;
     session.show(&emitted, |emitted| {

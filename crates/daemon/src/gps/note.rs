@@ -11,6 +11,8 @@ use crate::clock::boot_id;
 
 /// A change of a lag that is worth a write.
 const STEP_MS: u64 = 500;
+/// The next start can tell that a clock was set back only if it is then before the last time that was noted.
+const RENEWED_EVERY_MS: i64 = 5_000;
 
 pub struct Note {
     path: PathBuf,
@@ -27,9 +29,8 @@ impl Note {
     }
 
     pub fn keep(&mut self, clocks: Clocks) {
-        // A note whose last time is old would allow for too much drift.
         let is_near = |(last, least): (i64, i64), (then, was): (i64, i64)| {
-            least.abs_diff(was) < STEP_MS && (0..600_000).contains(&(last - then))
+            least.abs_diff(was) < STEP_MS && (0..RENEWED_EVERY_MS).contains(&(last - then))
         };
         let is_noted =
             |(receiver, now): &(_, _)| self.written.iter().any(|it| it.0 == *receiver && is_near(*now, it.1));

@@ -15,6 +15,8 @@ use crate::{RequestId, Write};
 /// What a saved write does to the replica, or to the writer's own state. The saver only carries it.
 pub enum Effect {
     Track(Update),
+    /// It follows the track of its event.
+    Fix(echelon_crdt::GivenFix),
     Critical(EventId, Sample),
     Mayday(EventId, Sample),
     Clearing(EventId, Clearing),

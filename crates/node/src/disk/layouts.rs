@@ -136,15 +136,15 @@ impl Decode<Stored> for Body {
 
 impl Encode<Stored> for Note {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { kind, text, stamp } = self;
-        Encode::<Stored>::encode(&(Lead::<_, FIRST>(*stamp), kind, text), out);
+        let Self { kind, text, stamp, source } = self;
+        Encode::<Stored>::encode(&(Lead::<_, SECOND>(*source), Lead::<_, FIRST>(*stamp), kind, text), out);
     }
 }
 
 impl Decode<Stored> for Note {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        let (Lead::<_, FIRST>(stamp), kind, text) = Decode::<Stored>::decode(bytes)?;
-        Ok(Self { kind, text, stamp })
+        let (Lead::<_, SECOND>(source), Lead::<_, FIRST>(stamp), kind, text) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { kind, text, stamp, source })
     }
 }
 

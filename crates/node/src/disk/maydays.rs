@@ -13,7 +13,7 @@ use crate::{Disk, DiskError, Write};
 
 /// With its order of arrival.
 pub(super) type OpenRow = (EventId, u64, Call, Known);
-/// Where its device was when the row was written, and in which start; the rank of its own start; and who may have cleared it.
+/// Where its caller was when the row was written, and in which start; the rank of its own start; and who may have cleared it.
 type Known = (Option<Location>, Tail<(Incarnation, u32, Option<NodeId>)>);
 
 pub fn put_mayday(id: EventId, order: u64, call: &Call, location: Option<Location>) -> Write {
@@ -34,7 +34,7 @@ pub(super) fn is_sound_mayday(incident: &Incident, (id, _, call, (_, Tail((.., c
 pub fn write_mayday(replica: &Replica, id: EventId) -> Option<Write> {
     let open = replica.maydays.open().get(&id)?;
     let call = open.call.as_ref().expect("only what is saved is paged out");
-    let (seen, rank) = (replica.location(id.device()), replica.rank_of_start(id.track).unwrap_or(0));
+    let (seen, rank) = (replica.location(replica.maydays.caller(id)), replica.rank_of_start(id.track).unwrap_or(0));
     let location = seen.map(|Sighting { rank, events, fix, .. }| Location { version: (rank, events), fix });
     let tail = Tail((seen.map_or(Sighting::UNNAMED, |seen| seen.start), rank, open.maybe_cleared_by));
     Some(put(Row::Mayday(id).key(), &(id, open.order, &**call, (location, tail))))
@@ -50,7 +50,7 @@ pub fn read_maydays(disk: &dyn Disk, incident: &Incident, now: Time) -> Result<M
             maydays.note_rank(id, rank, None);
             clearer.into_iter().for_each(|unit| _ = maydays.note_old_notice(id, unit));
             if let Some(Location { version: (rank, events), fix }) = location {
-                maydays.locate(now, id.device(), Sighting { start, rank, events, fix: Fix { at: None, ..fix } });
+                maydays.locate(now, maydays.caller(id), Sighting { start, rank, events, fix: Fix { at: None, ..fix } });
             }
         },
     )?;

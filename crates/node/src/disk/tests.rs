@@ -307,7 +307,7 @@ fn a_token_and_a_stamp_lead_their_values() {
     assert_eq!((hex::encode(&bytes[..10]), decode(&bytes)), ("7f01090909090002476f".to_owned(), Ok(body)));
 
     let stamp = echelon_crdt::Stamp { token: Some([7; 6]), seal: Some([8; 8]), proof: None };
-    let note = Note { kind: None, text: Some("a".into()), stamp };
+    let note = Note { kind: None, text: Some("a".into()), stamp, source: None };
     let bytes = echelon_incident::layout::to_bytes::<Stored>(&note);
     let expected = "7f010707070707070108080808080808080000010161".to_owned();
     assert_eq!((hex::encode(&bytes), decode(&bytes)), (expected, Ok(note)));

@@ -52,7 +52,7 @@ mod tests {
             };
             1 + (1..12).take_while(goes).count()
         };
-        let keys = [Key::Advert, Key::Card(NodeId(9)), Key::MaydayFix(NodeId(9))];
+        let keys = [Key::Advert, Key::Card(NodeId(9)), Key::MaydayFix(NodeId(9).into())];
         assert_eq!(keys.map(|key| copies(None, key)), [12, 12, 1]);
         assert_eq!(keys.map(|key| copies(Some(Class::Maydays), key)), [4, 2, 1]);
     }

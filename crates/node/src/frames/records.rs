@@ -46,8 +46,9 @@ impl Records<'_> {
                     let side = &exchange.interest;
                     let is_for_team_mate = side.is_device() && !side.members().contains(id.device().0);
                     let witness = witness.filter(|_| is_for_team_mate || replica.is_of_device());
-                    let whereabouts =
-                        replica.location(id.device()).map(|at| Whereabouts::new(now, at, Some((id, &sample))));
+                    let whereabouts = replica
+                        .location(replica.maydays.caller(id))
+                        .map(|at| Whereabouts::new(now, at, Some((id, &sample))));
                     let background = Background {
                         rank: replica.rank_of_start(id.track).unwrap_or(0),
                         maybe_cleared_by: replica.maydays.open()[&id].maybe_cleared_by,
@@ -117,8 +118,9 @@ impl Records<'_> {
             Key::Mates => crate::sync::mates_item(replica, now, &exchange.interest)?,
             Key::Confirmation(id) => Item::Confirmation(id),
             Key::MaydayAges(first, is_question) => mayday_ages_item(replica, now, first, is_question)?,
-            Key::MaydayFix(device) => {
-                Item::MaydayFix { device, whereabouts: Whereabouts::new(now, replica.location(device)?, None) }
+            Key::MaydayFix(caller) => {
+                let whereabouts = Whereabouts::new(now, replica.location(caller)?, None);
+                Item::MaydayFix { device: caller.device, source: caller.source, whereabouts }
             }
             Key::Card(device) => self.card(device).map(|(card, stay)| Item::Card { device, card, stay })?,
             Key::Watermark => {

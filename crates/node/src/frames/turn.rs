@@ -537,7 +537,7 @@ mod tests {
         let due = |is_upstream| {
             let role = Role { is_upstream, ..UPLINK };
             let mut exchange = Exchange::default();
-            exchange.outbox.mark(Class::Roster, Key::MaydayFix(NodeId(9)));
+            exchange.outbox.mark(Class::Roster, Key::MaydayFix(NodeId(9).into()));
             exchange.fresh_work(SECOND, role)[Class::Roster as usize]
         };
         assert_eq!([due(false), due(true)], [Some(SECOND + LAZY_FOR), Some(SECOND)]);

@@ -53,7 +53,7 @@ pub enum Key {
     /// The ages of a block of a track's open maydays, and whether we ask for the peer's.
     MaydayAges(EventId, bool),
     /// Where a device that has one open is now.
-    MaydayFix(NodeId),
+    MaydayFix(echelon_crdt::Caller),
     AskForMates,
     /// Where the rest of the peer's crew are now.
     Mates,

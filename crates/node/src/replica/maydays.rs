@@ -4,7 +4,9 @@ mod locations;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use echelon_crdt::{Card, Clearing, EventId, SECOND, Sample, Seal, Time, Witness, fingerprint};
+use echelon_crdt::{
+    Card, Clearing, EventId, Fix, SECOND, Sample, Seal, Sighting, SourceId, Time, Witness, fingerprint,
+};
 use echelon_incident::NodeId;
 use locations::Locations;
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,7 @@ pub struct Open {
     pub order: u64,
     pub at: Option<Time>,
     pub seal: Option<Seal>,
+    pub source: Option<SourceId>,
     /// `None` once it is on disk alone.
     pub call: Option<Box<Call>>,
     /// The issuer of a notice with which release 0.2 cleared it. That release could take such a clearing back.
@@ -184,16 +187,24 @@ impl Maydays {
 
     fn insert(&mut self, id: EventId, order: u64, call: Call) {
         self.next_order = self.next_order.max(order.saturating_add(1));
+        let Sample { at, point, .. } = call.event;
+        let source = call.event.source();
         self.open.insert(
             id,
             Open {
                 order,
-                at: call.event.at,
+                at,
+                source,
                 seal: call.event.stamp().seal,
                 call: Some(Box::new(call)),
                 maybe_cleared_by: None,
             },
         );
+        // A source is at the point of its call until any other word of it comes.
+        if let Some(fix) = source.and(point).map(|point| Fix { point, at }) {
+            let (start, events) = (id.track.incarnation, u64::from(id.number.saturating_sub(1)));
+            self.locate(Time::MAX, self.caller(id), Sighting { start, rank: 0, events, fix });
+        }
     }
 
     /// Takes one from the disk.

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use echelon_crdt::{Clearing, EventId, Fix, IdSet, SECOND, Sample, Sighting, Time, TrackId, Witness};
+use echelon_crdt::{Caller, Clearing, EventId, Fix, IdSet, SECOND, Sample, Sighting, Time, TrackId, Witness};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -23,6 +23,10 @@ use crate::wire::{Background, Section};
 /// How often a caller's position goes to the rest of its strike team, which gets none of its telemetry. It goes
 /// even if it has not changed, so no comparison need cover it.
 const FOLLOW_PERIOD: Timer = Timer::new(10 * SECOND, 3);
+/// Among more callers than this, a source's position goes up only that often, so that the roster and readings keep their air.
+const FEW_CALLERS: usize = 32;
+/// How many of the maydays that follow one source have its position in their rows.
+const ROWS_WITH_LOCATION_MAX: usize = 8;
 /// How many open maydays a link takes that no comparison has asked for.
 const UNASKED_MAX: usize = 16;
 /// How often a node looks at the maydays that it holds for devices that have left.
@@ -133,11 +137,12 @@ impl Replicating<'_> {
         if self.replica.maydays.note_rank(id, background.rank, Some(self.now)) && !has_spread {
             self.save_mayday_again(id);
         }
-        let of_call = event.point.and_then(|point| self.replica.location_of_call(id, Fix { point, at: event.at }));
-        of_call
-            .into_iter()
-            .chain(location)
-            .for_each(|seen| _ = self.replica.maydays.locate(self.now, id.device(), seen));
+        let caller = Caller { device: id.device(), source: event.source() };
+        let of_call = event
+            .point
+            .filter(|_| caller.source.is_none())
+            .and_then(|point| self.replica.location_of_call(id, Fix { point, at: event.at }));
+        of_call.into_iter().chain(location).for_each(|seen| _ = self.replica.maydays.locate(self.now, caller, seen));
         background.maybe_cleared_by.into_iter().for_each(|issuer| self.note_old_notice(id, issuer));
         if !self.is_from_above(Some(from)) || self.route.interest.keeps_events_of(self.replica, id.device()) {
             if has_spread {
@@ -266,23 +271,40 @@ impl Replicating<'_> {
         });
     }
 
-    pub(crate) fn merge_location(&mut self, device: NodeId, location: Sighting, source: Source) {
-        if self.replica.maydays.locate(self.now, device, location) {
-            self.changes.push_back(Change::Readings);
-            self.spread_location(device, source);
+    pub(crate) fn merge_location(&mut self, caller: Caller, location: Sighting, source: Source) {
+        let point = |sync: &Self| sync.replica.location(caller).map(|seen| seen.fix.point);
+        let before = point(self);
+        if !self.replica.maydays.locate(self.now, caller, location) {
+            return;
+        }
+        self.changes.push_back(Change::Readings);
+        if caller.source.is_none() || self.is_from_above(source) {
+            self.spread_location(caller, source, &[Way::Up, Way::Down]);
+        } else if (source.is_some() || point(self) != before) && self.replica.maydays.located_callers() <= FEW_CALLERS {
+            self.spread_location(caller, source, &[Way::Up]);
+        }
+        if caller.source.is_some() && point(self) != before {
+            let maydays = &self.replica.maydays;
+            let following = maydays.open_of(caller.device).filter(|&id| maydays.caller(id) == caller);
+            Vec::from_iter(following.take(ROWS_WITH_LOCATION_MAX))
+                .into_iter()
+                .for_each(|id| self.save_mayday_again(id));
         }
     }
 
-    fn spread_location(&mut self, device: NodeId, source: Source) {
+    fn spread_location(&mut self, caller: Caller, source: Source, ways: &[Way]) {
+        let device = caller.device;
         self.each_onward(source, |replica, _, way, exchange| {
             let side = &exchange.interest;
             let goes = match way {
+                _ if !ways.contains(&way) => false,
+                Way::Up if caller.source.is_some() => replica.speaks_for(device),
                 Way::Up => !replica.is_of_device() && replica.is_located_beyond_tracks(device),
                 Way::Down => side.wants_maydays_of(replica, device) && !side.members().contains(device.0),
                 Way::Spare => false,
             };
             if goes {
-                exchange.outbox.mark(Class::Roster, Key::MaydayFix(device));
+                exchange.outbox.mark(Class::Roster, Key::MaydayFix(caller));
             }
             goes
         });
@@ -372,9 +394,12 @@ impl Replicating<'_> {
         self.ask_after_moving_callers();
         if self.is_device {
             self.ask_after_lost_moves();
-        } else {
-            let callers: Vec<NodeId> = self.replica.maydays.callers().collect();
-            callers.into_iter().for_each(|device| self.spread_location(device, None));
+        }
+        for device in Vec::from_iter(self.replica.maydays.callers().filter(|&it| !self.is_device || it == self.me)) {
+            let sources = self.replica.maydays.callers_on(device).filter(|caller| caller.source.is_some());
+            for caller in Vec::from_iter(sources.chain((!self.is_device).then_some(device.into()))) {
+                self.spread_location(caller, None, &[Way::Up, Way::Down]);
+            }
         }
         let MaydayWatch { strays_at, has_signed, .. } = self.state.mayday_watch;
         if self.progress.ready && (!has_signed || self.now >= strays_at) {

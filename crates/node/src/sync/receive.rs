@@ -130,9 +130,10 @@ impl Replicating<'_> {
                 self.saver.note_naming(self.now, id, is_unnamed);
                 self.merge_update(Update { id, track: bare(track), samples: Vec::new() }, source);
             }
-            Item::MaydayFix { device, whereabouts } => {
+            Item::MaydayFix { device, source: followed, whereabouts } => {
                 let location = whereabouts.sighting(built_at, None).ok_or(Malformed)?;
-                self.merge_location(device, self.located(device, location), source);
+                let caller = echelon_crdt::Caller { device, source: followed };
+                self.merge_location(caller, self.located(device, location), source);
             }
             Item::Clearing { id, clearing } => self.receive_clearing(id, clearing, source),
             Item::MaydayAges { first, ages, is_question } => {

@@ -250,7 +250,9 @@ impl<'a, C: Channel> Coder<'a, C> {
         let text = text::code(&mut self.channel, TEXT_BYTES_MAX, note.and_then(|note| note.text.as_deref()))?;
         let Stamp { token, seal, proof } = note.map(|note| note.stamp).unwrap_or_default();
         let stamp = Stamp { token: self.hash(token)?, seal: self.hash(seal)?, proof: self.hash(proof)? };
-        Ok(Some(Box::new(Note { kind, text, stamp })))
+        // Only a mayday has a seal, so no other event pays for this.
+        let source = if stamp.seal.is_some() { self.hash(note.and_then(|note| note.source))? } else { None };
+        Ok(Some(Box::new(Note { kind, text, stamp, source })))
     }
 
     fn hash<const N: usize>(&mut self, hash: Option<[u8; N]>) -> Coded<Option<[u8; N]>> {

@@ -20,9 +20,10 @@ fn sample() -> impl Strategy<Value = Sample> {
     let words = || proptest::option::of(prop_oneof!["[a-z ]{0,30}", ".{0,8}"]);
     let stamp = any::<(Option<[u8; 6]>, Option<[u8; 8]>, Option<[u8; 8]>)>()
         .prop_map(|(token, seal, proof)| echelon_crdt::Stamp { token, seal, proof });
-    let note = proptest::option::of(
-        (words(), words(), stamp).prop_map(|(kind, text, stamp)| Box::new(Note { kind, text, stamp })),
-    );
+    let note =
+        proptest::option::of((words(), words(), stamp, any::<Option<[u8; 4]>>()).prop_map(
+            |(kind, text, stamp, source)| Box::new(Note { kind, text, stamp, source: stamp.seal.and(source) }),
+        ));
     let point = proptest::option::of((number(), number()).prop_map(|(lat, lon)| Point { lat, lon }));
     let readings = proptest::collection::vec((0..7u8, number()), 0..4).prop_map(Values::from_iter);
     let at = proptest::option::of(prop_oneof![NOW - 20 * SECOND..NOW, 0..NOW]);

@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use echelon_api::{Apart, ClearedMayday, Doubt, Mayday, Maydays, MaydaysQuery, Unplaced, alert_tag};
-use echelon_crdt::{Clearing, EventId, Sample, Time, TrackId, fingerprint};
+use echelon_api::{Apart, ClearedMayday, Doubt, Mayday, Maydays, MaydaysQuery, Unplaced, alert_tag, former_point};
+use echelon_crdt::{Area, Clearing, EventId, Fix, SECOND, Sample, Time, TrackId, fingerprint};
 use echelon_incident::{NodeId, Tier};
+use geo::{Distance, Haversine};
 
 use super::View;
 use crate::client::{Outcome, bad_request, digest, position};
@@ -18,6 +19,8 @@ const CLEARED_MAX: usize = 8;
 const NEIGHBOURS_MAX: usize = 24;
 /// How many other calls a doubt names.
 const RIVALS_MAX: usize = 8;
+/// A handset at rest reports every 20 s, and a team-mate hears of that within 10 s more.
+const CALLER_SILENT_AFTER: Time = 45 * SECOND;
 
 /// A salvage of an earlier release's store can't always tell such a plain event from a mayday, and lists it. No other node can tell that
 /// it has, so all doubt them. Only an earlier release's have no seal.
@@ -102,7 +105,7 @@ impl View<'_> {
         let is_any_undated = open.iter().any(|(id, _)| self.replica.maydays.open()[id].at.is_none());
         let shown = Vec::from_iter(open.iter().map(|&(id, _)| {
             let (device, is_dated) = (id.device(), self.replica.maydays.open()[&id].at.is_some());
-            let point = self.replica.location(device).map(|location| location.fix.point);
+            let point = (self.fix_of_caller(id).map(|fix| fix.point), self.is_radio_elsewhere(id));
             (
                 id,
                 is_dated,
@@ -150,8 +153,6 @@ impl View<'_> {
             stale,
             unheard,
             cleared,
-            // The daemon adds them.
-            gps_fixes: Vec::new(),
             is_cleared,
             partial,
             rest,
@@ -293,7 +294,38 @@ impl View<'_> {
         self.replica.dropped_crew(device).unwrap_or(self.replica.crew_of(device))
     }
 
-    /// For a call that follows the radio: where its caller was, if the newest word of its alert is that the two have parted.
+    /// A source that has given no point is looked for at its radio.
+    fn fix_of_caller(&self, id: EventId) -> Option<Fix> {
+        Some(self.replica.location(self.replica.maydays.caller(id)).or_else(|| self.replica.location(id.device()))?.fix)
+    }
+
+    /// Whether the radio has gone on without the source that a mayday follows.
+    fn is_radio_elsewhere(&self, id: EventId) -> bool {
+        self.fix_of_caller(id).zip(self.replica.location(id.device())).is_some_and(|(caller, radio)| {
+            radio.fix.at > caller.at.map(|at| at + CALLER_SILENT_AFTER)
+                && Haversine.distance(caller.point.into(), radio.fix.point.into()) > Area::MARGIN_M
+        })
+    }
+
+    fn doubt_of_radio(&self, id: EventId) -> Option<Doubt> {
+        let text = "The caller has given no new position, and the radio's own GPS is now elsewhere. The caller may be here, or with the \
+                    radio. Search both places.";
+        self.is_radio_elsewhere(id).then(|| Doubt::new("maybe_with_radio", text))
+    }
+
+    /// A source's old point is better than a `fix` that another has given since the call.
+    fn point_in_text(&self, id: EventId, event: &Sample, fix: Option<Fix>) -> Option<(Apart, Option<Time>)> {
+        if event.source().is_none() {
+            return self.parting(id, event.text());
+        }
+        let is_anothers = self.replica.location(self.replica.maydays.caller(id)).is_none() && fix?.at > event.at;
+        Some((
+            Apart { point: former_point(event.text()).filter(|_| is_anothers)?, is_current: false, has_left: true },
+            None,
+        ))
+    }
+
+    /// For a call of an earlier release: where its caller was, if the newest word of its alert is that the radio has left.
     fn parting(&self, id: EventId, text: &str) -> Option<(Apart, Option<Time>)> {
         let (tag, maydays) = (alert_tag(text)?, &self.replica.maydays);
         let is_own = |other: &&EventId| other.device() == id.device();
@@ -312,18 +344,18 @@ impl View<'_> {
     fn describe_mayday(&self, id: EventId) -> Outcome<Mayday> {
         let (event, device) =
             (self.saver.mayday(&self.replica.maydays, id)?.map(|call| call.event).unwrap_or_default(), id.device());
-        let fix = self.replica.location(device).map(|location| location.fix);
+        let fix = self.fix_of_caller(id);
         let unplaced = Unplaced::in_text(event.text()).filter(|_| event.point.is_none());
         let fix = fix.filter(|fix| {
             unplaced.is_none_or(|caller| caller.is_at(position(fix.point), self.age_ms(fix.at), self.age_ms(event.at)))
         });
         let apart = Apart::in_text(event.text()).filter(|_| event.point.is_none()).map(|apart| (apart, event.at));
-        let (last_position, at) = match apart.or_else(|| self.parting(id, event.text())) {
+        let (last_position, at) = match apart.or_else(|| self.point_in_text(id, &event, fix)) {
             Some((apart, at)) => (Some(apart.point), at.filter(|_| apart.is_current)),
             None => (fix.map(|fix| position(fix.point)), fix.and_then(|fix| fix.at)),
         };
         let elsewhere = fix.and_then(|fix| self.doubt_of_position(device, fix));
-        let doubts = [self.doubt_of_clearing(id), doubt_of_kind(&event), elsewhere];
+        let doubts = [self.doubt_of_clearing(id), doubt_of_kind(&event), elsewhere, self.doubt_of_radio(id)];
         Ok(Mayday {
             id: self.mayday_name(id),
             device: self.name(device),

@@ -180,6 +180,7 @@ impl View<'_> {
             tallies,
             // The daemon adds it.
             duty_age_ms: None,
+            duty_version: self.is_device.then(|| self.replica.card(self.me).past.duty.0),
             former: if node == self.me { former } else { Vec::new() },
             total,
             standing,

@@ -160,7 +160,9 @@ pub struct Whereabouts {
 
 impl Whereabouts {
     pub fn new(now: Time, Sighting { start, rank, events, fix }: Sighting, call: Option<(EventId, &Sample)>) -> Self {
-        let is_the_events = call.is_some_and(|(_, event)| event.point == Some(fix.point) && event.at >= fix.at);
+        // A source may have called from the point of an old fix.
+        let is_as_new = |event: &Sample| event.at == fix.at || (event.at > fix.at && event.source().is_none());
+        let is_the_events = call.is_some_and(|(_, event)| event.point == Some(fix.point) && is_as_new(event));
         Self {
             start: Some(start).filter(|&start| call.is_none_or(|(id, _)| id.track.incarnation != start)),
             version: (rank, events),
@@ -405,6 +407,7 @@ pub enum Item {
     },
     MaydayFix {
         device: NodeId,
+        source: Option<echelon_crdt::SourceId>,
         whereabouts: Whereabouts,
     },
     Clearing {

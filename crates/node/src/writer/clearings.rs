@@ -133,8 +133,7 @@ impl Drafting<'_> {
                 let (class, kind, text) = (EventClass::Critical, Some(CLEAR_KIND.to_owned()), Some(text));
                 let clearing = self.own_clearing(id)?;
                 let proof = if let Clearing::ByCaller(proof, _) = clearing { Some(proof) } else { None };
-                let event =
-                    NewEvent { class, position: None, error_m: None, uptime_ms: None, readings: [].into(), kind, text };
+                let event = NewEvent { kind, text, ..NewEvent::new(class) };
                 self.draft_event(draft, &event, Stamp { proof, ..Stamp::default() })?;
                 (clearing, None)
             }

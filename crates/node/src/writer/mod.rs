@@ -11,6 +11,7 @@ mod clearings;
 mod draft;
 mod duty;
 mod enrol;
+mod fixes;
 mod inbox;
 mod late_entries;
 mod limits;
@@ -71,10 +72,9 @@ impl Writing<'_> {
         match effect {
             Effect::Track(update) => {
                 self.sync.counters.events_saved += update.samples.len() as u64;
-                let fix = update.track.snapshot.fix;
                 self.sync.merge_update(update, None);
-                self.own_fix_was_saved(fix);
             }
+            Effect::Fix(fix) => self.own_fix_was_saved(fix),
             Effect::Critical(id, sample) => {
                 self.sync.counters.events_saved += 1;
                 self.sync.merge_critical(id, sample, None);
@@ -82,6 +82,7 @@ impl Writing<'_> {
             Effect::Mayday(id, sample) => {
                 self.sync.counters.events_saved += 1;
                 self.sync.own_mayday_was_saved(id, sample);
+                self.follow_sources(true);
             }
             Effect::Clearing(id, clearing) => self.sync.own_clearing_was_saved(id, clearing),
             Effect::Shift(shift) => self.own.card.duty = duty::DutySource::Holder(shift),
@@ -121,6 +122,7 @@ impl Writing<'_> {
     }
 
     pub fn tick(&mut self) {
+        self.follow_sources(false);
         self.judge_areas();
         self.lose_patience();
         self.outrun_lost_cards();

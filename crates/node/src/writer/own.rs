@@ -9,7 +9,7 @@ use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Time};
 use crate::client::Outcome;
 
 use super::LateEntries;
-use super::areas::Areas;
+use super::fixes::Fixes;
 use super::own_card::OwnCard;
 use super::patience::Patience;
 use crate::disk::{InboxLine, LineKind};
@@ -21,14 +21,14 @@ const REQUESTS_MAX: usize = 1_024;
 
 #[derive(Default)]
 pub struct Own {
-    /// The uptime at which the newest position of this start was measured.
-    pub(super) fix_measured_ms: std::cell::Cell<u64>,
     /// Writes that wait for the next batch.
     pub(super) requests: VecDeque<(RequestId, Request)>,
 
     pub inbox: Inbox,
     pub(super) patience: Patience,
-    pub(super) areas: Areas,
+    pub(super) fixes: Fixes,
+    /// For each standing order to an area whose target the device is in, whether it is bound.
+    pub(super) area_verdicts: BTreeMap<CommandId, bool>,
     pub late: LateEntries,
     /// The commands in the inbox for which a twin's entry stands.
     pub unshown: BTreeSet<CommandId>,

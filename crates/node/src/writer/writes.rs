@@ -8,13 +8,14 @@ use echelon_api::{
     NewAnswer, NewCommand, NewEvent, Reply, Request, TEXT_BYTES_MAX, is_mayday_kind,
 };
 use echelon_crdt::{
-    Action, Area, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join,
-    MILLISECOND, Movers, Note, Receipts, Sample, Stamp, Time, Track, fingerprint,
+    Action, Area, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join, Movers,
+    Note, Receipts, Sample, Stamp, Track, fingerprint,
 };
 use echelon_incident::NodeId;
 
 use super::Draft;
 use super::Drafting;
+use super::fixes::source_of;
 use crate::client::{Measured, Whereabout, check_length};
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Logged, Row, put, put_mayday, put_receipts};
@@ -28,9 +29,6 @@ use crate::telemetry::{Update, badness};
 const MOVERS_MAX: u64 = 2_500;
 /// How many earlier moves a reassignment names. Only their ages put it after any others.
 const NAMED_MAX: usize = 128;
-
-/// Telemetry that was measured longer before its saving has an unknown age.
-const NEW_WITHIN_MS: u64 = 10_000;
 
 impl Drafting<'_> {
     pub(super) fn draft_write(&self, draft: &mut Draft, request: &Request) -> Outcome<Reply> {
@@ -106,29 +104,29 @@ impl Drafting<'_> {
         self.require_device("reports events")?;
         check_length("text", event.text.as_deref().unwrap_or_default(), TEXT_BYTES_MAX)?;
         check_length("kind", event.kind.as_deref().unwrap_or_default(), KIND_BYTES_MAX)?;
-        let Measured { mut point, readings, mut ignored } = self.parse_measured(event)?;
-        let is_telemetry = event.class == EventClass::Telemetry && !event.kind.as_deref().is_some_and(is_mayday_kind);
-        let measured_ms = event.uptime_ms.filter(|_| is_telemetry).unwrap_or(self.uptime_ms());
-        if point.is_some() && (1..=self.uptime_ms()).contains(&measured_ms) {
-            let latest = self.own.fix_measured_ms.replace(measured_ms.max(self.own.fix_measured_ms.get()));
-            ignored.extend(
-                point
-                    .take_if(|_| measured_ms < latest)
-                    .map(|_| "the position is older than one that is saved already".to_owned()),
-            );
-        }
+        let Measured { point, readings, mut ignored } = self.parse_measured(event)?;
+        let (fix, moves_radio) = point.map(|point| self.draft_fix(event, point, &mut ignored)).unzip();
         let id = self.own_track;
         let track = draft.track.get_or_insert_with(|| self.replica.tracks()[&id].clone());
         if event.kind.as_deref().is_some_and(is_mayday_kind) {
             let proof = proof_of(self.signing_key, id.event(track.snapshot.criticals + 1), stamp.token);
             stamp.seal = Some(seal_of(self.me, proof));
         }
-        let note = Note { kind: event.kind.clone(), text: event.text.clone(), stamp };
-        let at = Some(self.now - self.uptime_ms().saturating_sub(measured_ms) as Time * MILLISECOND);
-        let mut sample = Sample { at, point, readings, note: (note != Note::default()).then(|| Box::new(note)) };
+        let source = stamp.seal.and(source_of(event));
+        let note = Note { kind: event.kind.clone(), text: event.text.clone(), stamp, source };
+        let (at, note) = (self.bounds_of(event).0, (note != Note::default()).then(|| Box::new(note)));
+        let mut sample = Sample { at, point: None, readings, note };
         let class = if is_mayday(&sample) { EventClass::Critical } else { event.class };
-        sample.at.take_if(|_| measured_ms == 0 || measured_ms.abs_diff(self.uptime_ms()) > NEW_WITHIN_MS);
+        let position = fix.filter(|_| moves_radio == Some(true)).map(|fix| fix.shown());
+        match class {
+            EventClass::Telemetry => {
+                position.into_iter().for_each(|it| (sample.point, sample.at) = (Some(it.point), it.at))
+            }
+            EventClass::Critical => sample.point = point,
+        }
+        let position = position.or(track.snapshot.fix);
         track.snapshot.observe(&sample);
+        track.snapshot.fix = position;
         let mut delta = Update { id, track: Track { rank: track.rank, ..Track::default() }, samples: Vec::new() };
         let number = match class {
             EventClass::Telemetry => {
@@ -168,6 +166,7 @@ impl Drafting<'_> {
         };
         delta.track.snapshot = track.snapshot.clone();
         draft.own.effects.push(Effect::Track(delta));
+        draft.own.effects.extend(fix.map(Effect::Fix));
         Ok(self.emitted(id.event(number), class, ignored))
     }
 

@@ -158,7 +158,7 @@ impl Traffic {
         let (position, readings) = self.device(device).sense(rng, at);
         let kind = CRITICAL_KINDS.choose(rng).filter(|_| class == EventClass::Critical).map(|&kind| kind.to_owned());
         let text = (text_bytes > 0).then(|| text::text(rng, self.load.whole_sentences, text_bytes));
-        NewEvent { class, position: Some(position), error_m: None, uptime_ms: None, readings, kind, text }
+        NewEvent { position: Some(position), readings, kind, text, ..NewEvent::new(class) }
     }
 
     /// Differs from earlier commands' where its length allows, as the checker knows a command in doubt by its text.

@@ -346,13 +346,11 @@ fn the_longest_texts_and_fullest_catalogue_cross_the_smallest_packets() {
     let text = "火é".repeat(TEXT_BYTES_MAX / 5);
     let capabilities: Capabilities = names.iter().map(|name| (name.clone(), i32::MAX.into())).collect();
     let fullest = |class, value: f64| NewEvent {
-        error_m: None,
-        uptime_ms: None,
-        class,
         position: Some(Position { lat: -90.0, lon: 180.0 }),
         readings: names.iter().cloned().zip([value, -value].into_iter().cycle()).collect(),
         kind: Some("k".repeat(KIND_BYTES_MAX)),
         text: Some(text.clone()),
+        ..NewEvent::new(class)
     };
     let events = [fullest(EventClass::Critical, 1e8), fullest(EventClass::Telemetry, -1e8)];
 
@@ -368,7 +366,7 @@ fn the_longest_texts_and_fullest_catalogue_cross_the_smallest_packets() {
     for event in events {
         let page = cluster.at("ic").page(event.class, None).events;
         let Event { class, position, readings, kind, text, .. } = page.into_iter().find(|event| event.whole).unwrap();
-        assert_eq!(NewEvent { class, position, error_m: None, uptime_ms: None, readings, kind, text }, event);
+        assert_eq!(NewEvent { position, readings, kind, text, ..NewEvent::new(class) }, event);
     }
     let [at_ic, on_a_device] = ["ic", MATE].map(|node| cluster.at(node).summary("ic"));
     assert_eq!(at_ic.readings.len(), Catalogue::ENTRIES_MAX);

@@ -9,3 +9,4 @@ mod maydays;
 mod messages;
 mod old_clearings;
 mod passing_marks;
+mod sources;

@@ -106,7 +106,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
             moved: None,
             wants_confirmation: true,
         },
-        Item::MaydayFix { device: track.device, whereabouts },
+        Item::MaydayFix { device: track.device, source: None, whereabouts },
         Item::Clearing { id: track.event(3), clearing: echelon_crdt::Clearing::Own(None) },
         Item::MaydayAges { first: track.event(0), ages: vec![(2, Age::at_most(0))], is_question: true },
         Item::Message { serial: 3, message: Message::LostMove(track.device, Box::new(card.clone())) },

@@ -12,7 +12,6 @@ use tokio::sync::watch::Sender;
 
 use super::clock::Clock;
 use crate::cot::{NoPosition, Report, Source};
-use crate::moment::Moment;
 
 /// A fix that is older than this when it arrives is not passed off as new.
 const AGE_MAX: SignedDuration = SignedDuration::from_secs(10);
@@ -90,8 +89,6 @@ pub struct History {
     start: Option<Timestamp>,
     /// Its point.
     counted: Option<Position>,
-    /// When that came, if this run heard it.
-    counted_at: Option<Moment>,
     /// A fix stays lost until the point moves.
     reception: Option<Reception>,
     is_in_trouble: bool,
@@ -143,10 +140,6 @@ impl History {
         self.unproved_from.is_some_and(|before| is_behind(before.now())) && !self.clock.agrees(Timestamp::now())
     }
 
-    pub fn last_fix(&self) -> Option<(Position, Moment)> {
-        self.counted.zip(self.counted_at)
-    }
-
     /// Gives the position if it is new, and nothing if it has been given before.
     pub fn report(&mut self, report: &Report, time: Option<Timestamp>) -> Result<Option<Position>, Trouble> {
         let outcome = self.judge(report, time);
@@ -187,7 +180,6 @@ impl History {
         if report.source != Source::Receiver {
             self.reception = (report.source == Source::Hand).then_some(Reception::PlacedAt(position));
         }
-        self.counted_at = Some(Moment::now());
         let is_elsewhere = self.counted.replace(position) != Some(position);
         Ok((is_elsewhere || is_measured_again).then_some(position))
     }

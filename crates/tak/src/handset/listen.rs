@@ -170,7 +170,7 @@ impl<'a> Listener<'a> {
                     let uid = self.handset.uid().unwrap_or_else(|| alert.uid.trim_end_matches("-9-1-1").to_owned());
                     let (first_part, is_passed_on) = (first_part.clone(), !(is_own && self.claim(&uid, &alert)));
                     let caller = Some(uid).filter(|uid| is_own && self.is_at_point(uid, &alert, time));
-                    self.send(Errand::Raise(Emergency { alert, caller, first_part, is_passed_on, has_left: false }));
+                    self.send(Errand::Raise(Emergency { alert, caller, first_part, is_passed_on }));
                 }
                 Message::Cancel(uids) if uids.iter().any(|uid| self.is_overtaken(uid, mark, now)) => self.post(
                     "NOT CANCELLED: a cancel came late, after a newer emergency. If you need no help, cancel again."
@@ -270,9 +270,7 @@ impl<'a> Listener<'a> {
             uplink::raise_other_point(self.gateway, &contact, point, notes);
         }
         notes.position(Err(match (refusal, outcome) {
-            (Some(Refusal::Taken), _)
-                if uplink.positions.present_carrier().is_none() || uplink.is_kept_by_gps(self.gateway) =>
-            {
+            (Some(Refusal::Taken), _) if uplink.positions.present_carrier().is_none() => {
                 "The radio has a mayday open at a position of its own. Your emergencies are still sent."
             }
             (Some(Refusal::Taken), _) => {

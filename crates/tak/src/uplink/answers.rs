@@ -47,7 +47,8 @@ impl Accepted {
     /// Returns false if the gateway saved an answer meanwhile, which the list may lack.
     async fn read(&self, gateway: &Gateway) -> Result<bool, CallError> {
         let changes = self.0.subscribe();
-        let Tallies { tallies, stale, .. } = tallies(&gateway.node).await?;
+        let Tallies { tallies, stale, duty_version, .. } = tallies(&gateway.node).await?;
+        publish(&gateway.uplink.duty_version, duty_version);
         if changes.has_changed().unwrap_or(true) {
             return Ok(false);
         }

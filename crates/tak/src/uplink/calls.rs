@@ -76,10 +76,6 @@ impl Call {
         (self.has_had_contact && !sight.reaches_command) || !self.holders.is_subset(&sight.in_reach)
     }
 
-    pub fn has_left(&self) -> bool {
-        self.first.as_ref().is_some_and(|first| first.emergency.has_left)
-    }
-
     /// What raises it again: the words that were confirmed, at the newest point.
     pub fn take_alert(&mut self) -> Option<Heard> {
         let mut heard = match (self.first.take(), self.repeat.take().map(|repeat| repeat.alert)) {
@@ -187,24 +183,18 @@ impl Calls {
 
     pub async fn watch(&self, gateway: &Gateway) {
         let is_live = |call: &Call| call.state == State::Open || call.repeat.is_some();
-        let (mut contact, started_at) = (Contact::default(), Moment::now());
+        let mut contact = Contact::default();
         while self.0.subscribe().wait_for(|calls| calls.iter().any(is_live)).await.is_ok() {
             sleep(RETRY).await;
             let calls: Vec<_> = self.0.borrow().iter().filter(|call| is_live(call)).cloned().collect();
             if gateway.role.borrow().is_some() {
                 // The next review tries again.
-                _ = self.review(gateway, calls, &mut contact, started_at).await;
+                _ = self.review(gateway, calls, &mut contact).await;
             }
         }
     }
 
-    async fn review(
-        &self,
-        gateway: &Gateway,
-        calls: Vec<Call>,
-        contact: &mut Contact,
-        started_at: Moment,
-    ) -> Result<(), CallError> {
+    async fn review(&self, gateway: &Gateway, calls: Vec<Call>, contact: &mut Contact) -> Result<(), CallError> {
         let device = gateway.node_name();
         let own = Listing::of_unit(&gateway.node, &device).await?;
         let is_own = |call: &Call| !gateway.feeds.maydays.borrow().is_revoked(&call.id);
@@ -268,7 +258,6 @@ impl Calls {
         for Heard { emergency, handset, notes, heard_at } in due {
             gateway.uplink.errands.raise_again(gateway, emergency, handset, notes, heard_at);
         }
-        super::parting::review(gateway, &own.list.gps_fixes, started_at);
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ use tracing::info;
 
 use super::calls::{Call, Heard, Repeat, State};
 use super::errands::Attempt;
-use super::{coordinates, fitted, parting};
+use super::{SOURCE, coordinates, fitted};
 use crate::cot::Alert;
 use crate::feeds::End;
 use crate::fingerprint;
@@ -28,7 +28,7 @@ const ENDING_BYTES_MAX: usize = 96;
 const TAG_START: &str = "(TAK ";
 const WAS_AT: &str = " Was at ";
 /// About 50 m, which is more than a receiver wanders while it stands still.
-pub const SAME_PLACE_DEGREES: f64 = 0.0005;
+const SAME_PLACE_DEGREES: f64 = 0.0005;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Emergency {
@@ -42,16 +42,9 @@ pub struct Emergency {
     /// that position, and its mayday stays at its point.
     #[serde(default)]
     pub is_passed_on: bool,
-    /// Whether the radio's own GPS has it elsewhere. It is then passed on too.
-    #[serde(default)]
-    pub has_left: bool,
 }
 
 impl Emergency {
-    pub fn left(self) -> Self {
-        Self { is_passed_on: true, has_left: true, ..self }
-    }
-
     /// What makes it the same emergency, and what to tell its sender of any loss.
     pub fn words(&self) -> (String, &'static str) {
         let Alert { what, callsign, remarks, is_damaged, .. } = &self.alert;
@@ -81,7 +74,7 @@ impl Emergency {
 
     fn apart(&self, attempt: &Attempt) -> Option<Apart> {
         let point = self.alert.position.filter(|_| self.is_passed_on)?;
-        Some(Apart { point, is_current: self.is_here(attempt), has_left: self.has_left })
+        Some(Apart { point, is_current: self.is_here(attempt), has_left: false })
     }
 
     /// For an alert that can't say where its caller is now, if the radio's position is not its caller's.
@@ -118,23 +111,11 @@ impl Emergency {
             Err(CallError::Refused(_)) => Listing::default(),
             own => own?,
         };
-        let is_own = self.caller.is_some() || !self.is_passed_on;
-        match is_own && parting::has_left(gateway, &self.alert, &own.list.gps_fixes) {
-            true => self.clone().left().open_unless_same(attempt, own).await,
-            false => self.open_unless_same(attempt, own).await,
-        }
-    }
-
-    async fn open_unless_same(&self, attempt: &Attempt<'_>, own: Listing) -> Result<(), CallError> {
-        let (gateway, waiting, uid) = (attempt.gateway, attempt.waiting, &self.alert.uid);
-        let calls = &gateway.uplink.calls;
         let (tag, open) = (tag(uid), self.open_calls(attempt, &own));
         let is_here = self.is_here(attempt) && !self.is_passed_on;
         let is_elsewhere = |mayday: &Mayday, call: &Call| {
-            let apart = Apart::in_text(&mayday.text);
-            let is_parting = self.has_left && !apart.is_some_and(|apart| apart.has_left);
-            let point = apart.map(|apart| apart.point).or(call.point);
-            is_parting || (!is_here && self.alert.position.is_some_and(|at| is_far(at, point)))
+            let point = Apart::in_text(&mayday.text).map(|apart| apart.point).or(call.point);
+            !is_here && self.alert.position.is_some_and(|at| is_far(at, point))
         };
         // Command goes by the newest, so earlier words or an earlier place are news again.
         let raised = calls.of_alert(uid);
@@ -212,11 +193,12 @@ impl Emergency {
             (_, position) => (position, format!(" {tag}")),
         };
         let text = format!("{words}{ending}");
-        let error_m = position.and(self.alert.error_m);
-        let write = self.emit(attempt, NewEvent { error_m, ..NewEvent::mayday(text.clone(), position) });
+        let (error_m, source) = (position.and(self.alert.error_m), (!self.is_passed_on).then(|| SOURCE.to_owned()));
+        // An alert carries whatever point the app has.
+        let event = NewEvent { error_m, estimated: true, source, ..NewEvent::mayday(text.clone(), position) };
+        let write = self.emit(attempt, event);
         let id = gateway.uplink.positions.give(position.and(self.caller.as_ref()), write).await?;
         info!(id, "saved a mayday");
-        gateway.uplink.positions.dating.mark(&gateway.node).await;
 
         let calls = &gateway.uplink.calls;
         calls.change(
@@ -247,9 +229,6 @@ impl Emergency {
         let loss = self.words().1;
         let unplaced = match self.alert.position {
             None => " It had no position that could be read.",
-            Some(_) if self.has_left => {
-                " The radio's own GPS is elsewhere, so yours is drawn where you last were. If you move, call again."
-            }
             Some(_) if self.is_passed_on && self.caller.is_some() => {
                 " Another caller has this radio, so yours is drawn where you are now. If you move, call again."
             }

@@ -1,8 +1,9 @@
 //! The writes that wait for the node. Each stays until it is saved or refused for good, even if its handset has gone.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
-use echelon_api::{Answer, ApiError, Command, Duty, ErrorCode, NewMessage, Request};
+use echelon_api::{Answer, ApiError, Command, Duty, ErrorCode, NewMessage, Request, Tallies};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
@@ -108,10 +109,10 @@ pub struct Waiting {
     /// For an answer, whether an ACCEPT of its order stood when it came, or may have.
     #[serde(default)]
     pub follows_accept: bool,
-    /// The version of the node's answer then, if that was known and no other answer waited.
+    /// The version of the node's answer then, if that was known and no other answer waited. For a change of duty, that of its duty.
     #[serde(default)]
     pub follows_version: Option<u32>,
-    /// Whether a related one waited when it came, and so may have been saved since.
+    /// Whether a going off shift waited when it came, and so may have been saved since.
     #[serde(default)]
     follows_own: bool,
     #[serde(skip)]
@@ -240,6 +241,9 @@ impl Errands {
                 let is_replaced = |earlier: &Waiting| earlier.is_from_disk && earlier.errand.is_related(&errand);
                 queue.retain(|earlier| unchecked.is_some() || !is_replaced(earlier));
             }
+            if let Errand::SetDuty(_) = errand {
+                follows_version = *gateway.uplink.duty_version.borrow();
+            }
             match queue.iter_mut().rfind(|earlier| earlier.errand.is_related(&errand)) {
                 Some(last) if earlier.is_none() && last.errand.repeats(&errand) && last.notes.is_same(&notes) => {
                     if let (Errand::Raise(before), Errand::Raise(Emergency { alert, .. })) = (&last.errand, &errand) {
@@ -259,7 +263,8 @@ impl Errands {
                 }
                 _ => {
                     *count += 1;
-                    let follows_own = queue.iter().any(|earlier| earlier.errand.is_related(&errand));
+                    let follows_own =
+                        queue.iter().any(|earlier| matches!(earlier.errand, Errand::SetDuty(Duty { on: false })));
                     queue.push(Waiting {
                         follows_own,
                         serial: *count,
@@ -405,18 +410,19 @@ fn least_urgent(queue: &[Waiting]) -> usize {
 pub fn lateness(heard_at: Moment) -> String {
     if heard_at.is_surely_within(crate::handset::FRESH_FOR) {
         String::new()
-    } else if heard_at.is_surely_within(std::time::Duration::MAX) {
+    } else if heard_at.is_surely_within(Duration::MAX) {
         format!("({} min late) ", heard_at.least_age().as_secs().div_ceil(60))
     } else {
         "(from before a restart) ".to_owned()
     }
 }
 
-/// In doubt it has not, as one who is on shift is looked for.
-async fn has_gone_off_since(Attempt { gateway, waiting, .. }: &Attempt<'_>) -> Result<bool, CallError> {
-    let waited_ms = waiting.heard_at.least_age().as_millis() as u64;
-    let is_set_since = answers::tallies(&gateway.node).await?.duty_age_ms.is_some_and(|age_ms| age_ms < waited_ms);
-    Ok(is_set_since && !waiting.follows_own && ask!(gateway.node, Request::Status => Status)?.off_shift)
+/// Only the version or the age of the node's duty can show that an `off` is the earlier.
+async fn may_have_gone_off_since(Attempt { gateway, waiting, .. }: &Attempt<'_>) -> Result<bool, CallError> {
+    let Tallies { duty_version, duty_age_ms, .. } = answers::tallies(&gateway.node).await?;
+    let is_earlier = duty_version == waiting.follows_version
+        || duty_age_ms.is_some_and(|age_ms| waiting.heard_at.is_surely_within(Duration::from_millis(age_ms)));
+    Ok(!is_earlier && !waiting.follows_own && ask!(gateway.node, Request::Status => Status)?.off_shift)
 }
 
 async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
@@ -448,9 +454,9 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
             }
             Ok(())
         }
-        Errand::SetDuty(_) if waiting.has_waited() && has_gone_off_since(&attempt).await? => {
+        Errand::SetDuty(_) if waiting.has_waited() && may_have_gone_off_since(&attempt).await? => {
             attempt.say(
-                "NOT SENT: your going on shift had to wait, and the radio has been put off shift since. If you are on shift, say it again.".into(),
+                "NOT SENT: your going on shift had to wait, and the radio may have been put off shift since. If you are on shift, say it again.".into(),
             );
             Ok(())
         }

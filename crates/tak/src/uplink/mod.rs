@@ -6,7 +6,6 @@ mod calls;
 mod emergencies;
 mod errands;
 mod other_point;
-mod parting;
 mod positions;
 mod reports;
 
@@ -27,6 +26,9 @@ use crate::memory::Kept;
 use crate::server::Gateway;
 use crate::sight::Listing;
 
+/// The source of every position that the gateway gives. One handset gives them at a time, and that is the caller's while its mayday is open.
+const SOURCE: &str = "tak";
+
 pub struct Uplink {
     pub positions: positions::Positions,
     pub errands: errands::Errands,
@@ -34,8 +36,8 @@ pub struct Uplink {
     pub callers: callers::Callers,
     pub reports: reports::Reports,
     pub accepted: answers::Accepted,
-    /// Whether the radio's own GPS is giving its position.
-    has_gps: Sender<bool>,
+    /// As last read from the node.
+    pub duty_version: Sender<Option<u32>>,
 }
 
 impl Uplink {
@@ -52,7 +54,7 @@ impl Uplink {
         }
         Self {
             callers,
-            has_gps: Sender::new(false),
+            duty_version: Sender::new(kept.duty_version),
             positions: positions::Positions::new(
                 kept.carrier.take(),
                 kept.presence,
@@ -73,7 +75,6 @@ impl Uplink {
     /// The right is with whoever called last, of those whose emergencies wait or whose maydays are open.
     pub fn right_of(&self, gateway: &Gateway, handset: &String) -> Right {
         match self.holder() {
-            _ if self.is_kept_by_gps(gateway) => Right::None,
             Some(alert) => self.callers.right_of(handset, &alert).unwrap_or(Right::Equal),
             None if self.is_kept_from(gateway, handset) => Right::None,
             None => Right::Equal,
@@ -92,9 +93,8 @@ impl Uplink {
     /// Whether a caller that has not said who it is may be another than the one with that right.
     pub fn may_be_second(&self, gateway: &Gateway, likely: &String, alert: &str, connection: u64) -> bool {
         let is_anothers = |held: String| held != alert && !self.callers.came_by(&held, connection);
-        self.is_kept_by_gps(gateway)
-            || (self.right_of(gateway, likely) != Right::Sole
-                && self.holder().map_or_else(|| self.is_kept_from(gateway, likely), is_anothers))
+        self.right_of(gateway, likely) != Right::Sole
+            && self.holder().map_or_else(|| self.is_kept_from(gateway, likely), is_anothers)
     }
 
     /// A mayday that was raised on the radio itself is drawn at the radio's position too. So while one is open, that stays with the handset
@@ -108,13 +108,6 @@ impl Uplink {
         }
     }
 
-    /// A radio that has a GPS of its own needs no handset to say where its holder's call is.
-    pub fn is_kept_by_gps(&self, gateway: &Gateway) -> bool {
-        let board = gateway.feeds.maydays.borrow();
-        let calls = || self.holders_calls(gateway, board.open.iter().map(|open| &open.mayday));
-        *self.has_gps.borrow() && calls().into_iter().any(|call| !emergencies::is_of_an_alert(call))
-    }
-
     /// Those of the maydays that follow this radio, and that the gateway has no record of raising.
     fn holders_calls<'a>(&self, gateway: &Gateway, maydays: impl Iterator<Item = &'a Mayday>) -> Vec<&'a Mayday> {
         let device = gateway.node_name();
@@ -124,7 +117,6 @@ impl Uplink {
 
     /// For each list of maydays, as soon as it is read.
     pub fn review_carrier(&self, gateway: &Gateway, Listing { list, sight }: &Listing) {
-        self.has_gps.send_replace(!list.gps_fixes.is_empty());
         let calls = self.holders_calls(gateway, list.maydays.iter());
         // A node that has not caught up may get an earlier call back.
         if !(calls.is_empty() && sight.is_stale) {

@@ -35,8 +35,7 @@ pub fn raise_other_point(gateway: &Gateway, handset: &Contact, point: Position, 
         is_rough: false,
         is_damaged: false,
     };
-    let emergency =
-        Emergency { alert, caller: Some(handset.uid.clone()), first_part: None, is_passed_on: true, has_left: false };
+    let emergency = Emergency { alert, caller: Some(handset.uid.clone()), first_part: None, is_passed_on: true };
     // The handset has not called, so it is told nothing of how a call has fared.
     uplink.errands.add(gateway, Errand::Raise(emergency), None, Notes::default(), None);
     notes.say(TOLD);

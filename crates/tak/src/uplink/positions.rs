@@ -11,15 +11,14 @@ use tokio::sync::watch::Sender;
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
-use self::dating::Dating;
 pub use self::presence::Presence;
 pub use self::standing::Placing;
 use self::standing::{Standing, Verdict};
-use super::Right;
+use super::{Right, SOURCE};
 use crate::feeds::publish;
 use crate::handset::Notes;
 use crate::moment::Moment;
-use crate::node::{Node, code};
+use crate::node::{Node, ask, code};
 use crate::places::SILENCE_MAX;
 use crate::sight;
 
@@ -61,18 +60,14 @@ pub enum Refusal {
 struct Unsaved {
     position: Option<(Position, Moment, Notes)>,
     error_m: Option<f64>,
+    /// Whether it was placed by hand, or is the point of an alert, which may be any that the app has.
+    is_estimated: bool,
     /// Whether the position is saved even if the last one was the same.
     is_new: bool,
     lag: Option<Duration>,
     /// Whether it is that of a handset whose call is open.
     is_callers: bool,
     battery_pct: Option<f64>,
-}
-
-/// The lag of a point that no fix may follow. The node drops one that is dated before its last, from whatever source, and
-/// a slow clock must not lose it for good.
-fn by_arrival(lag: Option<Duration>) -> Option<Duration> {
-    lag.and(Some(Duration::ZERO))
 }
 
 #[derive(Default)]
@@ -87,7 +82,6 @@ pub struct Positions {
     /// The carrier's connection, and when it sent its last report, if that had a fix and was not a standing point.
     fixed: Sender<Option<(Notes, Moment)>>,
     unsaved: Sender<Unsaved>,
-    pub dating: Dating,
 }
 
 impl Positions {
@@ -128,7 +122,7 @@ impl Positions {
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
                 unsaved.position = Some((at, Moment::now(), notes.clone()));
-                (unsaved.lag, unsaved.error_m) = (if is_by_hand { by_arrival(lag) } else { lag }, error_m);
+                (unsaved.lag, unsaved.error_m, unsaved.is_estimated) = (lag, error_m, is_by_hand);
                 unsaved.is_callers = right == Right::Sole;
                 unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
             }
@@ -140,7 +134,11 @@ impl Positions {
     /// For the new point of an alert whose mayday is open.
     pub fn offer(&self, point: Position, error_m: Option<f64>, lag: Option<Duration>, notes: &Notes) {
         self.unsaved.send_modify(|unsaved| {
-            (unsaved.lag, unsaved.error_m) = (by_arrival(lag), error_m);
+            // The report of the same point says more of it.
+            if unsaved.is_new && unsaved.position.as_ref().is_some_and(|&(waiting, ..)| waiting == point) {
+                return;
+            }
+            (unsaved.lag, unsaved.error_m, unsaved.is_estimated) = (lag, error_m, true);
             (unsaved.position, unsaved.is_new) = (Some((point, Moment::now(), notes.clone())), true);
         });
     }
@@ -226,7 +224,7 @@ impl Positions {
     pub async fn carry(&self, node: &Node) {
         let (mut changes, mut takes_battery, mut standing) = (self.unsaved.subscribe(), true, Standing::default());
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
-            let Unsaved { mut position, error_m, is_new, lag, is_callers, battery_pct } =
+            let Unsaved { mut position, error_m, is_estimated, is_new, lag, is_callers, battery_pct } =
                 self.unsaved.send_replace(Unsaved::default());
             let giver = self.carrier.borrow().clone();
             if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new) {
@@ -254,23 +252,23 @@ impl Positions {
                 continue;
             }
             // The machine may fall asleep before the node reads the request.
-            let uptime_ms = match (&position, lag) {
-                (Some((_, heard, _)), Some(lag)) => Some(self.dating.uptime_at(node, *heard, lag).await),
-                (Some(_), None) => Some(0),
-                (None, _) => None,
+            let [uptime_ms, latest_uptime_ms] = match &position {
+                Some((_, heard, _)) => dating::uptimes(node, *heard, lag).await.map(Some),
+                None => [None; 2],
             };
             let save = |battery_pct: Option<f64>| {
                 let readings = battery_pct.map(|pct| ("battery_pct".to_owned(), pct)).into_iter().collect();
                 let event = NewEvent {
-                    class: EventClass::Telemetry,
                     position: at,
                     error_m,
+                    estimated: is_estimated,
+                    source: Some(SOURCE.to_owned()),
                     uptime_ms,
+                    latest_uptime_ms,
                     readings,
-                    kind: None,
-                    text: None,
+                    ..NewEvent::new(EventClass::Telemetry)
                 };
-                self.give(at.and(giver.as_ref()), node.call(Request::Emit { event, key: None }))
+                self.give(at.and(giver.as_ref()), async { ask!(node, Request::Emit { event, key: None } => Emitted) })
             };
             standing.last_sent = at.or(standing.last_sent);
             let mut saved = save(battery_pct).await;
@@ -281,7 +279,12 @@ impl Positions {
                 saved = save(None).await;
                 takes_battery = saved.is_err();
             }
-            let saved = saved.map(drop).inspect_err(|error| debug!(%error, "a position was not saved"));
+            let saved = match saved.inspect_err(|error| debug!(%error, "a position was not saved")) {
+                Ok(emitted) if emitted.ignored.iter().any(|why| why == NewEvent::POSITION_IS_KEPT) => {
+                    Err(format!("{}. Your emergencies are still sent.", NewEvent::POSITION_IS_KEPT))
+                }
+                saved => saved.map(drop).map_err(|error| format!("{error}.")),
+            };
             if let Some(at) = at {
                 if saved.is_ok() {
                     self.settle(&giver);
@@ -289,7 +292,7 @@ impl Positions {
                 let boot = if saved.is_ok() { sight::boot(node).await.ok() } else { None };
                 standing.settled = boot.map(|boot| (at, boot));
             }
-            position.inspect(|(.., notes)| notes.position(saved.map_err(|error| format!("{error}."))));
+            position.inspect(|(.., notes)| notes.position(saved));
             sleep(REPORT_GAP).await;
         }
     }

@@ -59,15 +59,7 @@ impl Reports {
         // Only the node knows whether it still has the first. If so, the same key saves nothing.
         let key = same.as_ref().map_or(&attempt.waiting.key, |same| &same.key).clone();
         let (class, kind) = (EventClass::Critical, Some(if is_casevac { "casevac" } else { "marker" }.into()));
-        let event = NewEvent {
-            class,
-            position: None,
-            error_m: None,
-            uptime_ms: None,
-            readings: [].into(),
-            kind,
-            text: Some(dated),
-        };
+        let event = NewEvent { readings: [].into(), kind, text: Some(dated), ..NewEvent::new(class) };
         let id = match ask!(attempt.gateway.node, Request::Emit { event, key: Some(key.clone()) } => Emitted) {
             // It was saved before, when it was more or less late.
             Err(error)

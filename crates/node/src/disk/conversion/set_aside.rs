@@ -88,15 +88,8 @@ impl Saver {
                 None => texts.push(format!("Saved earlier, under names that the catalogue lacks: {value}")),
             }
         }
-        let event = |text| NewEvent {
-            error_m: None,
-            uptime_ms: None,
-            class: EventClass::Critical,
-            kind: Some(KIND.to_owned()),
-            text: Some(text),
-            position: None,
-            readings: Default::default(),
-        };
+        let event =
+            |text| NewEvent { kind: Some(KIND.to_owned()), text: Some(text), ..NewEvent::new(EventClass::Critical) };
         Some((texts.into_iter().map(event).collect(), Write::Delete { key: key() }))
     }
 }

@@ -3,10 +3,12 @@
 //! Times can't put two positions in order, as each is only a bound. Within one start the count of events does. Between starts
 //! the ranks do, unless a disk was lost. But a position that was taken after another had come is certainly the later, and so is its whole
 //! start, which then takes a rank above the other's wherever it is passed on.
+//!
+//! A mayday that names a source follows only that. No track has its position, so that goes up by itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{EventId, Fix, Sighting, Time, TrackId};
+use echelon_crdt::{Caller, EventId, Fix, Sighting, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::Maydays;
@@ -16,7 +18,7 @@ use crate::replica::Replica;
 #[derive(Default)]
 pub(super) struct Locations {
     /// Each with when it first came.
-    latest: BTreeMap<NodeId, (Sighting, Time)>,
+    latest: BTreeMap<Caller, (Sighting, Time)>,
     /// The ranks that have come with maydays, for the nodes that get no tracks.
     ranks: BTreeMap<TrackId, u32>,
     /// When each came, unless that was before this start.
@@ -25,14 +27,14 @@ pub(super) struct Locations {
 
 impl Locations {
     pub(super) fn forget(&mut self, device: NodeId) {
-        self.latest.remove(&device);
+        self.latest.retain(|caller, _| caller.device != device);
         self.ranks.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
         self.ranked_at.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
     }
 
     /// The later of this and the one held. Where nothing tells them apart, it is this one.
-    fn later(&self, device: NodeId, other: Sighting) -> Sighting {
-        let Some(&(held, came_at)) = self.latest.get(&device) else { return other };
+    fn later(&self, caller: Caller, other: Sighting) -> Sighting {
+        let Some(&(held, came_at)) = self.latest.get(&caller) else { return other };
         if !held.is_of_start_of(&other) {
             return match other.rank {
                 rank if rank > held.rank => other,
@@ -48,15 +50,30 @@ impl Locations {
 }
 
 impl Maydays {
-    /// Returns whether the device has moved on.
-    pub fn locate(&mut self, now: Time, device: NodeId, sighting: Sighting) -> bool {
-        if self.open_of(device).next().is_none() {
+    /// Whom an open mayday follows.
+    pub fn caller(&self, id: EventId) -> Caller {
+        Caller { device: id.device(), source: self.open.get(&id).and_then(|open| open.source) }
+    }
+
+    /// Whom a device's open maydays follow.
+    pub fn callers_on(&self, device: NodeId) -> impl Iterator<Item = Caller> {
+        let open = self.open.range(EventId::all_of(device));
+        BTreeSet::from_iter(open.map(|(_, open)| Caller { device, source: open.source })).into_iter()
+    }
+
+    pub fn located_callers(&self) -> usize {
+        self.locations.latest.len()
+    }
+
+    /// Returns whether the caller has moved on.
+    pub fn locate(&mut self, now: Time, caller: Caller, sighting: Sighting) -> bool {
+        if !self.open_of(caller.device).any(|id| caller.source.is_none() || self.caller(id) == caller) {
             return false;
         }
-        let later = self.locations.later(device, sighting);
+        let later = self.locations.later(caller, sighting);
         let undated = |one: &Sighting| Sighting { fix: Fix { at: None, ..one.fix }, ..*one };
-        let same = self.locations.latest.get(&device).copied().filter(|(held, _)| undated(held) == undated(&later));
-        self.locations.latest.insert(device, (later, same.map_or(now, |(_, came_at)| came_at)));
+        let same = self.locations.latest.get(&caller).copied().filter(|(held, _)| undated(held) == undated(&later));
+        self.locations.latest.insert(caller, (later, same.map_or(now, |(_, came_at)| came_at)));
         same.is_none()
     }
 
@@ -70,11 +87,11 @@ impl Maydays {
 }
 
 impl Replica {
-    /// The later of what a device's tracks say and what came with its maydays.
-    pub fn location(&self, device: NodeId) -> Option<Sighting> {
-        let locations = &self.maydays.locations;
-        let tracked = self.tracked_location(device).map(|tracked| locations.later(device, tracked));
-        tracked.or_else(|| locations.latest.get(&device).map(|&(held, _)| held))
+    /// For a radio, the later of what its tracks say and what came with its maydays.
+    pub fn location(&self, caller: impl Into<Caller>) -> Option<Sighting> {
+        let (locations, caller) = (&self.maydays.locations, caller.into());
+        let tracked = self.tracked_location(caller.device).filter(|_| caller.source.is_none());
+        tracked.map(|tracked| locations.later(caller, tracked)).or_else(|| Some(locations.latest.get(&caller)?.0))
     }
 
     /// Whether its location has a rank that none of its tracks has reached, so that telemetry will not correct it above.
@@ -100,7 +117,7 @@ impl Replica {
     /// `None` if no neighbour has said.
     pub fn rank_of_start(&self, start: TrackId) -> Option<u32> {
         let Locations { latest, ranks, .. } = &self.maydays.locations;
-        let located = latest.get(&start.device).filter(|(held, _)| held.start == start.incarnation);
+        let located = latest.get(&start.device.into()).filter(|(held, _)| held.start == start.incarnation);
         let known =
             [self.tracks().get(&start).map(|it| it.rank), ranks.get(&start).copied(), located.map(|it| it.0.rank)];
         known.into_iter().max().flatten().filter(|&rank| rank > 0)

@@ -57,7 +57,8 @@ fn it_cannot_clear_one_in_its_caller_s_name_by_a_record_or_by_an_event() {
     }
     for (number, proof) in [(10, None), (11, Some(seal))] {
         let text = Some(format!("Mayday {:08x}.{} is cleared.", u32::from_be_bytes(id.track.incarnation), id.number));
-        let note = Note { kind: Some("clear".to_owned()), text, stamp: Stamp { proof, ..Stamp::default() } };
+        let note =
+            Note { kind: Some("clear".to_owned()), text, stamp: Stamp { proof, ..Stamp::default() }, source: None };
         let event = Sample { note: Some(note.into()), ..Sample::default() };
         let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[event]);
         relay.say(&mut cluster, STRIKE, &[Item::Critical { track: id.track, number, sample }]);

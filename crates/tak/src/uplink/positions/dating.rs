@@ -1,45 +1,17 @@
-//! Dates a fix by the node's uptime. The node drops a position that is older than its last, so a slow reply must not
-//! date a fix before one that came earlier.
+//! Dates a fix by the node's uptime.
 
 use std::time::Duration;
 
 use echelon_api::Request;
-use tokio::sync::watch::Sender;
-use tokio::time::timeout;
 
 use crate::moment::Moment;
 use crate::node::{Node, ask};
 
-/// The longest that word of a saved mayday waits for the node's uptime.
-const PATIENCE: Duration = Duration::from_secs(2);
-
-/// When the last fix came, and the uptime by which it is dated.
-#[derive(Default)]
-pub struct Dating(Sender<Option<(Moment, u64)>>);
-
-impl Dating {
-    /// The node's uptime at `lag` before that moment, or a little less. It is 0 if the node does not say.
-    pub async fn uptime_at(&self, node: &Node, moment: Moment, lag: Duration) -> u64 {
-        let age_ms = || moment.least_age().as_millis() as u64;
-        let age_at_call = age_ms();
-        let Ok(status) = ask!(node, Request::Status => Status) else { return 0 };
-        let [least, most] =
-            [age_ms() + lag.as_millis() as u64, age_at_call].map(|age| status.uptime_ms.saturating_sub(age));
-        // One past the most is of an earlier start.
-        let known = self.0.borrow().filter(|&(at, uptime_ms)| at.since(moment).is_zero() && uptime_ms <= most);
-        let uptime_ms = known.map_or(least, |(_, known)| known.max(least));
-        self.0.send_modify(|last| {
-            if last.is_none_or(|(at, _)| at.since(moment).is_zero()) {
-                *last = Some((moment, uptime_ms));
-            }
-        });
-        uptime_ms
-    }
-
-    /// Follows a write that the node has dated itself, so that any fix from now on is dated no earlier.
-    pub async fn mark(&self, node: &Node) {
-        if let Ok(Ok(status)) = timeout(PATIENCE, async { ask!(node, Request::Status => Status) }).await {
-            self.0.send_replace(Some((Moment::now(), status.uptime_ms)));
-        }
-    }
+/// The earliest and the latest uptime of a fix that came at that moment, and may have been `lag` old. A clock that is slow looks
+/// the same as such a lag, so only the arrival bounds the latest. Each is 0 if it is unknown.
+pub async fn uptimes(node: &Node, came_at: Moment, lag: Option<Duration>) -> [u64; 2] {
+    let age_at_call = came_at.least_age();
+    let Ok(status) = ask!(node, Request::Status => Status) else { return [0; 2] };
+    let before = |age: Duration| status.uptime_ms.saturating_sub(age.as_millis() as u64);
+    [lag.map_or(0, |lag| before(came_at.least_age() + lag)), before(age_at_call)]
 }
