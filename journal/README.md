@@ -55,6 +55,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Links that are slow, shared or nearly useless](links.md)
 - [One estimate of a link, and what a lossy link sends](link-estimate.md)
 - [Handshakes that can't be replayed away, and links that say why they fail](handshakes.md)
+- [A link knows whom it is talking to from its first frame](greetings.md)
 - [The radio decides when, and the node decides what](radio-and-node.md)
 - [DNS names as addresses](dns-names.md)
 

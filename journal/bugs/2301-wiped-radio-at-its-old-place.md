@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2301: A radio that lost its disk was shown at its old place
 
@@ -15,11 +15,11 @@ An empty disk ranks its start first. A unit mends that if a report is proved to 
 A crew has better proof than ages. A start that answers it after the others were heard of is the last, so the crew raises that start's rank, which goes up with the track (`sync/lost_starts.rs`).
 
 ## What failed
-The crew learns which start it is talking to from the radio's advert. The first form of the test lost that frame, and the radio was gone before it came again. The old place is then still shown. The design in [1700](1700-whole-before-a-newcomers-card.md#what-is-left) would end that too.
+The crew first learned which start it was talking to from the radio's advert. The first form of the test lost that frame, and the radio was gone before it came again. The old place was then still shown. [The handshake now names the start](../greetings.md).
 
 ## Cost
 One more entry of readings up the tree, after such a start.
 
 ## Test
 `last_word_positions::the_start_that_a_crew_is_talking_to_is_the_last_however_soon_it_followed_the_one_before` failed without the fix. The case was right in 12 of 12 runs with it.
-`open_2301_that_start_is_the_last_though_its_first_frame_is_lost` shows what is left, and is expected to fail.
+`that_start_is_the_last_though_its_first_frame_is_lost` was an expected failure until then.

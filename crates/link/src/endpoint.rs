@@ -12,7 +12,7 @@ use crate::directory::Directory;
 use crate::dismissal::{Piece, Pieces};
 use crate::enquiry::{Enquiry, Tip};
 use crate::hails::{Hails, Reach};
-use crate::handshake::Identity;
+use crate::handshake::{Greeting, Identity};
 use crate::link::{Dialling, Link};
 use crate::marks::{Mark, Marks, mark_of};
 use crate::offers::Offer;
@@ -137,6 +137,17 @@ impl<T> Endpoint<T> {
             }
         }
         self.identity.directory = directory;
+    }
+
+    pub fn greeting(&self) -> Greeting {
+        self.identity.greeting
+    }
+
+    /// For handshakes from now on. A hello that says otherwise and is still unanswered is given up, and [`Self::dial`] makes another.
+    pub fn set_greeting(&mut self, greeting: Greeting) {
+        if std::mem::replace(&mut self.identity.greeting, greeting) != greeting {
+            self.links.values_mut().for_each(|link| link.dial = None);
+        }
     }
 
     /// Sessions with the peers that are heard on it go by these settings.
@@ -497,7 +508,7 @@ impl<T> Endpoint<T> {
     /// Returns whose hello it is, and the welcome.
     fn offer(&mut self, now: Time, from: Address, copies: u8, bytes: &[u8]) -> Option<(NodeId, Vec<u8>)> {
         let hello = self.identity.read_hello(bytes)?;
-        let (peer, key) = (hello.peer, hello.key);
+        let (peer, key, theirs) = (hello.peer, hello.key, hello.greeting);
         let kbps = self.identity.directory.kbps_between([self.identity.node, peer]);
         let link = self.links.entry(peer).or_default();
         if self.first_starts.keeps_out(now, peer, key, link) {
@@ -506,9 +517,9 @@ impl<T> Endpoint<T> {
         link.doubt(now);
         link.key = Some(key);
         let offer = link.offers.add(hello.ticket, self.identity.draw_ticket(), |ticket| {
-            let (welcome, keys) = hello.answer(ticket)?;
-            let session =
-                Session::new(keys, self.radios.estimate_of(from, kbps), now, now).after(link.session.as_deref());
+            let (welcome, keys) = hello.answer(self.identity.greeting, ticket)?;
+            let session = Session::new(keys, theirs, self.radios.estimate_of(from, kbps), now, now)
+                .after(link.session.as_deref());
             Some(Offer { hello: bytes.to_vec(), welcome, from, kbps, made_at: now, key, copies, session })
         })?;
         Some((peer, offer.welcome.clone()))
@@ -516,11 +527,13 @@ impl<T> Endpoint<T> {
 
     fn receive_welcome(&mut self, now: Time, from: Address, welcome: &[u8]) -> Incoming {
         for (&peer, link) in &mut self.links {
-            let Some((place, ticket)) = link.dial.as_mut().and_then(|dial| dial.accept(welcome)) else { continue };
+            let Some((place, (theirs, ticket))) = link.dial.as_mut().and_then(|dial| dial.accept(welcome)) else {
+                continue;
+            };
             let Dialling { dials, began, .. } = *link.dial.take().expect("it has just accepted");
             let dial = dials.into_vec().swap_remove(place);
             let kbps = self.identity.directory.kbps_between([self.identity.node, peer]);
-            let session = Session::new(dial.into_keys(), self.radios.estimate_of(from, kbps), began, now)
+            let session = Session::new(dial.into_keys(), theirs, self.radios.estimate_of(from, kbps), began, now)
                 .after(link.session.as_deref());
             link.begin(session, self.radios.channel_to(from, kbps));
             (link.address, link.ticket, link.welcome) = (Some(from), ticket, Some(digest(welcome)));

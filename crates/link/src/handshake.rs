@@ -6,6 +6,7 @@ use echelon_incident::{Credentials, NodeId};
 use ed25519_dalek::Signature;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
@@ -23,6 +24,15 @@ const MESSAGE_BYTES_MAX: usize = 192;
 
 /// What a welcome may give a dialler to show in its next hello. See [`Offers`](crate::offers::Offers).
 pub type Ticket = [u8; 4];
+
+/// What a node says of itself in each hello and welcome. A hello may be a recording, so it counts only once a frame has followed it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The random name of its present start.
+    pub start: [u8; 4],
+    /// From a device: its crew.
+    pub crew: Option<NodeId>,
+}
 
 /// Snow's own primitives, with randomness from the node's seed instead of the operating system.
 struct Seeded([u8; 32]);
@@ -59,6 +69,7 @@ pub struct Identity {
     pub node: NodeId,
     /// The one that checks its signatures.
     pub public_key: [u8; 32],
+    pub greeting: Greeting,
     secret: [u8; 32],
     certificate: Signature,
     prologue: Vec<u8>,
@@ -77,6 +88,7 @@ pub struct Hello {
     state: HandshakeState,
     pub peer: NodeId,
     pub key: [u8; 32],
+    pub greeting: Greeting,
     pub ticket: Option<Ticket>,
 }
 
@@ -93,6 +105,7 @@ impl Identity {
             directory,
             node: credentials.node,
             public_key: credentials.signing_key().verifying_key().to_bytes(),
+            greeting: Greeting::default(),
             secret: credentials.link_secret(),
             certificate: credentials.certificate,
             random: ChaCha20Rng::from_seed(seed),
@@ -114,7 +127,7 @@ impl Identity {
 
     pub fn dial(&mut self, key: [u8; 32], ticket: Option<Ticket>) -> Option<Dial> {
         let mut state = self.builder(PATTERN).ok()?.remote_public_key(&key).ok()?.build_initiator().ok()?;
-        let mut claim = postcard::to_stdvec(&(self.node, self.certificate)).ok()?;
+        let mut claim = postcard::to_stdvec(&(self.node, self.certificate, self.greeting)).ok()?;
         claim.extend(ticket.iter().flatten());
         let hello = write(&mut state, &claim)?;
         Some(Dial { state: Box::new(state), hello, copies: 0 })
@@ -124,10 +137,11 @@ impl Identity {
     pub fn read_hello(&mut self, hello: &[u8]) -> Option<Hello> {
         let mut state = self.builder(PATTERN).ok()?.build_responder().ok()?;
         let claim = read(&mut state, hello)?;
-        let ((peer, certificate), ticket): ((NodeId, Signature), _) = postcard::take_from_bytes(&claim).ok()?;
+        let ((peer, certificate, greeting), ticket): ((NodeId, Signature, Greeting), _) =
+            postcard::take_from_bytes(&claim).ok()?;
         let key = state.get_remote_static()?.try_into().ok()?;
         let is_known = peer != self.node && self.directory.certifies(peer, &key, &certificate);
-        is_known.then_some(Hello { state, peer, key, ticket: ticket.try_into().ok() })
+        is_known.then_some(Hello { state, peer, key, greeting, ticket: ticket.try_into().ok() })
     }
 
     pub fn seal_for(&mut self, key: &[u8; 32], plain: &[u8]) -> Option<Vec<u8>> {
@@ -141,16 +155,20 @@ impl Identity {
 
 impl Hello {
     /// The welcome, and the keys that follow from it.
-    pub fn answer(mut self, ticket: Option<Ticket>) -> Option<(Vec<u8>, Keys)> {
-        let welcome = write(&mut self.state, ticket.as_slice().as_flattened())?;
+    pub fn answer(mut self, ours: Greeting, ticket: Option<Ticket>) -> Option<(Vec<u8>, Keys)> {
+        let mut payload = postcard::to_stdvec(&ours).ok()?;
+        payload.extend(ticket.iter().flatten());
+        let welcome = write(&mut self.state, &payload)?;
         Some((welcome, Keys::new(self.state)))
     }
 }
 
 impl Dial {
-    /// If this is the answer, returns its ticket, if it has one. If not, the handshake goes on as before.
-    pub fn accept(&mut self, welcome: &[u8]) -> Option<Option<Ticket>> {
-        read(&mut self.state, welcome).map(|ticket| ticket.try_into().ok())
+    /// If this is the answer, returns its greeting and any ticket. If not, the handshake goes on as before.
+    pub fn accept(&mut self, welcome: &[u8]) -> Option<(Greeting, Option<Ticket>)> {
+        let payload = read(&mut self.state, welcome)?;
+        let (greeting, ticket) = postcard::take_from_bytes(&payload).ok()?;
+        Some((greeting, ticket.try_into().ok()))
     }
 
     /// Only once it has accepted an answer.

@@ -34,6 +34,7 @@ pub use endpoint::{Endpoint, Incoming, Refusal, Transmit};
 pub use enquiry::{Enquiry, Tip};
 pub use estimate::Estimate;
 pub use hails::Reach;
+pub use handshake::Greeting;
 pub use outgoing::Fate;
 pub use packet::{Ask, Envelope};
 pub use radios::{Address, RadioId};

@@ -1,7 +1,7 @@
 //! All that an endpoint keeps for one peer: its session, the handshakes that may replace it, and its air.
 
 use crate::channel::Channel;
-use crate::handshake::{Dial, Ticket};
+use crate::handshake::{Dial, Greeting, Ticket};
 use crate::offers::Offers;
 use crate::packet::{Digest, ShortNumber};
 use crate::radios::{Address, Radios};
@@ -28,8 +28,8 @@ impl Dialling {
         self.dials.last_mut()
     }
 
-    /// If this answers one of them, its place and the ticket.
-    pub fn accept(&mut self, welcome: &[u8]) -> Option<(usize, Option<Ticket>)> {
+    /// If this answers one of them, its place, and the greeting and ticket that came.
+    pub fn accept(&mut self, welcome: &[u8]) -> Option<(usize, (Greeting, Option<Ticket>))> {
         self.dials.iter_mut().enumerate().find_map(|(place, dial)| Some((place, dial.accept(welcome)?)))
     }
 }

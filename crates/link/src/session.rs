@@ -8,6 +8,7 @@ use crate::broadcast::{NetKey, STUB_BYTES, Sharing};
 use crate::channel::{Channel, Departure};
 use crate::cipher::{Keys, TAG_BYTES};
 use crate::estimate::Estimate;
+use crate::handshake::Greeting;
 use crate::marks::Marks;
 use crate::outgoing::{Fate, Outgoing, SHARP_WITHIN, TIMED_FOR, patience};
 use crate::packet::{Ack, Ask, Packet, ShortNumber};
@@ -56,6 +57,7 @@ pub(crate) enum Unreadable {
 
 pub struct Session<T> {
     keys: Keys,
+    greeting: Greeting,
     began: Time,
     outgoing: Outgoing<T>,
     received: Received,
@@ -71,10 +73,11 @@ pub struct Session<T> {
 }
 
 impl<T> Session<T> {
-    pub(crate) fn new(keys: Keys, estimate: Estimate, began: Time, now: Time) -> Self {
+    pub(crate) fn new(keys: Keys, greeting: Greeting, estimate: Estimate, began: Time, now: Time) -> Self {
         Self {
             sharing: estimate.is_on_net.then(Box::default),
             keys,
+            greeting,
             began,
             outgoing: Outgoing::new(began),
             received: Received::new(now),
@@ -90,6 +93,11 @@ impl<T> Session<T> {
     pub(crate) fn after(mut self, earlier: Option<&Self>) -> Self {
         earlier.into_iter().for_each(|earlier| self.estimate.continue_from(&earlier.estimate));
         self
+    }
+
+    /// What the peer said of itself in the handshake.
+    pub fn greeting(&self) -> Greeting {
+        self.greeting
     }
 
     pub(crate) fn doubt(&mut self) {

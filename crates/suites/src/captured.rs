@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use echelon_crdt::{Action, Body, Cancel, CommandId, Header, Note, Sample, StreamId, TrackId};
+use echelon_crdt::{Action, Body, Cancel, CommandId, Header, Incarnation, Note, Sample, StreamId, TrackId};
 use echelon_incident::{Credentials, NodeId};
 use echelon_link::{Ask, Endpoint, Incoming, Time, Transmit};
 use echelon_node::wire::{Age, Item, Signed, Statement, encode_samples};
@@ -49,6 +49,11 @@ impl Captured {
 
     pub fn id(&self) -> NodeId {
         self.credentials.node
+    }
+
+    /// The present start of a node that it has a session with.
+    pub fn start_of(&self, peer: NodeId) -> Incarnation {
+        self.endpoint.session(peer).expect("there is a session").greeting().start
     }
 
     pub fn dial(&mut self, unit: NodeId) {

@@ -134,6 +134,13 @@ impl<'a> Framing<'a> {
         self.saver.unread.is_some() || self.peers.holds_back_from(id, self.replica, self.me, self.now)
     }
 
+    /// A neighbour that hears a device after a move must learn of the move from that same frame, as no other may follow.
+    fn untold_crew(&self, id: NodeId) -> Option<Item> {
+        let (exchange, session) = (self.peers.get(&id)?.exchange.as_ref()?, self.endpoint.session(id)?);
+        let (version, advert) = &exchange.ours;
+        (session.confirmed_at() <= exchange.moved_at?).then_some(Item::Crew { version: *version, crew: advert.crew? })
+    }
+
     /// The peer's lists stay partial until a frame says that no maydays are held back any more, so that waits for no ride.
     fn vigilance(&self, id: NodeId, peer: &Peer) -> Option<(Time, Time)> {
         let session = self.endpoint.session(id)?;
@@ -175,8 +182,9 @@ impl<'a> Framing<'a> {
     pub(super) fn compose(&mut self, id: NodeId, turn: Turn, room_bytes: usize) -> Option<Filled> {
         let now = self.now;
         let holds_back = self.holds_back_from(id);
-        let mark = holds_back.then_some(Item::HeldBack);
-        let mark = mark.map(|item| postcard::to_stdvec(&item).expect("an item serialises")).unwrap_or_default();
+        let marks = holds_back.then_some(Item::HeldBack).into_iter().chain(self.untold_crew(id));
+        let mark = Vec::from_iter(marks.flat_map(|item| postcard::to_stdvec(&item).expect("an item serialises")));
+        turn.fill_bytes.is_none_or(|bytes| mark.len() <= bytes).then_some(())?;
         let records = self.records(self.peers.get(&id)?.is_upstream, room_bytes - mark.len());
         let (peer, number) = (self.peers.get_mut(&id)?, self.endpoint.session(id)?.next_number());
         let (leads_up, is_alive) = (!peer.is_attached(), peer.is_alive);

@@ -67,9 +67,6 @@ impl Framing<'_> {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let on_net = exchange.on_net.get_or_insert_default();
         on_net.note_letter(self.now, role, is_crowded);
-        if role == Role::Standby {
-            on_net.advert_elsewhere = exchange.theirs.as_ref().map(|&(version, _)| version);
-        }
         if !exchange.outbox.has_any(Class::Orders, |_| true) {
             on_net.order_bursts = 0;
         }

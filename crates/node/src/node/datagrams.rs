@@ -139,6 +139,7 @@ impl Node {
     fn receive_item(&mut self, origin: Origin, frame: u64, item: Item) -> Result<(), Malformed> {
         match item {
             Item::Advert { version, advert } => self.router().receive_advert(origin.peer, version, advert),
+            Item::Crew { version, crew } => self.router().receive_crew(origin.peer, version, Some(crew)),
             Item::Presence(report) => self.presence().receive_presence(origin.peer, origin.built_at, report),
             Item::Readings(bytes) => {
                 if let Some(mut readings) = self.framer().decode_readings(origin, frame, &bytes)? {

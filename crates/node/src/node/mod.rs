@@ -114,6 +114,7 @@ impl Node {
             credentials,
             incident,
         };
+        node.router().greet();
         node.saver.adopt_catalogue(&node.replica, me)?;
         node.replicator().review_warrants();
         node.share_tree();

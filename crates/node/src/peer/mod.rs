@@ -71,6 +71,10 @@ pub struct Exchange {
     /// Each with its version.
     pub theirs: Option<(u32, Advert)>,
     pub ours: (u32, Advert),
+    /// On a device, when its crew last changed in this session.
+    pub moved_at: Option<Time>,
+    /// The start of the peer's that the session is with.
+    pub start: Incarnation,
     /// Of the net that the link crosses.
     pub period: Period,
     /// What the peer's side needs from us.
@@ -126,7 +130,7 @@ impl Exchange {
     pub fn is_origin_of(&self, id: EventId) -> bool {
         self.interest.is_device()
             && self.interest.members().contains(id.device().0)
-            && self.advert().is_some_and(|advert| advert.incarnation == id.track.incarnation)
+            && self.start == id.track.incarnation
     }
 
     /// On a half-duplex link, backfill would take the air from the records that a comparison is bringing.
@@ -184,6 +188,11 @@ impl Peer {
 
     pub fn advert(&self) -> Option<&Advert> {
         self.exchange.as_ref()?.advert()
+    }
+
+    /// The start that it has a session with.
+    pub fn start(&self) -> Option<Incarnation> {
+        Some(self.exchange.as_ref()?.start)
     }
 
     pub fn period(&self) -> Period {

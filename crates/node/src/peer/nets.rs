@@ -159,8 +159,6 @@ impl Peers {
 pub struct OnNet {
     /// The radio that its last frame came on.
     pub heard_on: Option<Role>,
-    /// The version of its advert when it was last heard on another net than our own.
-    pub advert_elsewhere: Option<u32>,
     /// When its first frame came.
     pub opened_at: Option<Time>,
     /// How many bursts have carried orders since it last had none to send, and the last whose roll was called.

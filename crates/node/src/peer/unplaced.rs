@@ -12,35 +12,47 @@ use crate::replica::Replica;
 
 #[derive(Default)]
 pub struct Placing {
+    /// The crew that a radio says it is in, and the version of its advert that says so. Every frame that it sends shows this to be
+    /// current: the hello has it, and after a move the frames have it until one is acknowledged.
+    crew: Option<NodeId>,
+    version: u32,
+    /// Whether its card shows that it has left that crew since.
+    has_left: bool,
     /// While it is unplaced, since when.
     since: Time,
-    /// The version of an advert of this session that names a crew which the radio has left since.
-    outdated_advert: Option<u32>,
 }
 
 impl Peer {
-    /// One that names another crew and does not send up through us is for its own upstream to place.
-    pub fn is_unplaced(&self, id: NodeId, me: NodeId, replica: &Replica) -> bool {
-        let Some(exchange) = self.exchange.as_ref().filter(|_| replica.tree().is_device(id)) else { return false };
-        let Some((version, advert)) = &exchange.theirs else { return replica.crew_of(id) != me };
-        (advert.crew == Some(me) || self.is_attached())
-            && advert.crew != Some(replica.crew_of(id))
-            && self.placing.outdated_advert != Some(*version)
+    pub fn named_crew(&self) -> Option<NodeId> {
+        self.placing.crew.filter(|_| !self.placing.has_left)
     }
 
-    /// Before it has a new session or a new advert.
-    pub fn expect_word_of_crew(&mut self, now: Time, id: NodeId, me: NodeId, replica: &Replica) {
+    pub fn named_version(&self) -> u32 {
+        self.placing.version
+    }
+
+    /// One that names another crew is for its own upstream to place, and only its advert can show that we are not that upstream.
+    pub fn is_unplaced(&self, id: NodeId, me: NodeId, replica: &Replica) -> bool {
+        let theirs = self.exchange.as_ref().and_then(|with| with.theirs.as_ref());
+        let may_be_guest = self.is_attached() || theirs.is_none_or(|&(version, _)| version < self.placing.version);
+        self.named_crew().is_some_and(|crew| crew != replica.crew_of(id) && (crew == me || may_be_guest))
+    }
+
+    pub fn name_crew(
+        &mut self,
+        now: Time,
+        id: NodeId,
+        me: NodeId,
+        replica: &Replica,
+        (version, crew): (u32, Option<NodeId>),
+    ) {
         let since = if self.is_unplaced(id, me, replica) { self.placing.since } else { now };
-        self.placing = Placing { since, outdated_advert: None };
+        self.placing = Placing { crew, version, has_left: false, since };
     }
 
     /// Its card has come by some way, and shows that it has left these crews.
     pub fn note_crews_left(&mut self, mut crews: impl Iterator<Item = NodeId>) {
-        if let Some((version, advert)) = self.exchange.as_ref().and_then(|with| with.theirs.as_ref())
-            && crews.any(|crew| advert.crew == Some(crew))
-        {
-            self.placing.outdated_advert = Some(*version);
-        }
+        self.placing.has_left |= crews.any(|crew| self.placing.crew == Some(crew));
     }
 }
 

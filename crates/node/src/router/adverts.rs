@@ -2,6 +2,7 @@
 
 use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
+use echelon_link::Greeting;
 
 use super::Routing;
 use crate::change::Change;
@@ -12,8 +13,15 @@ use crate::wire::Word;
 use crate::wire::{Advert, Attachment, Beyond};
 
 impl Routing<'_> {
+    /// Puts this start, and a device's crew, in the handshakes to come.
+    pub fn greet(&mut self) {
+        let crew = self.is_device.then(|| self.replica.crew_of(self.me));
+        self.endpoint.set_greeting(Greeting { start: self.incarnation, crew });
+    }
+
     /// `words` has what to say to each neighbour, in the order of their ids.
     pub fn advertise(&mut self, readiness: Readiness, words: Vec<Word>) {
+        self.greet();
         let (tree, me) = (&self.incident.tree, self.me);
         let is_device = self.is_device;
         let above = self.peers.live_upstreams().find_map(|(_, peer)| peer.advert());
@@ -54,7 +62,6 @@ impl Routing<'_> {
                 (false, false) => &path[..],
             };
             let advert = Advert {
-                incarnation: self.incarnation,
                 path: told.to_vec(),
                 beyond: Beyond {
                     is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
@@ -67,7 +74,7 @@ impl Routing<'_> {
                 },
                 has_maydays: has_maydays && tree.is_device(id),
                 has_named_roster: self.route.has_named_roster && is_attached,
-                crew: is_device.then(|| self.replica.crew_of(me)),
+                crew: self.endpoint.greeting().crew,
                 attachment,
                 readiness: if is_attached { readiness } else { Readiness::default() },
                 reach: self.replica.reach().intersection(&view),
@@ -75,7 +82,10 @@ impl Routing<'_> {
                 guests: if peer.is_upstream { self.route.interest.guests().clone() } else { Guests::new() },
                 summaries: asked.iter().filter(|&&(_, via)| via == id).map(|(unit, _)| unit.0).collect(),
             };
-            if advert != exchange.ours.1 {
+            if advert.crew != exchange.ours.1.crew {
+                exchange.moved_at = Some(self.now);
+            }
+            if exchange.ours.0 == 0 || advert != exchange.ours.1 {
                 exchange.ours = (exchange.ours.0 + 1, advert);
                 exchange.outbox.mark(Class::Roster, Key::Advert);
                 peer.wake();
@@ -83,21 +93,21 @@ impl Routing<'_> {
         }
     }
 
-    pub fn receive_advert(&mut self, id: NodeId, version: u32, advert: Advert) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        // No restart brings an earlier start back.
-        let [latest, earlier] = peer.starts;
-        if latest != Some(advert.incarnation) {
-            peer.starts = [Some(advert.incarnation), latest];
-            if earlier == Some(advert.incarnation) {
-                self.changes.push_back(Change::Twin(id));
-            }
+    /// For the crew that a device names in this version of its advert. Its hello counts as version 0.
+    pub fn receive_crew(&mut self, id: NodeId, version: u32, crew: Option<NodeId>) {
+        let Some(peer) = self.peers.get_mut(&id).filter(|_| self.incident.tree.is_device(id)) else { return };
+        if peer.named_version() < version {
+            peer.name_crew(self.now, id, self.me, self.replica, (version, crew));
         }
+    }
+
+    pub fn receive_advert(&mut self, id: NodeId, version: u32, advert: Advert) {
+        self.receive_crew(id, version, advert.crew);
+        let Some(peer) = self.peers.get_mut(&id) else { return };
         let (was_attached, is_upstream) = (peer.is_attached(), peer.is_upstream);
         if peer.exchange.as_ref().and_then(|with| with.theirs.as_ref()).is_some_and(|(known, _)| *known >= version) {
             return;
         }
-        peer.expect_word_of_crew(self.now, id, self.me, self.replica);
         let Some(exchange) = &mut peer.exchange else { return };
         let tree = &self.incident.tree;
         let (is_attached, before) = (advert.attachment.is_some(), exchange.interest.clone());

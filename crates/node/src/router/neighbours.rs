@@ -111,13 +111,22 @@ impl Routing<'_> {
             self.endpoint.forget(id);
             return Err(Refused);
         }
+        let theirs = self.endpoint.session(id).ok_or(Refused)?.greeting();
         self.counters.sessions_opened += 1;
         self.peers.keep_held_back(id, tree, self.now);
         let interest = Interest::of_bystander(id, self.replica.unit_of(id));
-        let mut exchange = Exchange { interest, ..Exchange::default() };
+        let mut exchange = Exchange { interest, start: theirs.start, ..Exchange::default() };
+        exchange.ours.1.crew = self.endpoint.greeting().crew;
         exchange.resync.note(self.now, Cue::NewRole);
         let peer = self.peers.entry(id).or_default();
-        peer.expect_word_of_crew(self.now, id, self.me, self.replica);
+        // No restart brings an earlier start back.
+        let [latest, earlier] = peer.starts;
+        if latest != Some(theirs.start) {
+            peer.starts = [Some(theirs.start), latest];
+            self.changes.extend((earlier == Some(theirs.start)).then_some(Change::Twin(id)));
+        }
+        let crew = theirs.crew.filter(|&crew| tree.is_device(id) && tree.is_crew(crew));
+        peer.name_crew(self.now, id, self.me, self.replica, (0, crew));
         let last = peer.exchange.take();
         last.iter().filter(|_| peer.is_upstream).for_each(|last| exchange.outbox.inherit(&last.outbox));
         peer.exchange = Some(Box::new(exchange));

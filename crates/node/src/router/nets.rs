@@ -18,7 +18,7 @@ impl Routing<'_> {
         head.into_iter().chain(standby.filter(|_| self.incident.settings.neighbours))
     }
 
-    /// For a child whose radio has come to another net. A head that was its standby waits for a new advert, to learn why it is there.
+    /// For a child whose radio has come to another net. A head that was its standby waits for a letter there, so it is given one.
     pub fn join_net(&mut self) {
         self.choose_neighbours();
         let head = self.units_on_net().next().filter(|_| self.is_device);

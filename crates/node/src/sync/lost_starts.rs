@@ -102,8 +102,8 @@ impl Replicating<'_> {
 
     /// Ages are too loose to order two starts that are seconds apart, but the one that still answers is the later.
     fn rank_running_start(&mut self, device: NodeId) {
-        let Some(advert) = self.peers.get(&device).and_then(|peer| peer.advert()) else { return };
-        let id = TrackId { device, incarnation: advert.incarnation };
+        let Some(incarnation) = self.peers.get(&device).and_then(|peer| peer.start()) else { return };
+        let id = TrackId { device, incarnation };
         let ran_at = self.endpoint.session(device).map(|session| session.confirmed_at());
         if let Some(rank) = self.replica.rank_if_last(id, ran_at, self.now)
             && self.replica.tracks().get(&id).is_some_and(|track| track.rank < rank)

@@ -55,7 +55,7 @@ impl Replicating<'_> {
     fn note_post_starts(&mut self) {
         let tree = &self.incident.tree;
         let posts = tree.chain_of_command(tree.top()).filter_map(|post| self.peers.get(&post));
-        let running = Vec::from_iter(posts.filter_map(|post| Some(post.advert()?.incarnation)));
+        let running = Vec::from_iter(posts.filter_map(|post| post.start()));
         let heard = &mut self.replica.notes.post_starts;
         heard.retain(|(start, _)| running.contains(start) || !self.saver.has_saved_row(Row::PostStart(*start)));
         for start in running {

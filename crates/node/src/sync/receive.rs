@@ -168,6 +168,7 @@ impl Replicating<'_> {
             Item::HeldBack => {}
             // These are for other parts, or should have been expanded.
             Item::Advert { .. }
+            | Item::Crew { .. }
             | Item::Presence(_)
             | Item::Readings(_)
             | Item::NextCard(_)

@@ -56,7 +56,6 @@ pub struct Stay {
 /// Where a node stands, as told to one neighbour. It lasts only as long as the session.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advert {
-    pub incarnation: Incarnation,
     /// From a unit: the chain from the top of what it reaches down to itself. A device is told only the top.
     pub path: Vec<NodeId>,
     pub beyond: Beyond,
@@ -466,6 +465,11 @@ pub enum Item {
     AskForMates,
     Mates(super::MateFixes),
     Departure(Arc<echelon_incident::Departure>, Left),
+    /// The crew that a device names in this version of its advert. After a move it leads every frame, until one is acknowledged.
+    Crew {
+        version: u32,
+        crew: NodeId,
+    },
 }
 
 /// On disk and under its signature, a command's text is plain.

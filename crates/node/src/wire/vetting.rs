@@ -111,6 +111,7 @@ impl Item {
                     && card.is_proved_as_needed(incident, *device)
             }
             Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack | Self::Verdict(_) => true,
+            Self::Crew { crew, .. } => tree.is_crew(*crew),
             // It could not be expanded.
             Self::DenseReceipts { .. } => false,
             Self::Presence(report) => report.sets().all(are_devices),
@@ -166,7 +167,7 @@ impl Item {
                 *nodes == IdSet::of(sender.0) && followed.is_empty() && *rulings == Default::default()
             }
             Self::MemoClosed(_) => false,
-            Self::AskForMates => true,
+            Self::AskForMates | Self::Crew { .. } => true,
             Self::Mates(_) => false,
             Self::Start { id, .. } => id.device == sender,
             Self::Answer { device, .. } | Self::Card { device, .. } | Self::MaydayFix { device, .. } => {

@@ -178,10 +178,9 @@ fn the_start_that_a_crew_is_talking_to_is_the_last_however_soon_it_followed_the_
     lose_disk_and_then_radio(0.0, 0);
 }
 
-/// The advert that names the start can be lost, as in bug 1700.
+/// Bug 2301. The handshake names the start, so no frame has to.
 #[test]
-#[should_panic(expected = "shows the old place")]
-fn open_2301_that_start_is_the_last_though_its_first_frame_is_lost() {
+fn that_start_is_the_last_though_its_first_frame_is_lost() {
     (0..60_u32)
         .for_each(|draw| lose_disk_and_then_radio(0.3 + f64::from(draw) / 200.0, u64::from(draw) * 100 * MILLISECOND));
 }

@@ -173,12 +173,7 @@ fn a_crew_cannot_add_an_event_to_the_start_that_a_device_is_running() {
     let mut cluster = Cluster::ready("1x1x2x1", 1);
     let mut crew = Captured::take(&mut cluster, CREW);
     crew.link(&mut cluster, DEVICE);
-    let start_of = |(_, item): &(NodeId, Item)| match item {
-        Item::Advert { advert, .. } => Some(advert.incarnation),
-        _ => None,
-    };
-    let incarnation = crew.heard.iter().find_map(start_of).expect("the device has sent its advert");
-    let track = TrackId { device: cluster.id(DEVICE), incarnation };
+    let track = TrackId { device: cluster.id(DEVICE), incarnation: crew.start_of(cluster.id(DEVICE)) };
     let lie = Item::Critical { track, number: 1, sample: sample_bytes(&cluster, "all is well") };
     crew.say(&mut cluster, DEVICE, &[lie]);
 
@@ -196,9 +191,7 @@ fn nor_can_it_open_a_mayday_there_which_would_take_the_place_of_the_next_true_on
     let mut cluster = Cluster::ready("1x1x2x1", 1);
     let mut crew = Captured::take(&mut cluster, CREW);
     crew.link(&mut cluster, DEVICE);
-    let adverts =
-        crew.heard.iter().find_map(|(_, it)| if let Item::Advert { advert, .. } = it { Some(advert) } else { None });
-    let id = TrackId { device: cluster.id(DEVICE), incarnation: adverts.unwrap().incarnation }.event(1);
+    let id = TrackId { device: cluster.id(DEVICE), incarnation: crew.start_of(cluster.id(DEVICE)) }.event(1);
     let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), ..Default::default() };
     let event = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
     let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[&event]);

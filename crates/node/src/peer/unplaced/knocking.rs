@@ -54,11 +54,10 @@ impl Net {
 }
 
 impl Peer {
-    /// Whether its advert is from its present stay on our net.
+    /// Whether a frame of its session has come on our own net, so that the crew which it names is its present one.
     fn has_introduced_itself(&self) -> bool {
-        let Some(exchange) = self.exchange.as_ref().filter(|_| self.is_alive) else { return false };
-        let outdated = self.placing.outdated_advert.max(exchange.on_net.as_ref().and_then(|it| it.advert_elsewhere));
-        exchange.theirs.as_ref().is_some_and(|&(version, _)| Some(version) > outdated)
+        let heard_on = self.exchange.as_ref().and_then(|with| with.on_net.as_ref()?.heard_on);
+        self.is_alive && heard_on == Some(Role::Head) && self.named_crew().is_some()
     }
 }
 

@@ -14,7 +14,7 @@ impl Replicating<'_> {
         for (&id, peer) in self.peers.iter() {
             if peer.is_alive {
                 lost.remove(&id);
-            } else if peer.advert().is_some_and(|advert| advert.crew == Some(me)) && peer.is_unplaced(id, me, replica) {
+            } else if peer.named_crew() == Some(me) && peer.is_unplaced(id, me, replica) {
                 lost.entry(id).or_insert((self.now, version(id)));
             }
         }

@@ -44,7 +44,7 @@ impl Replicating<'_> {
         deeds.remove(&deed);
         let Some(other) = tree.other_post(self.me).filter(|_| is_current()) else { return *others_by = self.now };
         // A new relay can't vouch for all that an earlier one has signed, nor a start for what another made on a lost disk.
-        let running = self.peers.get(&other).and_then(|peer| Some(peer.advert()?.incarnation));
+        let running = self.peers.get(&other).and_then(|peer| peer.start());
         let is_vouched_for = matches!(deed, Key::Amendment(id) if {
             let (relays, amendment) =
                 (self.incident.keys.relays_of_post(tree, other), self.replica.amendments.records().get(&id));

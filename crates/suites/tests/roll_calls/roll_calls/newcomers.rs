@@ -128,8 +128,7 @@ fn radios_that_move_to_another_division_on_nets_are_current_in_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1700")]
-fn open_a_newcomer_that_falls_silent_after_its_first_frame_is_named() {
+fn a_newcomer_that_falls_silent_after_its_first_frame_is_named() {
     for seed in 1..=200 {
         let mut cluster = Cluster::ready("1x2x1x1", seed);
         hear_without_a_card(&mut cluster);
@@ -141,5 +140,29 @@ fn open_a_newcomer_that_falls_silent_after_its_first_frame_is_named() {
             1,
             "bug 1700, seed {seed}"
         );
+    }
+}
+
+/// It has long had a session with each crew of its team, so no hello tells of this move.
+#[test]
+fn a_radio_that_changes_crews_within_its_team_and_falls_silent_after_one_frame_is_named() {
+    let mover = "d1-s1-c2-u1";
+    for seed in 1..=60 {
+        let mut cluster = Cluster::ready("1x1x2x1", seed);
+        cluster.run_for(20 * SECOND);
+        let ridge = cluster.cut(mover);
+        let is_up = |cluster: &mut Cluster| cluster.at(CREW).status().links.iter().any(|it| it.peer == mover && it.up);
+        cluster.run_for(2 * MINUTE);
+        assert!(!is_up(&mut cluster));
+        cluster.at(mover).call(place(CREW)).unwrap();
+        cluster.mend(ridge);
+        while !is_up(&mut cluster) {
+            cluster.run_for(MILLISECOND);
+        }
+        cluster.pause(mover);
+        let id = cluster.at("ic").evacuate(CREW);
+        cluster.expect("it is whole", |cluster| cluster.at("ic").roll_call(&id).partial.is_none());
+        let roll = cluster.at("ic").roll_call(&id);
+        assert!([roll.pending, roll.maybe_left].concat().iter().any(|it| it == mover), "seed {seed}");
     }
 }
