@@ -60,13 +60,17 @@ fn a_flood_of_maydays_is_not_repeated_unasked() {
     lossless(&mut cluster, DEVICE, 300.0);
     burst(&mut cluster, "mayday", 10, 100);
     cluster.run_for(10 * SECOND);
-    let [up, _] = air_for(&mut cluster, DEVICE, 0, |cluster| {
+    let device = cluster.id(DEVICE);
+    let sent = cluster.capture(|cluster| {
         for _ in 0..20 {
             burst(cluster, "mayday", 1, 100);
             cluster.run_for(SECOND);
         }
     });
-    assert!(up < 20 * 300, "{up} B went up");
+    // A routine comparison may fall in this time, but its frames are too short for a mayday.
+    let long = sent.iter().filter(|sent| sent.from == device && sent.bytes.len() > 100).map(|sent| sent.bytes.len());
+    let long = Vec::from_iter(long);
+    assert!(long.len() == 20 && long.iter().all(|&bytes| bytes < 200), "frames of {long:?} B went up");
 }
 
 #[test]
@@ -167,7 +171,7 @@ fn with_long_roster() -> Cluster {
     }
     cluster.run_for(10 * SECOND);
     (0..320).for_each(|index| cluster.kill(&name(index)));
-    ["d1", "d1-s1"].into_iter().for_each(|unit| lossless(&mut cluster, unit, 20.0));
+    ["d1", "d1-s1", "d1-s2", "d1-s3", "d1-s4"].into_iter().for_each(|unit| lossless(&mut cluster, unit, 20.0));
     cluster.run_for(20 * SECOND);
     cluster
 }
