@@ -28,6 +28,51 @@ fn no_whole_roll_call_lacks_a_radio_when_a_division_crowds_onto_one_net() {
     }
 }
 
+/// Bug 3006. Most of these radios can't hear each other, so the knocks of one can all collide for minutes.
+#[test]
+fn no_whole_roll_call_lacks_a_newcomer_whose_knocks_all_collide() {
+    let few = "shape = '2x2x2x10'
+        net = { tiers = ['crew'], kbps = 14.4, loss = 0.3, key_up_ms = 120, hidden = 0.9 }
+        load = { events_per_s = 0.5, critical_share = 0, moves_per_h = 0, commands_per_min = 0 }
+        step = [
+            { at_s = 5, do = 'command', nodes = 'd1-s1-c1' },
+            { at_s = 20, every_s = 9, times = 5, do = 'move', nodes = { tier = 'device', count = 3, under = 'd2' }, to = 'd1-s1-c1' },
+        ]";
+    let many = "shape = '2x2x2x12'
+        net = { tiers = ['crew'], kbps = 16, loss = 0.25, key_up_ms = 100, hidden = 0.5 }
+        load = { events_per_s = 1, critical_share = 0, moves_per_h = 0, commands_per_min = 0 }
+        step = [
+            { at_s = 5, do = 'command', nodes = 'd1-s1-c1' },
+            { at_s = 20, every_s = 9, times = 4, do = 'move', nodes = { tier = 'device', count = 12, under = 'd2' }, to = 'd1-s1-c1' },
+            { at_s = 15, every_s = 9, times = 11, do = 'command', nodes = 'ic' },
+        ]";
+    for (crowd, seed) in [few, many].into_iter().flat_map(|crowd| (1..=3).map(move |seed| (crowd, seed))) {
+        let text = format!("duration_s = 120\nstartup_s = 240\nseed = {seed}\n{crowd}");
+        let report = run(&text.parse().unwrap(), &Options::default()).unwrap();
+        let examples = &report.promises[&Promise::TrueAcknowledgments].examples;
+        assert_eq!(examples.iter().find(|it| it.contains("but left out")), None, "{text}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 3200")]
+fn open_a_crew_hears_some_of_a_hundred_radios_that_come_at_once() {
+    let text = "shape = '2x2x4x12'
+        duration_s = 100
+        startup_s = 240
+        net = { tiers = ['crew'], kbps = 16, loss = 0.25, key_up_ms = 100, hidden = 1 }
+        load = { events_per_s = 0, critical_share = 0, moves_per_h = 0, commands_per_min = 0 }
+        step = [
+            { at_s = 5, do = 'command', nodes = 'd1-s1-c1' },
+            { at_s = 10, do = 'move', nodes = { tier = 'device', count = 96, under = 'd2' }, to = 'd1-s1-c1' },
+        ]";
+    for seed in 1..=3 {
+        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+        let examples = &report.promises[&Promise::TrueAcknowledgments].examples;
+        assert_eq!(examples.iter().find(|it| it.contains("but left out")), None, "bug 3200, seed {seed}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "bug 1580")]
 fn open_no_roll_call_awaits_a_radio_that_keeps_moving_among_slow_nets() {

@@ -267,6 +267,11 @@ impl Access {
         self.roll.has_waiting()
     }
 
+    /// Whether so many free doors have gone by since this caller last heard a newcomer that it would have heard any other.
+    pub fn has_heard_all_newcomers(&self) -> bool {
+        self.roll.has_heard_all_newcomers()
+    }
+
     /// How many share the channel with their rounds, counting this one.
     pub fn callers(&self) -> usize {
         self.floor.callers() as usize

@@ -38,6 +38,10 @@ pub(crate) const RECEIPT_BYTES: usize = 40;
 const CALLING_BYTES: usize = 21;
 /// A crowd at the doors is heard only one by one, and would have been by the time that so many have gone by.
 const NEWCOMERS_WITHIN_DOORS: u8 = 28;
+/// A newcomer knocks at least once in about ten doors. So one that has no rivals is heard within this many, over 999 times in 1,000.
+const HEARD_WITHIN_FREE_DOORS: u8 = 64;
+/// It knocks only once in a round, so more doors in one round are no further chance.
+const FREE_DOORS_IN_A_ROUND_MAX: u8 = 8;
 /// For this long a roll call puts off every routine turn.
 const ROLL_CALL_ALONE_FOR: Time = 2_200 * MILLISECOND;
 /// A station that is opening its session goes ahead of the others for so many turns, unless it misses this many in a row.
@@ -127,7 +131,9 @@ pub(crate) struct Roll {
     /// Of the recent turns of stations that had not just missed one, how many were heard from their first frame on.
     turns_heard: (f64, f64),
     /// How many doors there have been since a station was last heard that had been absent, or unknown.
-    pub doors_since_newcomer: u8,
+    doors_since_newcomer: u8,
+    /// How many of those were free: their rounds left no station waiting, so none had cause to knock.
+    free_doors: u8,
     /// How long those who wanted a turn have lately had to wait.
     pub wait: Time,
     /// Whether the last round had no room for some who were due.
@@ -145,6 +151,7 @@ impl Roll {
             lag: Lag::default(),
             turns_heard: (13.0, 20.0),
             doors_since_newcomer: u8::MAX,
+            free_doors: u8::MAX,
             wait: 0,
             has_left_some: false,
             roll_call_at: LONG_AGO,
@@ -205,7 +212,7 @@ impl Roll {
         let has_knocked = self.stations.get(&frame.from).is_none_or(|station| station.turn_at.is_none());
         let is_new = has_knocked && frame.role == Role::Child && self.misses(frame.from).is_none();
         if is_new {
-            self.doors_since_newcomer = 0;
+            (self.doors_since_newcomer, self.free_doors) = (0, 0);
         }
         self.add(frame.from);
         let Some(station) = self.stations.get_mut(&frame.from) else { return };
@@ -300,6 +307,18 @@ impl Roll {
     /// People come in groups.
     pub fn expects_newcomers(&self) -> bool {
         self.doors_since_newcomer < NEWCOMERS_WITHIN_DOORS
+    }
+
+    /// For each round. Its doors are no chance to be heard unless it `is_fair`.
+    pub fn count_doors(&mut self, doors: u8, is_fair: bool) {
+        self.doors_since_newcomer = self.doors_since_newcomer.saturating_add(doors);
+        if is_fair && !self.has_waiting() {
+            self.free_doors = self.free_doors.saturating_add(doors.min(FREE_DOORS_IN_A_ROUND_MAX));
+        }
+    }
+
+    pub fn has_heard_all_newcomers(&self) -> bool {
+        self.free_doors >= HEARD_WITHIN_FREE_DOORS
     }
 
     pub fn gap(&self) -> Time {

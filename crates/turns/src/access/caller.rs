@@ -179,7 +179,7 @@ impl Access {
             () if now - self.doors_at >= self.timing.scaled(DOORS_PERIOD) * self.floor.callers() => FEW_DOORS,
             () => earned,
         };
-        self.roll.doors_since_newcomer = self.roll.doors_since_newcomer.saturating_add(doors);
+        self.roll.count_doors(doors, !self.is_hushed());
         self.doors_at = if doors >= FEW_DOORS.min(resting) { now } else { self.doors_at };
         doors
     }

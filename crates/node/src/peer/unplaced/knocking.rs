@@ -13,8 +13,6 @@ use crate::replica::Replica;
 /// Anyone can claim any name in a knock, and a radio may never hear its calls. So each counts only until it has been given this
 /// many turns. It needs three.
 const TURNS_MAX: u8 = 30;
-/// Fewer newcomers seldom spoil each other's knocks.
-const CROWD_MIN: usize = 4;
 
 struct Newcomer {
     since: Time,
@@ -28,6 +26,9 @@ pub struct Knocking {
     radios: BTreeMap<NodeId, Newcomer>,
     /// Those that were first heard lately, each with when, and the crew that its card then named.
     arrivals: BTreeMap<NodeId, (Time, NodeId)>,
+    /// When the first newcomer was heard on a crowded net, while others may still be outside. Knocks that collide are not heard at
+    /// all, so one radio can be all that is heard of a crowd. Time shows nothing, and only doors that go by free and unused end this.
+    crowd_since: Option<Time>,
 }
 
 impl Net {
@@ -39,17 +40,17 @@ impl Net {
             now - newcomer.heard_at < remembered_for
         });
         self.knocking.arrivals.retain(|_, &mut (at, _)| now - at < remembered_for);
+        let Knocking { arrivals, crowd_since, .. } = &mut self.knocking;
+        if self.access.has_heard_all_newcomers() {
+            *crowd_since = None;
+        } else if crowd_since.is_none() && self.access.is_crowded() {
+            *crowd_since = arrivals.values().map(|&(at, _)| at).min();
+        }
     }
 
     /// The radios that have lately come to this net, each with the crew that it came from.
     pub fn arrivals(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
         self.knocking.arrivals.iter().map(|(&radio, &(_, crew))| (radio, crew))
-    }
-
-    /// Knocks that collide are not heard at all. So while a crowd is coming in by few doors, any of it may still be outside.
-    fn crowd_since(&self) -> Option<Time> {
-        let arrivals = &self.knocking.arrivals;
-        arrivals.values().map(|&(at, _)| at).min().filter(|_| self.access.is_crowded() && arrivals.len() >= CROWD_MIN)
     }
 }
 
@@ -74,8 +75,8 @@ impl Peers {
         let is_awaited = replica.tree().is_crew(me) && self.awaits_word_of(id, me, replica);
         let Some(net) = self.nets.as_mut().and_then(|nets| nets.get_mut(Role::Head)) else { return };
         if is_awaited && net.access.misses(id).is_some() {
-            let since = net.crowd_since().unwrap_or(now);
-            let Knocking { radios, arrivals } = &mut net.knocking;
+            let Knocking { radios, arrivals, crowd_since } = &mut net.knocking;
+            let since = crowd_since.unwrap_or(now);
             let newcomer = radios.entry(id).or_insert_with(|| {
                 arrivals.insert(id, (now, replica.crew_of(id)));
                 Newcomer { since, heard_at: now, turns: 0 }
@@ -92,6 +93,12 @@ impl Peers {
         let counts = |&(&id, newcomer): &(&NodeId, &Newcomer)| {
             newcomer.turns < TURNS_MAX && net.access.misses(id).is_some() && self.awaits_word_of(id, me, replica)
         };
-        net.knocking.radios.iter().filter(counts).map(|(_, newcomer)| newcomer.since).chain(net.crowd_since()).min()
+        net.knocking
+            .radios
+            .iter()
+            .filter(counts)
+            .map(|(_, newcomer)| newcomer.since)
+            .chain(net.knocking.crowd_since)
+            .min()
     }
 }
