@@ -4,6 +4,7 @@ use echelon_incident::NodeId;
 
 use super::Framing;
 use crate::coding::Malformed;
+use crate::peer::{Class, Outbox};
 use crate::sync::Origin;
 use crate::telemetry::Received;
 use crate::wire::{Age, Item, LastItem, Message};
@@ -90,10 +91,14 @@ impl Framing<'_> {
     pub fn decode_readings(&mut self, origin: Origin, frame: u64, bytes: &[u8]) -> Result<Option<Received>, Malformed> {
         let Some(exchange) = self.peers.exchange_mut(origin.peer) else { return Ok(None) };
         let only = Some(origin.peer).filter(|&peer| self.incident.tree.is_device(peer));
-        let received = exchange.readings.decode(self.incident, origin.built_at, frame, bytes, only)?;
-        if received.is_overtaken {
+        let received = exchange.readings.decode(self.incident, origin.built_at, frame, bytes, only);
+        if received.as_ref().map_or(true, |received| received.is_overtaken) {
             self.disown(origin);
         }
-        Ok(Some(received))
+        if received.is_err() {
+            let is_unsaid = |outbox: &Outbox| outbox.count_messages(|it| *it == Message::ForgetBases) == 0;
+            self.peers.post(self.now, origin.peer, Class::Roster, Message::ForgetBases, is_unsaid);
+        }
+        received.map(Some)
     }
 }

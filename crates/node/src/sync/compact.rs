@@ -12,7 +12,8 @@ use echelon_incident::NodeId;
 use super::Replicating;
 use super::allowance::UnfoundedReceipts;
 use crate::disk::Row;
-use crate::peer::{Key, Part};
+use crate::peer::{Class, Key, Part};
+use crate::wire::Message;
 
 pub const PERIOD: Time = 600 * SECOND;
 
@@ -40,7 +41,7 @@ impl Replicating<'_> {
         self.state.unfounded = UnfoundedReceipts::recount(self.replica);
         self.replica.repack_commands();
         self.peers.exchanges_mut().for_each(|exchange| exchange.outbox.repack());
-        self.renew_worn_sessions();
+        self.forget_bases_of_leavers();
         if is_level {
             self.drop_history_of_tree();
         }
@@ -118,12 +119,14 @@ impl Replicating<'_> {
         self.replica.gaps.retain(|stream| self.route.interest.is_under(&self.incident.tree, stream.issuer));
     }
 
-    /// Both ends of a session keep a cursor for every device that has crossed it. A new one starts without them.
-    fn renew_worn_sessions(&mut self) {
-        let cursors_max = 2 * IdSet::union(self.route.interest.served()).len() as usize + 16;
-        for peer in self.peers.values_mut().filter(|peer| peer.is_dialled && peer.is_alive) {
-            if peer.exchange.as_ref().is_some_and(|exchange| exchange.telemetry.cursor_count() > cursors_max) {
-                peer.hello = Some((self.now, 0));
+    /// Both ends of a session keep a base for the readings of every device that has crossed it.
+    fn forget_bases_of_leavers(&mut self) {
+        let served = IdSet::union(self.route.interest.served());
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_alive) {
+            let Some((with, session)) = peer.exchange.as_mut().zip(self.endpoint.session(id)) else { continue };
+            let gone = with.telemetry.forget_all_but(&served);
+            if !gone.is_empty() {
+                with.outbox.post(self.now, Class::Archive, Message::BasesForgotten(gone, session.next_number()));
                 peer.wake();
             }
         }

@@ -305,6 +305,12 @@ impl Replicating<'_> {
             Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
             Message::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),
             Message::Since(device, version, age) => self.receive_since(device, version, age, origin),
+            Message::ForgetBases => {
+                self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.telemetry.forget_bases())
+            }
+            Message::BasesForgotten(devices, frame) => {
+                self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.readings.forget(&devices, frame))
+            }
             Message::Piece { .. } => self.counters.items_malformed += 1,
         }
     }

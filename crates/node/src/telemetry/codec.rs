@@ -18,6 +18,8 @@ const TICK: Time = 125 * MILLISECOND;
 const CLOCK_BITS: u32 = 12;
 /// A whole event's age is rounded at every hop, but a leap's usually once, and it is seconds old anyway.
 const LEAP_AGE_TICKS: u32 = 4;
+/// An item that was coded against another base passes once in 256 times, and each later one has the same odds.
+const CHECK_BITS: u32 = 8;
 /// The rotation's next device is seldom further on than this.
 const NEAR_IDS: u32 = 128;
 
@@ -118,6 +120,8 @@ pub struct Coder<'a, C> {
     last: Head,
     neighbours: Neighbours,
     flags: Flags,
+    /// A hash of the values that the entries have come to. It differs between the two ends if their bases do.
+    check: u32,
 }
 
 /// A time, and how many ticks ago it was.
@@ -133,6 +137,7 @@ impl<'a, C: Channel> Coder<'a, C> {
             last: Head::default(),
             neighbours: Neighbours::default(),
             flags: FLAGS,
+            check: 0,
         }
     }
 
@@ -143,11 +148,24 @@ impl<'a, C: Channel> Coder<'a, C> {
         Ok(coder)
     }
 
-    /// `None` ends the item.
+    /// For the values that an entry has come to from its base.
+    pub fn check(&mut self, values: impl IntoIterator<Item = i64>) {
+        let words = values.into_iter().map(|value| (value ^ value >> 32) as u32);
+        self.check = words.fold(self.check, |hash, word| (hash.rotate_left(13) ^ word).wrapping_mul(0x9e37_79b1));
+    }
+
+    fn check_base(&mut self, Base { incarnation, rank, snapshot, .. }: &Base) {
+        self.check([u32::from_be_bytes(*incarnation), *rank, snapshot.telemetry, snapshot.criticals].map(i64::from));
+        self.check(snapshot.fix.iter().flat_map(|fix| [fix.point.lat, fix.point.lon]).map(i64::from));
+        self.check(snapshot.readings.iter().map(|(_, value)| value.into()));
+    }
+
+    /// `None` ends the item. A reader then fails unless it has come to the same values as the writer.
     pub fn head(&mut self, head: Option<Head>) -> Coded<Option<Head>> {
-        let Self { channel, flags, last, .. } = self;
+        let Self { channel, flags, last, check, .. } = self;
         if !channel.flag(&mut flags.more, head.is_some())? {
-            return Ok(None);
+            let ours = *check >> (u32::BITS - CHECK_BITS);
+            return if channel.raw(CHECK_BITS, ours)? == ours { Ok(None) } else { Err(Malformed) };
         }
         let Head { device, parity, step } = head.unwrap_or_default();
         let gap = device.0.wrapping_sub(last.device.0);
@@ -294,6 +312,7 @@ impl<'a, C: Channel> Coder<'a, C> {
             base.snapshot.telemetry = base.snapshot.telemetry.checked_add(1).ok_or(Malformed)?;
             run.push(sample);
         }
+        self.check_base(base);
         Ok(run)
     }
 
@@ -339,6 +358,7 @@ impl<'a, C: Channel> Coder<'a, C> {
         }
         let (telemetry, at) = (base.snapshot.telemetry.wrapping_add(events), moment.map(|(at, _)| at));
         (base.rank, base.snapshot) = (counts[0], Snapshot { telemetry, criticals, at, fix, readings, guess });
+        self.check_base(base);
         Ok(coded)
     }
 

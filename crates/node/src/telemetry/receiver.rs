@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{Join, Sample, Snapshot, Time, Track, TrackId, Values};
+use echelon_crdt::{IdSet, Join, Sample, Snapshot, Time, Track, TrackId, Values};
 use echelon_incident::{Incident, NodeId};
 use rustc_hash::FxHashMap;
 
@@ -30,7 +30,7 @@ pub struct Received {
     /// The leaps whose worst readings are those of their own events, with the counts before and after.
     pub exact_leaps: Vec<(TrackId, Range<u32>)>,
     pub summaries: Vec<(NodeId, Published)>,
-    /// Whether a later frame came first, so that this one could not be read to its end.
+    /// Whether a later frame came first, so that this one could not be read to its end and checked. It then has nothing else.
     pub is_overtaken: bool,
 }
 
@@ -74,6 +74,12 @@ impl Receiver {
         known.latest.as_ref().or(known.base.as_ref())
     }
 
+    /// The sender dropped its bases of these devices before it made this frame. A device may have come back since.
+    pub fn forget(&mut self, devices: &IdSet, frame: u64) {
+        self.devices.retain(|device, known| !devices.contains(device.0) || known.frame >= frame);
+        self.devices.shrink_to_fit();
+    }
+
     /// `only` is the sender, if it is a device. For an item in pieces, `frame` is any that carried one: the sender had given
     /// up on each earlier entry before it cut them, and sends no later one until all have crossed.
     pub fn decode(
@@ -94,7 +100,7 @@ impl Receiver {
             }
             if tree.is_unit(device) {
                 let Some(known) = self.units.entry(device).or_default().admit(frame, parity) else {
-                    return Ok(Received { is_overtaken: true, ..received });
+                    return Ok(Received { is_overtaken: true, ..Received::default() });
                 };
                 let mut state = if step == Step::Start {
                     SummaryBase::new(catalogue)
@@ -106,7 +112,7 @@ impl Receiver {
                 continue;
             }
             let Some(known) = self.devices.entry(device).or_default().admit(frame, parity) else {
-                return Ok(Received { is_overtaken: true, ..received });
+                return Ok(Received { is_overtaken: true, ..Received::default() });
             };
             let (mut samples, mut worst) = (Vec::new(), Values::default());
             let mut state =

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use echelon_crdt::{MILLISECOND, SECOND, Sample, Time, Track, TrackId};
+use echelon_crdt::{IdSet, MILLISECOND, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::NodeId;
 use rustc_hash::FxHashMap;
 
@@ -40,7 +40,7 @@ const ROTATION_FLOOR: u8 = 4;
 /// A shorter item is mostly overhead, and yet would count as the readings' turn on the link.
 const CROWDED_ITEM_BYTES_MIN: usize = 64;
 /// What ending an item can add to it.
-const END_BYTES: usize = 2;
+const END_BYTES: usize = 3;
 
 /// A track with news. It repeats what the rotation needs of the cursor, as each item looks at all of them.
 #[derive(Clone, Copy)]
@@ -180,8 +180,23 @@ impl Sender {
         self.claim.reached.as_ref()
     }
 
-    pub fn cursor_count(&self) -> usize {
-        self.cursors.len()
+    /// The peer could not read an item. Each track and summary next goes from nothing, which needs no base.
+    pub fn forget_bases(&mut self) {
+        self.cursors.values_mut().for_each(|cursor| cursor.base = None);
+        self.summaries.forget_bases();
+    }
+
+    /// If it has far more cursors than `served` calls for, drops the other devices' that are idle, and returns those devices.
+    pub fn forget_all_but(&mut self, served: &IdSet) -> IdSet {
+        if self.cursors.len() <= 2 * served.len() as usize + 16 {
+            return IdSet::default();
+        }
+        let has_news = |device| self.news.range(TrackId::all_of(device)).next().is_some();
+        let is_idle = |device, cursor: &Cursor| cursor.flight.is_none() && !has_news(device);
+        let gone = self.cursors.extract_if(|&device, cursor| !served.contains(device.0) && is_idle(device, cursor));
+        let gone = gone.map(|(device, _)| device.0).collect();
+        self.cursors.shrink_to_fit();
+        gone
     }
 
     /// Drops all that is owed. The cursors stay, as the receiver's do.

@@ -71,6 +71,10 @@ impl SummaryBase {
                 max: number(stat.max.into(), to.max.into())? as i32,
             };
         }
+        let stats = totals.readings.iter().flat_map(|it| [it.count.into(), it.sum, it.min.into(), it.max.into()]);
+        coder.check([summary.members, totals.devices, totals.present].map(i64::from));
+        coder.check([totals.events, totals.roster_digest, totals.commands_digest].map(u64::cast_signed));
+        coder.check(totals.capabilities.iter().copied().chain(stats));
         Ok(())
     }
 }
@@ -128,6 +132,10 @@ impl SummarySender {
             (*coder, cursor.flight) = (longer, Some(state));
         }
         goes
+    }
+
+    pub fn forget_bases(&mut self) {
+        self.0.values_mut().for_each(|cursor| cursor.base = None);
     }
 
     pub fn settle(&mut self, unit: NodeId, delivered: bool) {

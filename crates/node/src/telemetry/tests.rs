@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use super::codec::{Base, Coder, NO_SAMPLES};
 use super::summaries::SummaryBase;
 use super::{badness, decode_samples, encode_samples};
-use crate::coding::{Reader, Writer};
+use crate::coding::{Coded, Reader, Writer};
 use crate::replica::Published;
 
 const NOW: Time = 1_000 * SECOND;
@@ -53,20 +53,44 @@ fn summary() -> impl Strategy<Value = Published> {
     })
 }
 
-#[test]
-#[should_panic(expected = "bug 2341")]
-fn open_a_summary_that_is_coded_against_another_base_is_refused() {
-    let catalogue = Catalogue::default();
-    let [mut ours, mut theirs] = [(); 2].map(|()| SummaryBase::new(&catalogue));
-    let mut summary = ours.summary.clone();
-    let [_missed, bytes] = [5, 6].map(|events| {
-        summary.totals.events = events;
+/// The reader has missed the first of two items. Returns whether it takes the second.
+fn takes_item_after_a_missed_one<T>(
+    new: impl Fn() -> T,
+    write: impl Fn(&mut Coder<Writer>, &mut T, u32),
+    read: impl Fn(&mut Coder<Reader>, &mut T) -> Coded<()>,
+) -> bool {
+    let (catalogue, mut ours) = (Catalogue::default(), new());
+    let [_missed, bytes] = [0, 1].map(|item| {
         let mut writer = Coder::for_entries(Writer::default(), &catalogue, NOW).unwrap();
-        ours.code(&mut writer, Some(&summary)).unwrap();
+        write(&mut writer, &mut ours, item);
+        writer.head(None).unwrap();
         writer.channel.into_bytes()
     });
-    let read = theirs.code(&mut Coder::for_entries(Reader::new(&bytes).unwrap(), &catalogue, NOW).unwrap(), None);
-    assert!(read.is_err() || theirs.summary.totals.events == 6, "bug 2341");
+    let mut reader = Coder::for_entries(Reader::new(&bytes).unwrap(), &catalogue, NOW).unwrap();
+    read(&mut reader, &mut new()).is_ok() && matches!(reader.head(None), Ok(None))
+}
+
+/// Bug 2341. One in 256 passes by chance.
+#[test]
+fn an_item_that_is_coded_against_another_base_is_refused() {
+    let takes_summary = |&first: &u32| {
+        let write = |writer: &mut Coder<Writer>, base: &mut SummaryBase, item: u32| {
+            let mut summary = base.summary.clone();
+            summary.totals.events = (first + item).into();
+            base.code(writer, Some(&summary)).unwrap();
+        };
+        let new = || SummaryBase::new(&Catalogue::default());
+        takes_item_after_a_missed_one(new, write, |reader, base| base.code(reader, None))
+    };
+    let takes_events = |&first: &u32| {
+        let write = |writer: &mut Coder<Writer>, base: &mut Base, item| {
+            let count = if item == 0 { first } else { 1 };
+            (0..count).for_each(|_| _ = writer.run(base, &[Sample::default()]).unwrap());
+        };
+        takes_item_after_a_missed_one(Base::default, write, |reader, base| reader.run(base, NO_SAMPLES).map(drop))
+    };
+    let taken = [(1..=1_000).filter(takes_summary).count(), (1..=1_000).filter(takes_events).count()];
+    assert!(taken.iter().all(|&count| count <= 12), "{taken:?} of 1,000 were taken");
 }
 
 proptest! {

@@ -257,6 +257,10 @@ pub enum Message {
     /// A post asks whether the receiver has heard these two of its starts, in this order.
     AskStartOrder([Incarnation; 2]),
     StartOrder([Incarnation; 2], bool),
+    /// An item of readings could not be read, so the next ones must rest on no earlier one.
+    ForgetBases,
+    /// From the frame with this number on, these devices' readings rest on no earlier ones, so those need not be kept.
+    BasesForgotten(IdSet, u64),
 }
 
 /// Who says that a command stands.

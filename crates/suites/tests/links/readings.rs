@@ -1,5 +1,6 @@
 //! Readings and summaries, as they reach the nodes above.
 
+mod bases;
 mod long_items;
 
 use std::collections::BTreeSet;

@@ -1,8 +1,7 @@
 //! What is still late behind a backlog, a long history or a long detour. Each test is expected to fail.
 
-use echelon_api::{Request, body_of};
 use echelon_scenario::{CutDirection, Scenario};
-use echelon_sim::{Cluster, Options, SECOND, StartDisk, run};
+use echelon_sim::{Cluster, Options, StartDisk, run};
 
 use echelon_suites::*;
 
@@ -62,24 +61,4 @@ fn open_positions_are_under_a_minute_old_after_ic_and_a_division_were_dead_toget
         let age_ms = report.position_age_ms.p99.unwrap();
         assert!(age_ms < 60_000.0, "bug K23, with seed {seed}: {age_ms} ms");
     }
-}
-
-#[test]
-#[should_panic(expected = "bug 1835")]
-fn open_a_crew_that_many_radios_have_passed_through_keeps_lists_whole() {
-    let mut cluster = Cluster::ready("1x1x2x20", 1);
-    let movers = Vec::from_iter((2..=20).map(|number| format!("{CREW}-u{number}")));
-    movers.iter().for_each(|mover| _ = cluster.at(mover).emit(fix(34.5)));
-    cluster.run_for(20 * SECOND);
-    for mover in &movers {
-        cluster.walk(mover, "d1-s1-c2");
-        cluster.call(mover, place("d1-s1-c2")).unwrap();
-    }
-    cluster.run_for(3 * MINUTE);
-    let is_partial = |cluster: &mut Cluster| {
-        let list = cluster.call("ic", Request::Maydays(Default::default())).map(body_of!(Maydays)).unwrap();
-        list.partial.is_some()
-    };
-    assert!(!is_partial(&mut cluster));
-    assert!(!cluster.run_until(20 * MINUTE, is_partial), "bug 1835");
 }
