@@ -19,9 +19,10 @@ At most eight count in a round, as a radio knocks only once in each. A newcomer 
 | --- | ---: | ---: |
 | before | 2 of 6 seeds | 6 of 6 |
 | ended by free doors, and begun by four newcomers | 0 of 3 | 2 of 6 |
-| **ended by free doors, and begun by one** | 0 of 5 | 1 of 5 |
+| ended by free doors, and begun by one | 0 of 5 | 1 of 5 |
+| **and with [thin rounds](3200-a-crowd-jams-the-doors.md)** | 0 of 6 | 0 of 6 |
 
-The last is [3200](3200-a-crowd-jams-the-doors.md): the crew heard no one at all for 67 s.
+In the one that was left, the crew heard no one at all for 67 s. Every run still misses deadlines, as [1160](1160-crowded-nets-fall-behind.md) says.
 
 ## What failed
 - We kept the threshold of four at first. In both seeds that then failed, the crew heard only one to three of 48 radios in over two minutes. The larger the crowd, the fewer are heard.

@@ -55,8 +55,7 @@ fn no_whole_roll_call_lacks_a_newcomer_whose_knocks_all_collide() {
 }
 
 #[test]
-#[should_panic(expected = "bug 3200")]
-fn open_a_crew_hears_some_of_a_hundred_radios_that_come_at_once() {
+fn a_crew_hears_some_of_a_hundred_radios_that_come_at_once() {
     let text = "shape = '2x2x4x12'
         duration_s = 100
         startup_s = 240

@@ -129,9 +129,10 @@ pub struct Access {
     backlog_bytes: usize,
     /// How soon our last turn asked for another.
     asked: Need,
-    /// How many doors the last call had, and whether it was for receipts.
+    /// How many doors the last call had, whether it was for receipts, and whether it was thin.
     doors: u8,
     is_roll_call: bool,
+    is_thin: bool,
     /// How many of the standby's rounds we have heard since any frame of the head's, and when the turns of the last began.
     rounds_without_head: u8,
     standby_turns_at: Time,
@@ -148,6 +149,8 @@ pub struct Access {
     /// When our last burst has left the air, and when its round ends.
     burst_until: Time,
     round_until: Time,
+    /// How many calls we have made. It wraps.
+    calls: u8,
     /// When we last called, and when a round last had several doors.
     called_at: Time,
     doors_at: Time,
@@ -197,6 +200,7 @@ impl Access {
             asked: Need::None,
             doors: 1,
             is_roll_call: false,
+            is_thin: false,
             rounds_without_head: 0,
             standby_turns_at: LONG_AGO,
             head_back_at: LONG_AGO,
@@ -209,6 +213,7 @@ impl Access {
             floor: Floor::new(timing, now + timing.scaled(random.random_range(REST / 2..2 * REST))),
             burst_until: LONG_AGO,
             round_until: now,
+            calls: 0,
             called_at: now,
             doors_at: now,
             rested_at: LONG_AGO,

@@ -45,6 +45,8 @@ pub(crate) struct Call {
     pub is_crowded: bool,
     /// Whether short turns are for receipts alone.
     pub is_roll_call: bool,
+    /// Whether few of the newcomers that have long knocked in vain are to try these doors.
+    pub is_thin: bool,
     /// The caller that has the channel after this round.
     pub next: Option<NodeId>,
     pub turns: Vec<(NodeId, Size)>,
@@ -126,14 +128,14 @@ impl Call {
                 self.gap_ms,
                 self.period,
                 self.doors << 2 | u8::from(self.is_roll_call) << 1 | u8::from(self.is_crowded),
-                code(self.next),
+                code(self.next) << 1 | u64::from(self.is_thin),
                 steps,
             ),
         );
     }
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
-        let (lead_ms, gap_ms, period, doors, next, steps): (_, _, _, u8, _, Vec<i64>) = take(bytes)?;
+        let (lead_ms, gap_ms, period, doors, next, steps): (_, _, _, u8, u64, Vec<i64>) = take(bytes)?;
         let mut last = 0u32;
         let turn = |step: i64| {
             last = last.wrapping_add((step >> Size::BITS) as u32);
@@ -147,7 +149,8 @@ impl Call {
             doors,
             is_crowded,
             is_roll_call,
-            next: node(next),
+            is_thin: next & 1 == 1,
+            next: node(next >> 1),
             turns: steps.into_iter().map(turn).collect(),
             initials: Vec::new(),
         })

@@ -38,7 +38,7 @@ pub(crate) const RECEIPT_BYTES: usize = 40;
 const CALLING_BYTES: usize = 21;
 /// A crowd at the doors is heard only one by one, and would have been by the time that so many have gone by.
 const NEWCOMERS_WITHIN_DOORS: u8 = 28;
-/// A newcomer knocks at least once in about ten doors. So one that has no rivals is heard within this many, over 999 times in 1,000.
+/// A newcomer knocks about once in ten doors, so one that has no rivals gets six tries in this many.
 const HEARD_WITHIN_FREE_DOORS: u8 = 64;
 /// It knocks only once in a round, so more doors in one round are no further chance.
 const FREE_DOORS_IN_A_ROUND_MAX: u8 = 8;

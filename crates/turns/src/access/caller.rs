@@ -18,6 +18,8 @@ const DOORS_PERIOD: Time = 3 * SECOND;
 const DOORS_MAX: Time = 63;
 /// A busy caller has one door in every stretch that is so many times as long.
 const DOOR_SPACING: Time = 11;
+/// A large crowd can spoil every door, which sounds like silence. So one round in this many is *thin*: few of a crowd knock in it.
+const THIN_EVERY: u8 = 4;
 const FEW_DOORS: u8 = 4;
 const DOORS_FOR_NEWCOMERS: u8 = 14;
 /// After so many turns in a row with nothing heard, someone is likely to be talking, and the radio keeps all that it is given.
@@ -163,7 +165,7 @@ impl Access {
         self.timing.key_up + air.sum::<Time>()
     }
 
-    fn count_doors(&mut self, now: Time) -> u8 {
+    fn count_doors(&mut self, now: Time, is_thin: bool) -> u8 {
         // The longer it is since the last doors, the more stations are waiting for these.
         let since = (now - std::mem::replace(&mut self.called_at, now)) / self.floor.callers();
         let earned = (since / (DOOR_SPACING * self.timing.door())).clamp(1, 7) as u8;
@@ -179,7 +181,7 @@ impl Access {
             () if now - self.doors_at >= self.timing.scaled(DOORS_PERIOD) * self.floor.callers() => FEW_DOORS,
             () => earned,
         };
-        self.roll.count_doors(doors, !self.is_hushed());
+        self.roll.count_doors(doors, !self.is_hushed() && !is_thin);
         self.doors_at = if doors >= FEW_DOORS.min(resting) { now } else { self.doors_at };
         doors
     }
@@ -190,7 +192,9 @@ impl Access {
         let least = if self.is_crowded { ROUTINE_MAX / ROUTINE_PERIODS } else { 0 };
         self.period = (self.roll.rotation() * self.floor.callers()).max(self.roll.wait).max(least);
         let period = u8::try_from(self.period / PERIOD_STEP + 1).unwrap_or(u8::MAX);
-        let doors = self.count_doors(now);
+        self.calls = self.calls.wrapping_add(1);
+        let is_thin = self.calls.is_multiple_of(THIN_EVERY);
+        let doors = self.count_doors(now, is_thin);
         // A third copy saves one turn in 16.
         let turns_for: Time = turns.iter().map(|&(_, size)| timing.turn(size) + gap).sum();
         let copies = match () {
@@ -209,6 +213,7 @@ impl Access {
             doors,
             is_crowded: self.is_crowded,
             is_roll_call: self.roll.is_answering(now),
+            is_thin,
             next,
             initials: turns.iter().map(|&(station, _)| self.roll.initial(station)).collect(),
             turns,

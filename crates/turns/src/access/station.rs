@@ -16,6 +16,10 @@ pub(super) const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
 const RIVALS: [u32; 8] = [1, 1, 2, 3, 6, 10, 4, 16];
 /// Newcomers often come as a crew, and one knock that is heard is all that the caller needs to open more doors.
 const RIVALS_OF_NEWCOMERS: [u32; 4] = [5, 8, 5, 14];
+/// A newcomer that has knocked so often in vain may be in a crowd, and is so many times less likely to knock in a thin round. One
+/// in twenty of those doors then has a single knock even among 500 radios, which is as many as a caller takes.
+const IN_CROWD_AFTER_KNOCKS: u32 = 3;
+const THINNING: u32 = 12;
 /// What someone waits for goes twice if it is this short, as its loss would cost a whole turn.
 const DOUBLED_BYTES_MAX: usize = 70;
 /// With turns so far apart, a few losses in a row would make a station seem absent.
@@ -50,7 +54,8 @@ impl Access {
             (self.period, self.is_crowded) = (period, call.is_crowded);
         }
         self.period = self.period.max(period);
-        (self.caller, self.doors, self.is_roll_call) = (caller, call.doors.max(1), call.is_roll_call);
+        (self.caller, self.doors) = (caller, call.doors.max(1));
+        (self.is_roll_call, self.is_thin) = (call.is_roll_call, call.is_thin);
         let turns_at = now + Time::from(call.lead_ms) * MILLISECOND;
         // All copies of a call give the same time.
         if caller != self.net && turns_at > self.standby_turns_at + self.timing.door() {
@@ -99,10 +104,12 @@ impl Access {
 
     /// Many may want one door, so knocks that bring no turn make the next less likely.
     pub(super) fn knocks_now(&mut self, at: Time) -> bool {
-        let all: &[u32] = if self.turn_had_at == LONG_AGO { &RIVALS_OF_NEWCOMERS } else { &RIVALS };
+        let is_newcomer = self.turn_had_at == LONG_AGO;
+        let all: &[u32] = if is_newcomer { &RIVALS_OF_NEWCOMERS } else { &RIVALS };
         let knocks = self.knocks as usize;
         let rivals = all[knocks.min(all.len() - 2 + knocks % 2)];
-        self.wants_door(at) && self.random.random_ratio(rivals.min(self.doors.into()), rivals)
+        let thinning = if self.is_thin && is_newcomer && self.knocks >= IN_CROWD_AFTER_KNOCKS { THINNING } else { 1 };
+        self.wants_door(at) && self.random.random_ratio(rivals.min(self.doors.into()), rivals * thinning)
     }
 
     pub(super) fn send_turn(&mut self, now: Time, grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
