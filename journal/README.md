@@ -68,6 +68,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The minute after a team returns](returns.md)
 - [Floods and refills on slow links](bulk.md)
 - [The store](store.md)
+- [A salvage reads the damaged store where it lies](salvage-in-place.md)
 - [Comparing a track that never holds still](tracks-in-comparisons.md)
 - [The comparison as a state machine](comparison-as-a-machine.md)
 - [A roll call that waits only for what it needs](muster.md)

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2740: Critical events that outweigh the reserve block a salvage on a full disk
 
@@ -13,8 +13,7 @@ On a large disk a unit's reserve is 4 MiB, which is some 10,000 such events.
 A move begins only after a copy of the last resort has fitted, and that has every critical event (`daemon/src/boot.rs`, `salvage`). The copy that failed also stays in `data/salvage`, where it holds the reserve's room.
 
 ## Fix
-None has been tried, as it was found too late. Free some room on the disk, and the salvage ends by itself.
-A smaller first copy should do: only the rows that say whose disk it is and what its values mean. The move would then have to take critical events and clearings from old versions of pages too, as the copy does now.
+Nothing has to be copied before the node starts. [It reads the damaged store where it lies](../salvage-in-place.md). A copy that an earlier release left in `data/salvage` is deleted.
 
 ## Test
-`open_2740_a_node_takes_maydays_after_a_salvage_though_its_critical_events_outweigh_the_reserve` in `crates/cli/tests/failing_disks/little_room.rs` is an expected failure. It shows the same on a radio.
+`little_room::a_node_takes_maydays_after_a_salvage_though_its_critical_events_outweigh_the_reserve` in `failing_disks` was an expected failure.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2741: A salvage's move erased a radio's record
 
@@ -12,12 +12,12 @@ A radio had 300 or more notices of 300 bytes and its whole reserve. Its disk fil
 A radio's pages are 1 KiB, and a block of 4 KiB comes free only once all four of its pages are spent. The move freed too little, ran out of room, and then emptied the damaged store to make room for maydays.
 
 ## Fix
-A radio begins no move if its smaller copy leaves half of the reserve beside the damaged store (`Salvage::is_safer_than_a_move`). It keeps that store whole, and the log says that only it has the record. The log's first line about a move now says that rows with no room are lost too.
+A move erases only the pages whose rows it has saved, and [the node reads the rest where it lies](../salvage-in-place.md).
 
-## Cost
-Such a radio does not list its earlier record, even where a move would have fitted. If its vital rows did not fit either, its neighbours must refill its orders.
-
-A radio that can't have half of the reserve beside the damaged store still moves its rows, and loses those that find no room. A post whose reserve was more than half spent still drops the end of its record, as 2590 says. The tester saw `b305e18f` keep those lines.
+## What failed
+The first fix began no move on a radio whose smaller copy left half of the reserve. The record then stayed in a store that nothing read, and so did the radio's unsent messages: [3009](3009-salvage-drops-unsent-messages.md).
+A post whose reserve was more than half spent still dropped the end of its record.
 
 ## Test
-`a_radio_erases_none_of_its_record_while_it_has_room_for_maydays` in `crates/cli/tests/failing_disks/little_room.rs` fails without the fix.
+In `failing_disks`, `little_room::a_radio_keeps_its_record_and_its_unsent_message_and_answer_and_takes_maydays_with_any_amount_of_room` and
+`a_post_keeps_its_record_and_takes_evacuations_if_the_reserve_was_nearly_spent`. Both fail without the fix.

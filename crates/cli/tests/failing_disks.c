@@ -3,8 +3,10 @@
 // While the file $FAULT exists, it has two numbers: how many reads pass first, and how many then fail. With two more, an
 // inode and an offset, only reads of that place count. The file is removed when they have all failed.
 // While the file $HANG exists, no read of the store returns. With $HANGS_IN, that is so only on threads of that name.
+// From sync number $FILLS_FROM on, each one first adds to the file $FILLS until its disk is full.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -13,7 +15,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static long reads;
+static long reads, syncs;
 
 static const char *path_of(int fd) {
     static __thread char path[4096];
@@ -24,7 +26,15 @@ static const char *path_of(int fd) {
     return path;
 }
 
+static void fill(void) {
+    static const char block[4096];
+    int filler = open(getenv("FILLS"), O_WRONLY | O_APPEND);
+    while (write(filler, block, sizeof block) > 0) {}
+    close(filler);
+}
+
 int fsync(int fd) {
+    if (getenv("FILLS") && __atomic_add_fetch(&syncs, 1, __ATOMIC_SEQ_CST) >= atol(getenv("FILLS_FROM"))) fill();
     FILE *list = getenv("SYNCED") ? fopen(getenv("SYNCED"), "a") : NULL;
     if (list) {
         fprintf(list, "%s\n", path_of(fd));

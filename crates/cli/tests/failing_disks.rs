@@ -3,6 +3,8 @@
 #[path = "failing_disks/at_boot.rs"]
 mod at_boot;
 mod common;
+#[path = "failing_disks/every_point.rs"]
+mod every_point;
 #[path = "failing_disks/little_room.rs"]
 mod little_room;
 #[path = "failing_disks/unchecked.rs"]
@@ -11,7 +13,7 @@ mod unchecked;
 use std::fs;
 use std::io::Write as _;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Instant;
 
@@ -196,19 +198,44 @@ fn may_mount() -> bool {
     common::is_unshared(&["--mount"])
 }
 
+fn mount(data: &Path, kib: usize) {
+    fs::create_dir(data).unwrap();
+    let options = ["-t", "tmpfs", "-o", &format!("size={kib}k"), "tmpfs"];
+    assert!(Command::new("mount").args(options).arg(data).status().unwrap().success());
+}
+
 fn mount_small_disk(incident: &Incident, node: &str) {
-    let data = incident.folder(node).data();
-    fs::create_dir(&data).unwrap();
-    assert!(
-        Command::new("mount").args(["-t", "tmpfs", "-o", "size=4m", "tmpfs"]).arg(data).status().unwrap().success()
-    );
+    mount(&incident.folder(node).data(), 4 << 10);
 }
 
 /// As a runaway log would.
-fn take_all_room(incident: &Incident, node: &str) {
-    let mut filler =
-        fs::File::options().create(true).append(true).open(incident.folder(node).data().join("filler")).unwrap();
+fn fill(data: &Path) {
+    let mut filler = fs::File::options().create(true).append(true).open(data.join("filler")).unwrap();
     while filler.write_all(&[1; 4096]).is_ok() {}
+}
+
+fn take_all_room(incident: &Incident, node: &str) {
+    fill(&incident.folder(node).data());
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap).filter(|file| file.path().is_file()) {
+        fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+}
+
+/// Puts the store in `copy` on the small disk `data`, which then has so many KiB that are free or in the reserve.
+fn restore(copy: &Path, data: &Path, room_kib: usize, reserve_kib: usize) {
+    for path in fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path()) {
+        fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path)).unwrap();
+    }
+    copy_files(copy, data);
+    copy_files(&copy.join("store"), &data.join("store"));
+    fs::write(data.join("reserve"), vec![1; room_kib << 10]).unwrap();
+    fill(data);
+    let reserve = fs::File::options().write(true).open(data.join("reserve")).unwrap();
+    reserve.set_len((room_kib.min(reserve_kib) << 10) as u64).unwrap();
 }
 
 fn report(incident: &Incident) -> u16 {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use echelon_incident::{Credentials, Incident};
 use echelon_node::{Conversion, Disk, Node, StartError, Write};
-use echelon_store::{Keep, Load, Reader, Salvage, Store, StoreError};
+use echelon_store::{Keep, Load, Salvage, Store, StoreError};
 use tracing::warn;
 
 use crate::clock;
@@ -46,10 +46,6 @@ enum BootError {
 }
 
 impl BootError {
-    fn is_full(&self) -> bool {
-        matches!(self, Self::Store(StoreError::Full))
-    }
-
     /// Whether the data is sound but not for this node, which only a person can put right.
     fn is_refusal(&self) -> bool {
         matches!(self, Self::Store(StoreError::Format { .. }) | Self::Node(StartError::Refused(_)))
@@ -79,18 +75,21 @@ impl Boot {
 
     /// Salvages the store if it was found damaged, and tells of whatever it has lost.
     fn recover(&self, opened: Result<(Node, Store), BootError>) -> Result<(Node, Store, Losses), BootError> {
-        let ((node, store), salvages) = match opened {
+        let (node, store) = match opened {
             Err(BootError::Store(StoreError::Damaged(damage)) | BootError::Node(StartError::Damaged(damage))) => {
-                (self.salvage(&damage).and_then(|()| self.open(Some(CHECK_PATIENCE)))?, 1)
+                self.salvage(&damage).and_then(|()| self.open(Some(CHECK_PATIENCE)))?
             }
-            opened => (opened?, 0),
+            opened => opened?,
         };
-        let commits = store.commits_lost();
+        let (salvages, commits) = (store.was_salvaged().into(), store.commits_lost());
         if commits > 0 {
             warn!(
                 commits,
                 "the store lacks its last commits, after damage or a restore; neighbours will refill what they have"
             );
+        }
+        if store.is_being_salvaged() {
+            warn!("there is no room to copy all of the damaged store, so the node reads the rest from data/draining");
         }
         Ok((node, store, Losses { salvages, commits }))
     }
@@ -135,19 +134,23 @@ impl Boot {
 
     fn try_open(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {
         make_data_folder(&self.data).map_err(StoreError::from)?;
-        self.finish_move()?;
-        let (mut store, reader) = Store::open_within(&self.data, self.load(), patience)?;
+        let (mut store, reader) = Store::open_within(&self.data, self.load(), patience, &|rows| self.mend(rows))?;
         self.convert(&reader, |batch| store.commit(batch))?;
-        Ok((self.node_on(reader)?, store))
+        let mut node = self.node_on(reader)?;
+        // The first batch after a salvage is vital, and would otherwise spend the reserve on the record's index.
+        if store.was_salvaged() && store.is_full() {
+            node.expect_refusals();
+        }
+        Ok((node, store))
     }
 
     /// Carries values over to a catalogue that has been mended.
     fn convert(
         &self,
-        reader: &Reader,
+        disk: &dyn Disk,
         commit: impl FnOnce(&[Write]) -> Result<(), StoreError>,
     ) -> Result<(), BootError> {
-        let conversion = echelon_node::convert_catalogue(&self.incident, &self.credentials, reader);
+        let conversion = echelon_node::convert_catalogue(&self.incident, &self.credentials, disk);
         let Conversion { writes, set_aside } = conversion.map_err(StartError::from)?;
         if !writes.is_empty() {
             commit(&writes)?;
@@ -163,82 +166,38 @@ impl Boot {
         Node::new(self.incident.clone(), self.credentials.clone(), Box::new(disk), random_bytes(), clock::now())
     }
 
-    /// Rows are left out only if there is no room for them, or the node can't start on them. Any other failure leaves
-    /// the store as it is, for a later start.
+    /// The damaged store is left as it is unless the node has been seen to start on its rows.
     fn salvage(&self, damage: &str) -> Result<(), BootError> {
-        const TELEMETRY: &str = "telemetry, and any row that the damage has touched";
-        let mut copied = self.copy(Keep::Everything).map(|salvage| {
-            let lost = if salvage.is_whole() { "nothing" } else { "any row that the damage has touched" };
-            (salvage, lost)
-        });
-        let lesser = [
-            (Keep::AllButTelemetry, TELEMETRY),
-            (
-                Keep::Vital,
-                "telemetry, any row that the damage has touched, and the record, which only the damaged store has",
-            ),
-            (Keep::LastResort, "all but critical events and clearings; only the damaged store has the record"),
-        ];
-        let mut is_followed = false;
-        for (keep, lost) in lesser {
-            if let Err(error @ (BootError::Store(StoreError::Full) | BootError::Node(StartError::Damaged(_)))) = &copied
-            {
-                warn!(%error, "not all of the damaged store can be salvaged");
-                is_followed = keep != Keep::AllButTelemetry && error.is_full();
-                copied = self.copy(keep).map(|salvage| (salvage, lost));
-            }
-        }
-        let (salvage, lost) = copied?;
-        let is_followed = is_followed && salvage.can_be_followed() && !salvage.is_safer_than_a_move();
-        let lost = match is_followed {
-            true => "telemetry, any row that the damage has touched, and any that the move has no room for",
-            false => lost,
+        let rows = Salvage::read(&self.data, self.load())?;
+        let lost = match self.mend(rows.clone())?.keeps() {
+            Keep::Everything if rows.is_whole(&self.data)? => "nothing",
+            Keep::Everything => "any row that the damage has touched",
+            Keep::AllButTelemetry => "telemetry, and any row that the damage has touched",
+            Keep::LastResort => "all but critical events and clearings; only the damaged store has the record",
         };
         warn!(damage, lost, "the store was damaged; neighbours will refill what they have");
-        if is_followed {
-            warn!("there is no room for a copy of the record, so the rest is being moved out of the damaged store");
-            // Rows that have been converted and mended would not agree with those that follow.
-            drop(salvage);
-            // A larger copy that only just fits would leave the move no room for its first batch.
-            let (unmended, reader) = Salvage::copy(&self.data, self.load(), Keep::LastResort)?;
-            drop(reader);
-            return Ok(unmended.begin_move()?);
-        }
-        let aside = salvage.adopt()?;
-        if aside.exists() {
-            warn!(moved_to = %aside.display(), "the damaged store has been set aside");
-        } else {
-            warn!("the damaged store has been deleted, as the disk is full");
-        }
-        Ok(())
+        Ok(Salvage::begin(&self.data)?)
     }
 
-    /// If the node can't start on the rows that have been moved, they are salvaged in turn.
-    fn finish_move(&self) -> Result<(), BootError> {
-        let mend = |salvage: &mut Salvage, reader| match self.mend(salvage, reader) {
-            Err(error) if error.is_full() => Err(StoreError::Damaged("there is no room to mend it".into()).into()),
-            mended => mended,
-        };
-        if Salvage::finish_move(&self.data, self.load(), mend)? == Some(false) {
-            warn!("the disk is too full for all of the damaged store's rows, so some of them are lost");
+    /// Leaves rows out only if the node can't start on them. It writes nothing.
+    fn mend(&self, rows: Salvage) -> Result<Salvage, BootError> {
+        let mut mended = self.mend_all(rows.clone());
+        for keep in [Keep::AllButTelemetry, Keep::LastResort] {
+            if let Err(BootError::Node(StartError::Damaged(error))) = &mended {
+                if rows.has_failed_a_read() {
+                    return Err(StoreError::Unreadable.into());
+                }
+                warn!(error, "the node can't start on all the rows of the damaged store");
+                mended = self.mend_all(rows.narrowed(keep));
+            }
         }
-        Ok(())
+        mended
     }
 
-    /// Gives only a copy that the node has been seen to start on.
-    fn copy(&self, keep: Keep) -> Result<Salvage, BootError> {
-        let (mut salvage, reader) = Salvage::copy(&self.data, self.load(), keep)?;
-        self.mend(&mut salvage, reader)?;
-        if keep == Keep::Everything {
-            salvage.settle()?;
-        }
-        Ok(salvage)
-    }
-
-    fn mend(&self, salvage: &mut Salvage, reader: Reader) -> Result<(), BootError> {
-        self.convert(&reader, |batch| salvage.commit(batch))?;
-        salvage.commit(&echelon_node::mend_salvaged(&self.incident, &self.credentials, &reader)?)?;
-        self.node_on(reader)?;
-        Ok(())
+    fn mend_all(&self, mut rows: Salvage) -> Result<Salvage, BootError> {
+        self.convert(&rows.clone(), |batch| rows.apply(batch))?;
+        rows.apply(&echelon_node::mend_salvaged(&self.incident, &self.credentials, &rows)?)?;
+        self.node_on(rows.clone())?;
+        Ok(rows)
     }
 }

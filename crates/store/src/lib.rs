@@ -34,7 +34,7 @@ use log::End;
 use reserve::{BLOCK_BYTES, Reserve, lacks_room};
 use rows::Seal;
 use rusqlite::{Connection, ErrorCode, ffi};
-pub use salvage::{Keep, Salvage};
+pub use salvage::{Keep, Mend, Salvage};
 use witness::{LastCommit, Witness};
 
 /// The folder inside a node's `data/`, and the file in it.
@@ -42,6 +42,8 @@ const FOLDER: &str = "store";
 const FILE: &str = "node.sqlite";
 /// How often a read is tried before it fails.
 const READ_TRIES: usize = 3;
+/// It takes less room than this to make an empty store.
+const EMPTY_STORE_BYTES: u64 = 64 << 10;
 
 /// The writing half. Its commits block, so it belongs on a thread of its own.
 pub struct Store {
@@ -58,6 +60,9 @@ pub struct Store {
     reserve: Option<Reserve>,
     audit: Option<Audit>,
     is_suspect: Arc<AtomicBool>,
+    /// The rows of a damaged store that there has been no room to move to this one.
+    salvage: Option<Salvage>,
+    was_salvaged: bool,
 }
 
 /// The reading half. It never waits for a commit.
@@ -67,6 +72,7 @@ pub struct Reader {
     /// Only if there is no writing half.
     audit: Option<Audit>,
     is_suspect: Arc<AtomicBool>,
+    salvage: Option<Salvage>,
 }
 
 /// Tells one set of rows from another. The default is that of no rows.
@@ -82,21 +88,57 @@ impl Reader {
 impl Store {
     /// Opens the store in `data`, or makes an empty one. It reads and checks every row first.
     pub fn open(data: &Path, load: Load) -> Result<(Self, Reader), StoreError> {
-        Self::open_within(data, load, None)
+        Self::open_within(data, load, None, &Ok)
     }
 
     /// With `patience`, the check of every row is waited for only so long. Damage that it finds later is reported like
     /// any that the reader meets.
-    pub fn open_within(data: &Path, load: Load, patience: Option<Duration>) -> Result<(Self, Reader), StoreError> {
-        salvage::finish_adoption(data)?;
-        let (mut store, reader) = Self::open_folder(&data.join(FOLDER), load, patience)?;
+    ///
+    /// If a salvage has begun, this first moves as many of its rows as there is room for.
+    pub fn open_within<E: From<StoreError>>(
+        data: &Path,
+        load: Load,
+        patience: Option<Duration>,
+        mend: Mend<'_, E>,
+    ) -> Result<(Self, Reader), E> {
+        let mut store = Self::open_in(data, load, patience)?;
         // A node must start on a disk too full for one more file.
         store.reserve = Reserve::open(data, load).ok();
         store.refill_reserve();
         store.open_witness();
+        store.salvage = store.move_rows(data, load, mend)?;
+        store.refill_reserve();
         // Only speed is at stake.
         let _ = format::lay_out_log(&store.path, load);
+        let reader = store.reader(load)?;
         Ok((store, reader))
+    }
+
+    fn open_in(data: &Path, load: Load, patience: Option<Duration>) -> Result<Self, StoreError> {
+        salvage::settle_old_copy(data)?;
+        let open = |patience| Self::open_folder(&data.join(FOLDER), load, patience);
+        if salvage::layers(data)?.is_empty() {
+            return open(patience);
+        }
+        // A check that went on behind the move would keep the log from being folded.
+        open(None).or_else(|error| match (&error, Reserve::open(data, load)) {
+            // SQLite does not always say that room is what it lacks.
+            (StoreError::Full | StoreError::Disk(_), Ok(mut reserve)) => {
+                reserve.give(EMPTY_STORE_BYTES);
+                open(None).inspect_err(|_| _ = reserve.refill())
+            }
+            _ => Err(error),
+        })
+    }
+
+    /// Whether a salvage was under way when it was opened.
+    pub fn was_salvaged(&self) -> bool {
+        self.was_salvaged
+    }
+
+    /// Whether some of its rows are still read from a damaged store.
+    pub fn is_being_salvaged(&self) -> bool {
+        self.salvage.is_some()
     }
 
     /// Frees a part of the reserve in `data`, for another store on that disk. The store there may be open.
@@ -106,11 +148,12 @@ impl Store {
 
     /// Whether the disk fails to read some part of the closed store in `data`.
     pub fn has_unreadable_part(data: &Path) -> bool {
-        let path = data.join(FOLDER).join(FILE);
-        [format::log_of(&path), path].iter().any(|path| File::open(path).is_ok_and(|file| blocks::any_fails(&file)))
+        let folders = salvage::layers(data).unwrap_or_default().into_iter().chain([data.join(FOLDER)]);
+        let mut paths = folders.map(|folder| folder.join(FILE)).flat_map(|path| [format::log_of(&path), path]);
+        paths.any(|path| File::open(path).is_ok_and(|file| blocks::any_fails(&file)))
     }
 
-    fn open_folder(folder: &Path, load: Load, patience: Option<Duration>) -> Result<(Self, Reader), StoreError> {
+    fn open_folder(folder: &Path, load: Load, patience: Option<Duration>) -> Result<Self, StoreError> {
         fs::create_dir_all(folder)?;
         File::open(folder.join(".."))?.sync_all()?;
         let path = folder.join(FILE);
@@ -133,25 +176,21 @@ impl Store {
         let seal = rows::read_seal(&db)?;
         let is_behind = |last: &LastCommit| last.seal.commits > seal.commits && last.seal.total != seal.total;
         let commits_lost = last.filter(is_behind).map_or(0, |last| last.seal.commits.abs_diff(seal.commits));
-        let reader =
-            Reader { db: format::connect(&path, load)?, opened_at: seal, audit: None, is_suspect: is_suspect.clone() };
-        let (log, witness, reserve) = (None, None, None);
-        Ok((
-            Self {
-                db,
-                path,
-                seal,
-                commits_lost,
-                log,
-                witness,
-                is_untidy: false,
-                may_keep_batch: false,
-                reserve,
-                audit,
-                is_suspect,
-            },
-            reader,
-        ))
+        Ok(Self {
+            db,
+            path,
+            seal,
+            commits_lost,
+            log: None,
+            witness: None,
+            is_untidy: false,
+            may_keep_batch: false,
+            reserve: None,
+            audit,
+            is_suspect,
+            salvage: None,
+            was_salvaged: false,
+        })
     }
 
     pub fn contents(&self) -> Contents {
@@ -170,6 +209,7 @@ impl Store {
             opened_at: self.seal,
             audit: None,
             is_suspect: self.is_suspect.clone(),
+            salvage: self.salvage.clone(),
         })
     }
 
@@ -186,17 +226,19 @@ impl Store {
     /// until the reserve is whole again.
     pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
         self.may_keep_batch = false;
-        self.try_commit(batch).map_err(|error| match error {
-            StoreError::Damaged(_) => error,
-            _ if self.may_keep_batch => StoreError::Unsure(error.to_string()),
-            _ => error,
+        let marked = self.salvage.is_some().then(|| salvage::marking_deletions(batch));
+        self.try_commit(marked.as_deref().unwrap_or(batch), batch.iter().any(Write::is_vital)).map_err(|error| {
+            match error {
+                StoreError::Damaged(_) => error,
+                _ if self.may_keep_batch => StoreError::Unsure(error.to_string()),
+                _ => error,
+            }
         })
     }
 
     /// Gives the cause of a failure, even if the disk may have kept the batch.
-    fn try_commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
-        let is_vital = batch.iter().any(Write::is_vital);
-        if !is_vital && !self.refill_reserve() {
+    fn try_commit(&mut self, batch: &[Write], is_vital: bool) -> Result<(), StoreError> {
+        if !is_vital && self.is_full() {
             return Err(StoreError::Full);
         }
         let (mut checks, mut room_wanted) = (0, 0);
@@ -280,11 +322,21 @@ impl Store {
 
     fn check(&self) -> Result<(), StoreError> {
         format::empty_cache(&self.db)?;
-        match read_again(&self.db, || rows::verify(&self.db).and_then(|()| rows::check_writable(&self.db))) {
+        let verify = || {
+            rows::verify(&self.db)?;
+            rows::check_writable(&self.db)?;
+            self.salvage.iter().try_for_each(Salvage::verify)
+        };
+        match read_again(&self.db, verify) {
             // Only the log is tried, as closing the main file would give up SQLite's lock on it.
             Err(_) if log::open(&self.path)?.as_ref().is_some_and(blocks::all_fail) => Err(StoreError::Unreadable),
             result => result,
         }
+    }
+
+    /// Whether the disk is too full for any batch that is not vital.
+    pub fn is_full(&mut self) -> bool {
+        !self.refill_reserve()
     }
 
     fn refill_reserve(&mut self) -> bool {
@@ -327,7 +379,11 @@ fn read_again<T>(db: &Connection, mut read: impl FnMut() -> Result<T, StoreError
 impl Disk for Reader {
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), DiskError> {
         let mut from = from.to_vec();
-        read_again(&self.db, || rows::scan(&self.db, &mut from, to, visit)).map_err(|error| {
+        let scan = || match &self.salvage {
+            Some(salvage) => salvage.scan_under(&self.db, &mut from, to, visit),
+            None => rows::scan(&self.db, &mut from, to, visit),
+        };
+        read_again(&self.db, scan).map_err(|error| {
             self.is_suspect.fetch_or(matches!(error, StoreError::Damaged(_)), Ordering::Relaxed);
             DiskError(error.to_string())
         })

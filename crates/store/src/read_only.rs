@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use crate::audit::{self, Audit};
-use crate::salvage::DRAINING;
+use crate::salvage::{self, Mend};
 use crate::witness::LastCommit;
 use crate::{FILE, FOLDER, Load, Reader, StoreError, format, log, rows};
 
@@ -15,10 +15,18 @@ impl Reader {
     ///
     /// It is right only until the store is next written. Keep it all the same for as long as this process has the store open for
     /// writing, as closing any handle of a file gives up all of a process's locks on it.
-    pub fn open_alone(data: &Path, load: Load, patience: Duration) -> Result<Self, StoreError> {
-        if data.join(DRAINING).try_exists()? {
-            return Err(StoreError::Disk("the store's salvage has yet to end".into()));
-        }
+    pub fn open_alone<E: From<StoreError>>(
+        data: &Path,
+        load: Load,
+        patience: Duration,
+        mend: Mend<'_, E>,
+    ) -> Result<Self, E> {
+        let mut reader = Self::open_own_rows(data, load, patience)?;
+        reader.salvage = salvage::resume(data, load, &reader.db, mend)?;
+        Ok(reader)
+    }
+
+    fn open_own_rows(data: &Path, load: Load, patience: Duration) -> Result<Self, StoreError> {
         let folder = data.join(FOLDER);
         let (path, last) = (folder.join(FILE), LastCommit::read(&folder));
         let synced = log::check(&path, load, last)?.map_or(Ok(()), |log| log.sync_all());
@@ -33,7 +41,7 @@ impl Reader {
         if last.is_none_or(|last| last.seal.commits < seal.commits) {
             synced?;
         }
-        Ok(Self { db, opened_at: seal, is_suspect: Arc::default(), audit: Some(audit) })
+        Ok(Self { db, opened_at: seal, is_suspect: Arc::default(), audit: Some(audit), salvage: None })
     }
 
     /// As [`crate::Store::has_passed`], for a reader that has been opened alone.

@@ -1,6 +1,6 @@
 //! A file that holds room on the disk, and gives it up for what must be saved when the disk is full.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -25,6 +25,7 @@ pub struct Reserve {
     file: File,
     whole_bytes: u64,
     held_bytes: u64,
+    kept_bytes: u64,
 }
 
 impl Reserve {
@@ -33,7 +34,7 @@ impl Reserve {
         let disk = fstatvfs(&file)?;
         let most = if disk.f_blocks == 0 { u64::MAX } else { disk.f_blocks * disk.f_frsize / DISK_SHARE };
         let whole_bytes = load.reserve_bytes().min(most);
-        let mut reserve = Self { file, whole_bytes, held_bytes: 0 };
+        let mut reserve = Self { file, whole_bytes, held_bytes: 0, kept_bytes: 0 };
         reserve.measure()?;
         Ok(reserve)
     }
@@ -47,12 +48,17 @@ impl Reserve {
 
     /// Half is kept for its own store.
     pub fn give_a_share(mut self) -> bool {
-        self.held_bytes > self.whole_bytes / 2 && self.give(self.whole_bytes / 8)
+        self.keep_half(true);
+        self.give(self.whole_bytes / 8)
     }
 
-    pub fn remove(data: &Path) {
-        // There may be none, and whatever needs the room reports a lack of it.
-        let _ = fs::remove_file(data.join(FILE));
+    pub fn whole_bytes(&self) -> u64 {
+        self.whole_bytes
+    }
+
+    /// While this is set, it gives only what it has beyond half.
+    pub fn keep_half(&mut self, is_kept: bool) {
+        self.kept_bytes = if is_kept { self.whole_bytes / 2 } else { 0 };
     }
 
     /// Takes back as much as it can. Returns false if the disk has no room for all of it.
@@ -72,16 +78,6 @@ impl Reserve {
         true
     }
 
-    /// Whether the disk has room for half of it, counting `promised_bytes` that will be freed. It takes what there is of that room.
-    pub fn has_half(data: &Path, load: Load, promised_bytes: u64) -> io::Result<bool> {
-        let mut reserve = match Self::open(data, load) {
-            Err(error) if lacks_room(&error) => return Ok(false),
-            reserve => reserve?,
-        };
-        reserve.whole_bytes = (reserve.whole_bytes / 2).saturating_sub(promised_bytes);
-        Ok(reserve.refill())
-    }
-
     fn take(&mut self, bytes: u64) -> io::Result<()> {
         match fallocate(&self.file, FallocateFlags::empty(), self.held_bytes, bytes) {
             Err(Errno::OPNOTSUPP) => self.file.write_all_at(&vec![0; bytes as usize], self.held_bytes)?,
@@ -93,10 +89,10 @@ impl Reserve {
 
     /// Gives up to this many bytes. Returns false if it had nothing to give.
     pub fn give(&mut self, bytes: u64) -> bool {
-        if self.measure().is_err() || self.held_bytes == 0 {
+        if self.measure().is_err() || self.held_bytes <= self.kept_bytes {
             return false;
         }
-        self.held_bytes = self.held_bytes.saturating_sub(bytes);
+        self.held_bytes = self.held_bytes.saturating_sub(bytes).max(self.kept_bytes);
         // Some file systems reuse the blocks only once their release is on record.
         self.file.set_len(self.held_bytes).inspect(|()| _ = self.file.sync_all()).is_ok()
     }

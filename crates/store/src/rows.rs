@@ -51,6 +51,10 @@ pub fn has(db: &Connection, key: &[u8]) -> rusqlite::Result<bool> {
     db.prepare_cached("SELECT 1 FROM rows WHERE key = ?")?.exists([key])
 }
 
+pub fn keys_of_value(db: &Connection, value: &[u8]) -> rusqlite::Result<Vec<Vec<u8>>> {
+    db.prepare("SELECT key FROM rows WHERE value = ?")?.query_map([value], |row| row.get(0))?.collect()
+}
+
 /// Moves `from` past each row that it visits, so that a scan that fails can be taken up again.
 pub fn scan(db: &Connection, from: &mut Vec<u8>, to: &[u8], visit: Visit<'_>) -> Result<(), StoreError> {
     let mut select = db.prepare_cached("SELECT key, hash, value FROM rows WHERE key >= ? AND key < ? ORDER BY key")?;
@@ -61,7 +65,7 @@ pub fn scan(db: &Connection, from: &mut Vec<u8>, to: &[u8], visit: Visit<'_>) ->
 }
 
 /// Makes `next` the least key after `key`.
-fn step_past(next: &mut Vec<u8>, key: &[u8]) {
+pub fn step_past(next: &mut Vec<u8>, key: &[u8]) {
     next.splice(.., key.iter().copied().chain([0]));
 }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use common::*;
 use echelon_node::Write;
-use echelon_store::{Keep, Load, Salvage, Store, StoreError};
+use echelon_store::{Load, Salvage, Store, StoreError};
 use tempfile::TempDir;
 
 const MAIN: &str = "store/node.sqlite";
@@ -28,8 +28,9 @@ fn recovered(data: &Path) -> (Rows, bool) {
     match Store::open(data, Load::Device) {
         Ok((store, reader)) => (all(&reader), store.commits_lost() > 0),
         Err(StoreError::Damaged(_)) => {
-            let (salvage, reader) = Salvage::copy(data, Load::Device, Keep::Everything).unwrap();
-            (all(&reader), !salvage.is_whole())
+            let is_whole = Salvage::read(data, Load::Device).unwrap().is_whole(data).unwrap();
+            Salvage::begin(data).unwrap();
+            (all(&open(data).1), !is_whole)
         }
         Err(error) => panic!("it neither opens nor is salvaged: {error}"),
     }
@@ -130,7 +131,7 @@ fn a_large_store_takes_commits_while_it_is_checked_and_its_damage_is_still_found
     let data = TempDir::new().unwrap();
     let long = |number: u16| Write::Put { key: number.to_be_bytes().into(), value: vec![7; 10_000] };
     open(data.path()).0.commit(&(0..1_000).map(long).collect::<Vec<_>>()).unwrap();
-    let open_within = |seconds| Store::open_within(data.path(), Load::Device, Some(Duration::from_secs(seconds)));
+    let open_within = |seconds| Store::open_within(data.path(), Load::Device, Some(Duration::from_secs(seconds)), &Ok);
     let (mut store, reader) = open_within(0).unwrap();
     (2_000..2_100).for_each(|number| store.commit(&[put(number)]).unwrap());
     assert_eq!(store.check_if_suspect(), Ok(false));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use common::*;
 use echelon_node::Disk;
-use echelon_store::{Keep, Load, Salvage, Store, StoreError};
+use echelon_store::{Load, Salvage, Store, StoreError};
 use tempfile::TempDir;
 
 static READS: AtomicU64 = AtomicU64::new(0);
@@ -61,7 +61,7 @@ fn reads_that_fail_for_a_while_never_condemn_a_sound_store() {
     let killed = snapshot(data.path());
     fail(0..u64::MAX);
     assert!(Store::open(killed.path(), Load::Device).is_err());
-    assert_eq!(Salvage::copy(killed.path(), Load::Device, Keep::Everything).err(), Some(StoreError::Unreadable));
+    assert_eq!(Salvage::read(killed.path(), Load::Device).err(), Some(StoreError::Unreadable));
     fail(0..0);
     assert_eq!(all(&open(killed.path()).1), rows);
 }

@@ -20,8 +20,8 @@ fn spoil(data: &Path, file: &str, change: impl FnOnce(&mut Vec<u8>)) {
 }
 
 fn salvaged(data: &Path, keep: Keep) -> Rows {
-    Salvage::copy(data, Load::Device, keep).unwrap().0.adopt().unwrap();
-    all(&open(data).1)
+    Salvage::begin(data).unwrap();
+    all(&Store::open_within(data, Load::Device, None, &|rows| Ok::<_, StoreError>(rows.narrowed(keep))).unwrap().1)
 }
 
 fn is_damaged(data: &Path) -> bool {
@@ -118,31 +118,47 @@ fn a_critical_event_is_taken_from_an_older_version_of_its_page() {
 }
 
 #[test]
-fn a_crash_during_a_salvage_leaves_the_old_store_or_the_new() {
-    let (data, rows) = lived_in();
-    spoil(data.path(), "node.sqlite", |bytes| bytes[..16].fill(0));
-    drop(Salvage::copy(data.path(), Load::Device, Keep::LastResort).unwrap());
-    assert!(is_damaged(data.path()));
+fn a_salvage_that_an_earlier_release_left_unfinished_loses_no_row() {
+    let (sound, rows) = lived_in();
+    let with_store_at =
+        |data: &Path, name: &str| fs::rename(snapshot(sound.path()).path().join("store"), data.join(name));
 
-    drop(Salvage::copy(data.path(), Load::Device, Keep::Everything).unwrap());
-    fs::rename(data.path().join("store"), data.path().join("damaged-1")).unwrap();
+    // It had yet to put its copy in place.
+    let data = TempDir::new().unwrap();
+    with_store_at(data.path(), "salvage").unwrap();
     assert_eq!(all(&open(data.path()).1), rows);
+
+    // It had left a copy that did not fit.
+    fs::create_dir(data.path().join("salvage")).unwrap();
+    assert_eq!(all(&open(data.path()).1), rows);
+    assert!(!data.path().join("salvage").exists());
+
+    // It had moved one row and erased it.
+    let data = TempDir::new().unwrap();
+    open(data.path()).0.commit(&[put(600)]).unwrap();
+    with_store_at(data.path(), "draining").unwrap();
+    assert!(is_damaged(data.path()));
+    let found = salvaged(data.path(), Keep::Everything);
+    assert_eq!((&found[..rows.len()], found.len()), (&rows[..], rows.len() + 1));
 }
 
 #[test]
-fn a_salvage_without_room_keeps_the_idempotency_key_of_an_order() {
+fn a_salvage_without_telemetry_keeps_the_idempotency_key_of_an_order() {
     let data = TempDir::new().unwrap();
     // A node saves such a reply in table `D`.
     open(data.path()).0.commit(&[Write::Put { key: b"Dorder-1".to_vec(), value: b"its id".to_vec() }]).unwrap();
     assert_eq!(salvaged(data.path(), Keep::Everything).len(), 1);
-    assert_eq!(salvaged(data.path(), Keep::Vital).len(), 1);
+    assert_eq!(salvaged(data.path(), Keep::AllButTelemetry).len(), 1);
 }
 
 #[test]
-fn a_device_s_salvage_without_room_keeps_the_order_of_its_starts() {
+fn a_device_s_salvage_without_telemetry_keeps_the_order_of_its_starts() {
     let data = TempDir::new().unwrap();
     // A track, a start and a chunk of history.
     open(data.path()).0.commit(&[b"T", b"B", b"h"].map(|key| Write::Put { key: key.into(), value: vec![1] })).unwrap();
-    assert_eq!(Vec::from_iter(salvaged(data.path(), Keep::Vital).into_iter().map(|(key, _)| key)), [b"B", b"T"]);
+    assert_eq!(
+        Vec::from_iter(salvaged(data.path(), Keep::AllButTelemetry).into_iter().map(|(key, _)| key)),
+        [b"B", b"T"]
+    );
     assert_eq!(Vec::from_iter(salvaged(data.path(), Keep::LastResort).into_iter().map(|(key, _)| key)), [b"B"]);
 }

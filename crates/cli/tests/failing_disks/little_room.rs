@@ -1,8 +1,7 @@
-//! A post with many orders, whose store is salvaged on a disk that has too little room for a copy.
+//! A post or a radio with many orders, whose store is salvaged on a disk that has too little room for a copy.
 
 use std::fs;
 use std::io::Write as _;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -14,13 +13,6 @@ const HEADER: &[u8] = b"SQLite format 3\0";
 const ORDERS: usize = 1_500;
 /// That of a small disk.
 const RESERVE_KIB: usize = 512;
-
-fn copy_files(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for file in fs::read_dir(from).unwrap().map(Result::unwrap).filter(|file| file.path().is_file()) {
-        fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
-    }
-}
 
 fn order(incident: &Incident, kind: &str, text: &str) -> u16 {
     let order = format!(r#"{{"kind": "{kind}", "target": "ic", "text": "{text}"}}"#);
@@ -55,16 +47,7 @@ fn with_a_damaged_store(stop: Signal) -> (Incident, String) {
 
 /// Puts that store on the disk, which then has so many KiB that are free or in the reserve.
 fn restore(incident: &Incident, room_kib: usize) {
-    let data = incident.folder("ic").data();
-    for path in fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path()) {
-        fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path)).unwrap();
-    }
-    copy_files(&incident.path("copy"), &data);
-    copy_files(&incident.path("copy/store"), &data.join("store"));
-    fs::write(data.join("reserve"), vec![1; room_kib << 10]).unwrap();
-    take_all_room(incident, "ic");
-    let reserve = fs::File::options().write(true).open(data.join("reserve")).unwrap();
-    reserve.set_len((room_kib.min(RESERVE_KIB) << 10) as u64).unwrap();
+    super::restore(&incident.path("copy"), &incident.folder("ic").data(), room_kib, RESERVE_KIB);
 }
 
 /// Starts `ic`, which must take evacuations and list every order. Gives its record.
@@ -129,31 +112,52 @@ fn a_move_that_is_killed_again_and_again_loses_no_more() {
     assert!(assert_commands(&mut incident, "killed").starts_with(&record));
 }
 
-/// Bug 2590.
+/// Bugs 2590 and 2741.
 #[test]
-fn the_record_gives_way_to_evacuations_if_the_reserve_was_nearly_spent() {
+fn a_post_keeps_its_record_and_takes_evacuations_if_the_reserve_was_nearly_spent() {
     if !may_mount() {
         return;
     }
-    let (mut incident, _) = with_a_damaged_store(Signal::TERM);
+    let (mut incident, record) = with_a_damaged_store(Signal::TERM);
     for room_kib in [160, 200, 250] {
         restore(&incident, room_kib);
-        assert_commands(&mut incident, &format!("{room_kib} KiB"));
+        let case = format!("{room_kib} KiB");
+        assert!(assert_commands(&mut incident, &case).starts_with(&record), "{case}");
     }
 }
 
-/// Bug 2741.
+/// Bug 3010. The other program takes all the free room at each of the node's syncs from some point on.
 #[test]
-fn a_radio_erases_none_of_its_record_while_it_has_room_for_maydays() {
+fn a_post_keeps_its_orders_and_its_record_beside_a_program_that_takes_the_freed_room() {
+    if !may_mount() {
+        return;
+    }
+    let (mut incident, record) = with_a_damaged_store(Signal::TERM);
+    for first in (60..=200).step_by(20) {
+        restore(&incident, RESERVE_KIB);
+        let mut command = super::with_shim(&incident, "node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0");
+        command.env("FILLS", incident.folder("ic").data().join("filler")).env("FILLS_FROM", first.to_string());
+        command.env("FAULT", incident.path("none"));
+        incident.start_with("ic", command);
+        let case = format!("from sync {first}");
+        assert_eq!(incident.ok("orders --stale --json").matches("order 000").count(), ORDERS, "{case}");
+        incident.stop("ic", Signal::KILL);
+        fs::remove_file(incident.folder("ic").data().join("filler")).unwrap();
+        assert!(assert_commands(&mut incident, &case).starts_with(&record), "{case}");
+    }
+}
+
+/// Bugs 2741 and 3009.
+#[test]
+fn a_radio_keeps_its_record_and_its_unsent_message_and_answer_and_takes_maydays_with_any_amount_of_room() {
     const NOTICES: usize = 560;
     if !may_mount() {
         return;
     }
-    let mut incident = Incident::new();
-    mount_small_disk(&incident, DEVICE);
+    let (mut incident, mut last) = (Incident::new(), String::new());
     ["ic", "d1", "d1-s1", "d1-s1-c1", DEVICE].iter().for_each(|name| incident.start(name));
     for number in 0..NOTICES {
-        assert_eq!(order(&incident, "notice", &format!("order {number:0300}")), 201);
+        last = incident.json(&format!("order notice ic order {number:0300}"))["id"].as_str().unwrap().to_owned();
     }
     let listed = |incident: &Incident| incident.ok(&format!("record --node {DEVICE}")).matches("order 000").count();
     let since = Instant::now();
@@ -161,24 +165,39 @@ fn a_radio_erases_none_of_its_record_while_it_has_room_for_maydays() {
         assert!(since.elapsed().as_secs() < 300, "the notices did not arrive");
         std::thread::sleep(Duration::from_millis(500));
     }
-    ["d1-s1-c1", DEVICE].iter().for_each(|name| _ = incident.stop(name, Signal::TERM));
-    let data = incident.folder(DEVICE).data();
-    fs::File::options().write(true).open(data.join("store/node.sqlite")).unwrap().write_all(&[0; 16]).unwrap();
-    let damaged = fs::read(data.join("store/node.sqlite")).unwrap();
-    take_all_room(&incident, DEVICE);
-    incident.start(DEVICE);
-    let is_kept = fs::read(data.join("damaged-1/node.sqlite")).is_ok_and(|kept| kept == damaged);
-    assert!(is_kept, "the damaged store was erased, and the record lists {}", listed(&incident));
-    let mayday = r#"{"class": "critical", "kind": "mayday", "text": "trapped"}"#;
-    assert_eq!(incident.http(DEVICE, "POST /v1/events", &[], mayday).status(), 201);
+    ["ic", "d1", "d1-s1", "d1-s1-c1"].iter().for_each(|name| _ = incident.stop(name, Signal::TERM));
+    incident.ok(&format!("say ic spot-fire --node {DEVICE}"));
+    incident.ok(&format!("reply {last} unable --node {DEVICE}"));
+    let record = incident.ok(&format!("record --node {DEVICE}"));
+    incident.stop(DEVICE, Signal::TERM);
+    let (data, copy) = (incident.folder(DEVICE).data(), incident.path("copy"));
+    fs::rename(&data, &copy).unwrap();
+    fs::remove_file(copy.join("reserve")).unwrap();
+    fs::File::options().write(true).open(copy.join("store/node.sqlite")).unwrap().write_all(&[0; 16]).unwrap();
+    mount_small_disk(&incident, DEVICE);
+
+    for room_kib in (112..=1_112).rev().step_by(100) {
+        super::restore(&copy, &data, room_kib, RESERVE_KIB);
+        incident.start(DEVICE);
+        assert!(incident.ok(&format!("record --node {DEVICE}")).starts_with(&record), "{room_kib} KiB");
+        assert!(incident.ok(&format!("messages --node {DEVICE}")).contains("spot-fire"), "{room_kib} KiB");
+        (0..10).for_each(|_| _ = incident.ok(&format!("mayday trapped --node {DEVICE}")));
+        incident.stop(DEVICE, Signal::KILL);
+    }
+    assert!(data.join("draining").exists(), "there was room to move every row");
+    ["ic", "d1", "d1-s1", "d1-s1-c1", DEVICE].iter().for_each(|name| incident.start(name));
+    incident.until("messages", |list| list["messages"][0]["text"] == "spot-fire");
+    incident.until(&format!("orders {last} --stale"), |roll_call| roll_call["unable"][0] == DEVICE);
+    incident.until("maydays", |list| list["total"] == 10);
+    assert!(!data.join("draining/newer").exists(), "the second start took the store for damaged");
 }
 
+/// Bug 2740.
 #[test]
-#[should_panic(expected = "bug 2740")]
-fn open_2740_a_node_takes_maydays_after_a_salvage_though_its_critical_events_outweigh_the_reserve() {
-    // Outside the namespace, this only passes on that the run inside has failed as expected.
-    let is_inside = std::panic::catch_unwind(may_mount).expect("the run inside did not fail as expected");
-    assert!(is_inside, "bug 2740");
+fn a_node_takes_maydays_after_a_salvage_though_its_critical_events_outweigh_the_reserve() {
+    if !may_mount() {
+        return;
+    }
     let mut incident = Incident::new();
     mount_small_disk(&incident, DEVICE);
     incident.start(DEVICE);
@@ -189,6 +208,6 @@ fn open_2740_a_node_takes_maydays_after_a_salvage_though_its_critical_events_out
     fs::File::options().write(true).open(path).unwrap().write_all(&[0; 16]).unwrap();
     take_all_room(&incident, DEVICE);
     incident.start(DEVICE);
-    let mayday = incident.run(&format!("mayday trapped --node {DEVICE}"));
-    assert!(!mayday.err.contains("the disk is full"), "bug 2740: {}", mayday.err);
+    incident.ok(&format!("mayday trapped --node {DEVICE}"));
+    assert_eq!(incident.ok(&format!("events --class critical --node {DEVICE}")).matches(" spot").count(), 800);
 }

@@ -101,7 +101,7 @@ impl Boot {
     }
 
     fn open_to_read(&self) -> Result<(Node, Read), BootError> {
-        let reader = Reader::open_alone(&self.data, self.load(), CHECK_PATIENCE)?;
+        let reader = Reader::open_alone(&self.data, self.load(), CHECK_PATIENCE, &|rows| self.mend(rows))?;
         self.convert(&reader, |_| Err(StoreError::Disk("its values can't be converted to the new catalogue".into())))?;
         let read = Read { contents: reader.first_contents(), has_passed: reader.has_passed() };
         Ok((self.node_on(reader)?, read))

@@ -1,140 +1,215 @@
-//! Makes a new store of what can still be read of a damaged one.
+//! Goes on from what can still be read of a damaged store.
+//!
+//! The damaged store becomes `data/draining`, and a new one takes its place. Each read looks in the new store first and in the
+//! damaged one next, so the node has every sound row at once, however full its disk is. [`moving`] copies the rows over as far as
+//! there is room. If the new store is damaged too before that has ended, it joins the first as a newer *layer*.
 
+mod index;
 mod moving;
 mod pages;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use echelon_node::Write;
-pub(crate) use moving::DRAINING;
-use pages::Pages;
+use echelon_node::{Disk, DiskError, Visit, Write};
+use index::{Index, Merge};
+pub(crate) use moving::resume;
+use rusqlite::Connection;
 
-use crate::reserve::Reserve;
 use crate::witness::LastCommit;
-use crate::{FILE, FOLDER, Load, Reader, Store, StoreError, format};
+use crate::{FOLDER, Load, StoreError, rows};
 
-/// The new store's folder inside `data/`, until it takes the old one's place.
-const SALVAGE_FOLDER: &str = "salvage";
-const BATCH_ROWS: usize = 1_024;
+/// The oldest layer's folder inside `data/`.
+pub(crate) const DRAINING: &str = "draining";
+/// The next layer's folder inside that of a layer.
+const NEWER: &str = "newer";
+/// Where earlier releases made the new store.
+const OLD_COPY: &str = "salvage";
+/// The key of the row that says how far the move has come. It is above every key of a node.
+const PROGRESS: &[u8] = &[0xff];
+/// The value of a row that has been deleted, while an older layer may still have it.
+const DELETED: &[u8] = b"\xff\x00deleted during a salvage";
 
+/// Which of the damaged store's rows the node gets. It gets fewer only if it can't start on them all.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Keep {
-    /// Only if that leaves half of the reserve.
     Everything,
-    /// The vital rows, and the record.
+    /// The rows that are [`Write::is_vital`], and the record. A device keeps its starts too.
     AllButTelemetry,
-    /// The rows that are [`Write::is_vital`]. A device keeps its starts too.
-    Vital,
     /// Only the rows that are [`Write::is_last_resort`], and the order of a device's starts.
     LastResort,
 }
 
 impl Keep {
+    pub const ALL: [Self; 3] = [Self::Everything, Self::AllButTelemetry, Self::LastResort];
+
     fn covers(self, row: &Write, load: Load) -> bool {
         // A device's starts are few, and no one else may have the order of the last.
-        let is_device = matches!(load, Load::Device);
-        let is_vital = || row.is_vital() || (is_device && row.is_track());
-        (is_device && row.is_own_start())
-            || match self {
-                Self::Everything => true,
-                Self::AllButTelemetry => is_vital() || row.is_of_record(),
-                Self::Vital => is_vital(),
-                Self::LastResort => false,
-            }
+        let is_device = load == Load::Device;
+        match self {
+            Self::Everything => true,
+            Self::AllButTelemetry if row.is_vital() || row.is_of_record() || (is_device && row.is_track()) => true,
+            _ => row.is_last_resort() || (is_device && row.is_own_start()),
+        }
     }
 }
 
-/// The damaged store is not touched until [`Self::adopt`] or [`Self::begin_move`].
+/// Makes a salvage's rows fit for a node to start on. Given the same rows, it must do the same each time.
+pub type Mend<'a, E> = &'a dyn Fn(Salvage) -> Result<Salvage, E>;
+
+/// The sound rows of a damaged store, read where they lie. Each is one that was saved, but any may be missing.
+#[derive(Clone)]
 pub struct Salvage {
-    data: PathBuf,
+    index: Arc<Index>,
     load: Load,
-    store: Store,
-    is_whole: bool,
+    keep: Keep,
+    /// What the mending has changed. It is in memory until the move has room for it.
+    changes: Arc<BTreeMap<Vec<u8>, Vec<u8>>>,
 }
 
 impl Salvage {
-    /// Copies the rows of the closed store in `data`. Each is one that was saved, but any may be missing.
-    pub fn copy(data: &Path, load: Load, keep: Keep) -> Result<(Self, Reader), StoreError> {
-        let last = LastCommit::read(&data.join(FOLDER));
-        let pages = Pages::open(&data.join(FOLDER).join(FILE), load, last.map(|last| last.end))?;
-        Reserve::remove(data);
-        let folder = data.join(SALVAGE_FOLDER);
-        if folder.exists() {
-            fs::remove_dir_all(&folder)?;
-        }
-        if keep == Keep::Everything && !Reserve::has_half(data, load, 0)? {
-            return Err(StoreError::Full);
-        }
-        let (mut store, reader) = Store::open_folder(&folder, load, None)?;
-        let mut batch = Vec::new();
-        let mut take = |row: Write, is_current| {
-            if row.is_last_resort() || (is_current && keep.covers(&row, load)) {
-                batch.push(row);
+    /// Reads the closed store in `data`, and changes nothing.
+    pub fn read(data: &Path, load: Load) -> Result<Self, StoreError> {
+        Self::unmended(&[layers(data)?, vec![data.join(FOLDER)]].concat(), load)
+    }
+
+    fn unmended(layers: &[PathBuf], load: Load) -> Result<Self, StoreError> {
+        let (index, old_versions) = Index::read(layers, load, &[])?;
+        let mut salvage = Self { index: Arc::new(index), load, keep: Keep::Everything, changes: Arc::default() };
+        // The last resort's rows are never deleted, so an old version of a page can make up for one that is lost.
+        for (key, value) in old_versions {
+            if Merge::new(&salvage, &key).next_before(&after(&key))?.is_none() {
+                Arc::make_mut(&mut salvage.changes).insert(key, value);
             }
-            if batch.len() == BATCH_ROWS { store.try_commit(&std::mem::take(&mut batch)) } else { Ok(()) }
-        };
-        pages.each_page(|page| page.rows.into_iter().try_for_each(|row| take(row.write, page.is_current)))?;
-        store.try_commit(&batch)?;
-        let is_whole = last.is_some_and(|last| last.seal.total == store.seal.total);
-        Ok((Self { data: data.to_owned(), load, store, is_whole }, reader))
-    }
-
-    /// Whether the copy is proved to have just the rows of the last commit.
-    pub fn is_whole(&self) -> bool {
-        self.is_whole
-    }
-
-    pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
-        self.store.try_commit(batch)
-    }
-
-    /// Fails unless there is room to fold the copy's log. A log that can't be folded takes no more rows either.
-    pub fn settle(&mut self) -> Result<(), StoreError> {
-        Ok(format::fold_log(&self.store.db)?)
-    }
-
-    /// Puts the new store in the place of the damaged one, and says where that went. Drop the reader first.
-    ///
-    /// The damaged one is deleted if there is otherwise no room for half of the reserve, as maydays need that more.
-    pub fn adopt(self) -> Result<PathBuf, StoreError> {
-        let Self { data, load, store, .. } = self;
-        drop(store);
-        File::open(&data)?.sync_all()?;
-        let aside = rename_aside(&data, &data.join(FOLDER))?;
-        finish_adoption(&data)?;
-        // The store that has just been salvaged was the outcome of a move.
-        if data.join(DRAINING).try_exists()? {
-            set_aside(&data, load, &data.join(DRAINING))?;
         }
-        delete_unless_room(&data, load, &aside)?;
-        Ok(aside)
+        Ok(salvage)
+    }
+
+    /// Whether it is proved to have just the rows of the last commit of the store in `data`.
+    pub fn is_whole(&self, data: &Path) -> Result<bool, StoreError> {
+        let Some(last) = LastCommit::read(&data.join(FOLDER)) else { return Ok(false) };
+        // The index counts every version of a row, so a sum that differs proves nothing yet.
+        if self.index.total == last.seal.total {
+            return Ok(true);
+        }
+        let mut total = 0i64;
+        self.scan_alone(&[], PROGRESS, &mut |key, value| {
+            total = total.wrapping_add(rows::hash(key, value));
+            true
+        })?;
+        Ok(total == last.seal.total)
+    }
+
+    pub fn narrowed(&self, keep: Keep) -> Self {
+        Self { keep, ..self.clone() }
+    }
+
+    pub fn keeps(&self) -> Keep {
+        self.keep
+    }
+
+    /// Takes a batch of the mending. A row that it leaves as it was takes no room.
+    pub fn apply(&mut self, batch: &[Write]) -> Result<(), StoreError> {
+        for (key, value) in BTreeMap::from_iter(batch.iter().map(parts)) {
+            let found = Merge::new(self, key).next_before(&after(key))?;
+            if found.as_ref().map_or(DELETED, |found| parts(&found.row).1) != value {
+                Arc::make_mut(&mut self.changes).insert(key.to_vec(), value.to_vec());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a page has failed to read as it did at first. A failure to start then says nothing of the rows.
+    pub fn has_failed_a_read(&self) -> bool {
+        self.index.has_failed()
+    }
+
+    /// Makes the store in `data` the newest layer. The next [`crate::Store::open_within`] makes a new store above it.
+    pub fn begin(data: &Path) -> Result<(), StoreError> {
+        let layer = layers(data)?.pop().map_or(data.join(DRAINING), |newest| newest.join(NEWER));
+        fs::rename(data.join(FOLDER), &layer)?;
+        Ok(File::open(layer.join(".."))?.sync_all()?)
+    }
+
+    /// Reads every page again.
+    pub(crate) fn verify(&self) -> Result<(), StoreError> {
+        self.index.verify()
+    }
+
+    fn scan_alone(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), StoreError> {
+        Merge::new(self, from).visit_before(to, &mut |key, value| value == DELETED || visit(key, value)).map(drop)
+    }
+
+    /// Like [`rows::scan`], for the new store's rows together with these.
+    pub(crate) fn scan_under(
+        &self,
+        db: &Connection,
+        from: &mut Vec<u8>,
+        to: &[u8],
+        visit: Visit<'_>,
+    ) -> Result<(), StoreError> {
+        let (to, mut older, mut own_from) = (to.min(PROGRESS), Merge::new(self, from), from.clone());
+        let mut show = |key: &[u8], value: &[u8]| {
+            let is_replaced = key < from.as_slice();
+            if !is_replaced {
+                rows::step_past(from, key);
+            }
+            is_replaced || value == DELETED || visit(key, value)
+        };
+        let mut goes_on = Ok(true);
+        rows::scan(db, &mut own_from, to, &mut |key, value| {
+            goes_on = older.visit_before(key, &mut show).map(|goes_on| goes_on && show(key, value));
+            goes_on == Ok(true)
+        })?;
+        if goes_on? {
+            older.visit_before(to, &mut show)?;
+        }
+        Ok(())
     }
 }
 
-fn set_aside(data: &Path, load: Load, damaged: &Path) -> io::Result<()> {
-    delete_unless_room(data, load, &rename_aside(data, damaged)?)
-}
-
-fn rename_aside(data: &Path, damaged: &Path) -> io::Result<PathBuf> {
-    let free = (1..).map(|number| data.join(format!("damaged-{number}"))).find(|path| !path.exists());
-    let aside = free.expect("the numbers don't run out");
-    fs::rename(damaged, &aside).map(|()| aside)
-}
-
-fn delete_unless_room(data: &Path, load: Load, aside: &Path) -> io::Result<()> {
-    if Reserve::has_half(data, load, 0).is_ok_and(|has_it| !has_it) {
-        File::open(data)?.sync_all()?;
-        fs::remove_dir_all(aside)?;
+impl Disk for Salvage {
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), DiskError> {
+        self.scan_alone(from, to, visit).map_err(|error| DiskError(error.to_string()))
     }
-    Ok(())
 }
 
-/// The second of the two renames, which a crash may have left undone.
-pub fn finish_adoption(data: &Path) -> Result<(), StoreError> {
-    if !data.join(FOLDER).try_exists()? && data.join(SALVAGE_FOLDER).try_exists()? {
-        fs::rename(data.join(SALVAGE_FOLDER), data.join(FOLDER))?;
+/// A row's key and value, as a layer has them.
+fn parts(row: &Write) -> (&[u8], &[u8]) {
+    match row {
+        Write::Put { key, value } => (key, value),
+        Write::Delete { key } => (key, DELETED),
     }
-    Ok(())
+}
+
+/// The batch for a store that has layers below it. A deletion must leave a row that hides theirs.
+pub(crate) fn marking_deletions(batch: &[Write]) -> Vec<Write> {
+    batch.iter().map(parts).map(|(key, value)| Write::Put { key: key.into(), value: value.into() }).collect()
+}
+
+/// The least key that is greater.
+fn after(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
+
+/// The folders of the damaged stores whose rows have yet to be moved, oldest first.
+pub(crate) fn layers(data: &Path) -> io::Result<Vec<PathBuf>> {
+    let (mut layers, mut next) = (Vec::new(), data.join(DRAINING));
+    while next.try_exists()? {
+        layers.push(next.clone());
+        next.push(NEWER);
+    }
+    Ok(layers)
+}
+
+/// An earlier release may have been stopped just before it put its copy in place, or have left a copy that did not fit.
+pub(crate) fn settle_old_copy(data: &Path) -> io::Result<()> {
+    match (data.join(OLD_COPY).try_exists()?, data.join(FOLDER).try_exists()?) {
+        (false, _) => Ok(()),
+        (true, false) => fs::rename(data.join(OLD_COPY), data.join(FOLDER)),
+        (true, true) => fs::remove_dir_all(data.join(OLD_COPY)),
+    }
 }

@@ -1,216 +1,222 @@
-//! Moves the vital rows and the record out of a damaged store, on a disk with no room for a copy of them.
+//! Copies a salvage's rows to the new store, in the order of their keys. In any other, they could take twice the room that they had.
 //!
-//! Each page of the damaged file becomes a hole once nothing more is needed of it, so the move makes its own room, and goes on after
-//! a crash with the pages that are left. The new store begins as a copy of some rows, and is mended only when the move has ended.
+//! The node does not need the move, so it stops wherever it would leave less than half of the reserve, and goes on at the next
+//! start. On a disk that is short of room it erases the pages whose rows it has saved, and never any other.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use echelon_node::Write;
-use rustix::fs::{FallocateFlags, fallocate};
+use rusqlite::Connection;
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-use super::pages::{Pages, Place, Row};
-use super::{Keep, Salvage, finish_adoption, set_aside};
+use super::index::{Index, Merge, PageId};
+use super::{DELETED, DRAINING, Keep, Mend, PROGRESS, Salvage, after, layers, parts};
 use crate::blocks::read_at;
 use crate::reserve::{BLOCK_BYTES, Reserve};
-use crate::witness::LastCommit;
-use crate::{FILE, FOLDER, Load, Reader, Store, StoreError, format, rows};
+use crate::{FILE, Load, Store, StoreError, format, rows};
 
-/// The damaged store's folder inside `data/`, until the new one has its rows and has been mended.
-pub(crate) const DRAINING: &str = "draining";
-/// The log must hold a batch while its pages still take their room.
-const BATCH_PAGES: usize = 16;
+/// A batch takes this part of the reserve. It needs that room twice, in the log and then in the main file.
+const BATCHES_PER_RESERVE: u64 = 16;
+/// About what a row takes beside its key and value.
+const ROW_BYTES: usize = 16;
 
-fn open_to_punch(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).open(path)
+/// How far the move has come. It is saved with each batch.
+#[derive(Clone)]
+struct Progress {
+    keep: Keep,
+    /// The rows before this key have been moved. `None` until the mending's changes have been, and nothing is erased before then.
+    next: Option<Vec<u8>>,
+    /// The sum of the hashes of the rows that are left. It finds any that has been lost between two starts.
+    total: i64,
+}
+
+impl Progress {
+    fn read(db: &Connection) -> Result<Option<Self>, StoreError> {
+        let mut found = None;
+        rows::scan(db, &mut PROGRESS.to_vec(), &after(PROGRESS), &mut |_, value| {
+            found = Self::decode(value);
+            false
+        })?;
+        Ok(found)
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (&total, [keep, is_mended, next @ ..]) = bytes.split_first_chunk()? else { return None };
+        let (keep, next) = (*Keep::ALL.get(usize::from(*keep))?, (*is_mended == 1).then(|| next.to_vec()));
+        Some(Self { keep, next, total: i64::from_be_bytes(total) })
+    }
+
+    fn put(&self) -> Write {
+        let (flags, next) = ([self.keep as u8, self.next.is_some().into()], self.next.as_deref().unwrap_or_default());
+        Write::Put { key: PROGRESS.to_vec(), value: [&self.total.to_be_bytes()[..], &flags, next].concat() }
+    }
+}
+
+impl Salvage {
+    fn progress(&self, next: Option<Vec<u8>>) -> Progress {
+        let changes = self.changes.iter().map(|(key, value)| rows::hash(key, value));
+        Progress { keep: self.keep, next, total: changes.fold(self.index.total, i64::wrapping_add) }
+    }
+}
+
+/// The rows that have yet to be moved to the store that `db` has open, if it is being salvaged.
+pub(crate) fn resume<E: From<StoreError>>(
+    data: &Path,
+    load: Load,
+    db: &Connection,
+    mend: Mend<'_, E>,
+) -> Result<Option<Salvage>, E> {
+    let (layers, progress) = (layers(data).map_err(StoreError::from)?, Progress::read(db)?);
+    let salvage = match &progress {
+        None if layers.is_empty() => return Ok(None),
+        None if rows::read_seal(db)?.total != 0 => {
+            return Err(StoreError::Damaged("an earlier salvage did not end".into()).into());
+        }
+        None | Some(Progress { next: None, .. }) => mend(Salvage::unmended(&layers, load)?)?,
+        Some(Progress { keep, next: Some(next), .. }) => {
+            let index = Arc::new(Index::read(&layers, load, next)?.0);
+            Salvage { index, load, keep: *keep, changes: Arc::default() }
+        }
+    };
+    if progress.is_some_and(|saved| saved.total != salvage.progress(None).total) {
+        return Err(StoreError::Damaged(format!("the rows in {DRAINING}/ are not those that were left there")).into());
+    }
+    Ok(Some(salvage))
+}
+
+impl Store {
+    /// Moves as many rows as there is room for, and gives the rest.
+    pub(crate) fn move_rows<E: From<StoreError>>(
+        &mut self,
+        data: &Path,
+        load: Load,
+        mend: Mend<'_, E>,
+    ) -> Result<Option<Salvage>, E> {
+        let Some(salvage) = resume(data, load, &self.db, mend)? else { return Ok(None) };
+        self.was_salvaged = true;
+        let saved = Progress::read(&self.db)?;
+        let progress = salvage.progress(saved.as_ref().and_then(|saved| saved.next.clone()));
+        if saved.is_none() {
+            self.try_commit(&[progress.put()], true)?;
+        }
+        self.reserve.iter_mut().for_each(|reserve| reserve.keep_half(true));
+        let moved = Move::new(data, self, &salvage, progress).and_then(Move::run);
+        self.reserve.iter_mut().for_each(|reserve| reserve.keep_half(false));
+        match moved {
+            Ok(()) => Ok(None),
+            Err(damage @ StoreError::Damaged(_)) => Err(damage.into()),
+            // Pages may have been erased, so the layers are read anew.
+            Err(_) => resume(data, load, &self.db, mend),
+        }
+    }
+}
+
+struct Move<'a> {
+    data: &'a Path,
+    store: &'a mut Store,
+    salvage: &'a Salvage,
+    progress: Progress,
+    /// Each layer's main file, if it has one.
+    files: Vec<Option<File>>,
+    may_erase: bool,
+    /// The pages that no row needs any more. Outdated ones go first, as after a crash only the others could say which those are.
+    erasable: [Vec<PageId>; 2],
+    batch: Vec<Write>,
+    batch_bytes: u64,
 }
 
 fn punch(file: &File, offset: u64, length: u64) -> io::Result<()> {
     Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length)?)
 }
 
-impl Salvage {
-    /// Whether the rows that it lacks can follow it. They can't if its own source is the outcome of a move that has failed.
-    pub fn can_be_followed(&self) -> bool {
-        let file = open_to_punch(&self.data.join(FOLDER).join(FILE));
-        !self.data.join(DRAINING).exists() && file.and_then(|file| punch(&file, file.metadata()?.len(), 1)).is_ok()
-    }
-
-    /// Whether the damaged store should be kept whole beside it. Small pages give room only by the block, so a move of them may
-    /// run out and lose the rest. That is worth the risk only if [`Self::adopt`] would delete the damaged store.
-    pub fn is_safer_than_a_move(&self) -> bool {
-        self.store.shrink_log();
-        u64::from(self.load.page_bytes()) < BLOCK_BYTES && Reserve::has_half(&self.data, self.load, 0).unwrap_or(true)
-    }
-
-    /// In place of [`Self::adopt`], for a copy that has not been mended. [`Self::finish_move`] does the rest.
-    pub fn begin_move(self) -> Result<(), StoreError> {
-        let Self { data, store, .. } = self;
-        drop(store);
-        File::open(&data)?.sync_all()?;
-        fs::rename(data.join(FOLDER), data.join(DRAINING))?;
-        finish_adoption(&data)
-    }
-
-    /// Finishes a move that has begun, if there is one. Call it before the store is opened. Says whether there was room for every
-    /// row. If `mend` fails, the store is of no use until a later call has passed, or it has been salvaged in turn.
-    pub fn finish_move<E: From<StoreError>>(
-        data: &Path,
-        load: Load,
-        mend: impl FnOnce(&mut Self, Reader) -> Result<(), E>,
-    ) -> Result<Option<bool>, E> {
-        let damaged = data.join(DRAINING);
-        if !damaged.try_exists().map_err(StoreError::from)? {
-            return Ok(None);
+impl<'a> Move<'a> {
+    fn new(data: &'a Path, store: &'a mut Store, salvage: &'a Salvage, progress: Progress) -> Result<Self, StoreError> {
+        let open = |layer: &PathBuf| File::options().read(true).write(true).open(layer.join(FILE)).ok();
+        let files = Vec::from_iter(layers(data)?.iter().map(open));
+        let lengths = files.iter().flatten().map(|file| Ok((file, file.metadata()?.len())));
+        let lengths = io::Result::<Vec<_>>::from_iter(lengths)?;
+        // A row that is left out is never copied. And a file system such as FAT has no holes.
+        let may_erase =
+            salvage.keep == Keep::Everything && lengths.iter().all(|&(file, length)| punch(file, length, 1).is_ok());
+        let disk = statvfs(data).map_err(io::Error::from)?;
+        // Such a move would fill the disk, and give nothing back.
+        if !may_erase && disk.f_bavail * disk.f_frsize < lengths.iter().map(|&(_, length)| length).sum() {
+            return Err(StoreError::Full);
         }
-        let (mut salvage, reader) = Self::drain(data, load)?;
-        mend(&mut salvage, reader)?;
-        let is_whole = salvage.is_whole;
-        drop(salvage);
-        set_aside(data, load, &damaged).and_then(|()| File::open(data)?.sync_all()).map_err(StoreError::from)?;
-        Ok(Some(is_whole))
+        let erasable = [salvage.index.outdated.clone(), salvage.index.passed.clone()];
+        Ok(Self { data, store, salvage, progress, files, may_erase, erasable, batch: Vec::new(), batch_bytes: 0 })
     }
 
-    /// Leaves the damaged store empty, whether or not all of its rows have found room.
-    fn drain(data: &Path, load: Load) -> Result<(Self, Reader), StoreError> {
-        finish_adoption(data)?;
-        Reserve::remove(data);
-        let damaged = data.join(DRAINING).join(FILE);
-        let (mut store, reader) = Store::open_folder(&data.join(FOLDER), load, None)?;
-        let pages = Pages::open(&damaged, load, LastCommit::read(&data.join(DRAINING)).map(|last| last.end))?;
-        let files =
-            Vec::from_iter([open_to_punch(&damaged)?].into_iter().chain(open_to_punch(&format::log_of(&damaged))));
-        let is_whole = match (Move { data, load, pages, files: &files, store: &mut store }).run() {
-            Err(StoreError::Full) => false,
-            moved => moved.map(|()| true)?,
-        };
-        for file in files {
-            punch(&file, 0, (file.metadata()?.len() + 1).next_multiple_of(BLOCK_BYTES))?;
-            file.sync_all()?;
-        }
-        store.shrink_log();
-        Ok((Self { data: data.to_owned(), load, store, is_whole }, reader))
-    }
-}
-
-/// The vital rows go first, in case the room runs out.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Pass {
-    Vital,
-    Record,
-}
-
-/// The pages that have rows for a pass, each by the least key of those. Of two with one key, the older version comes first.
-type Queue = BTreeSet<(Vec<u8>, Place)>;
-
-struct Move<'a> {
-    data: &'a Path,
-    load: Load,
-    pages: Pages,
-    /// The damaged store's main file, and its log if it has one.
-    files: &'a [File],
-    store: &'a mut Store,
-}
-
-fn key_of(Row { write: Write::Put { key, .. } | Write::Delete { key }, .. }: &Row) -> &[u8] {
-    key
-}
-
-impl Move<'_> {
     fn run(mut self) -> Result<(), StoreError> {
-        let ([mut vital, mut record], [mut old, mut spent]) = <([Queue; 2], [Vec<u32>; 2])>::default();
-        self.pages.each_page(|page| {
-            let number = page.place.in_main().filter(|_| !page.rows.is_empty());
-            if !page.is_current {
-                old.extend(number);
-                return Ok(());
-            }
-            let mut least = [None::<&[u8]>; 2];
-            for row in &page.rows {
-                match self.pass_of(row)?.map(|pass| &mut least[pass as usize]) {
-                    Some(least) => *least = Some(least.map_or(key_of(row), |key| key.min(key_of(row)))),
-                    None => spent.extend(&row.chain),
+        let salvage = self.salvage;
+        if self.progress.next.is_none() {
+            for (key, value) in salvage.changes.iter() {
+                if self.add(Write::Put { key: key.clone(), value: value.clone() })? {
+                    self.commit()?;
                 }
             }
-            spent.extend(number.filter(|_| least == [None; 2]));
-            for (queue, key) in [&mut vital, &mut record].into_iter().zip(least) {
-                queue.extend(key.map(|key| (key.to_vec(), page.place)));
+            self.progress = Progress { next: Some(Vec::new()), total: salvage.index.total, ..self.progress };
+            self.commit()?;
+        }
+        let (mut merge, mut spent) = (Merge::new(salvage, &[]), Vec::new());
+        self.make_room()?;
+        while let Some(mut found) = merge.next_before(PROGRESS)? {
+            let (key, value) = parts(&found.row);
+            (self.progress.next, self.progress.total) =
+                (Some(after(key)), self.progress.total.wrapping_sub(found.total));
+            spent.append(&mut found.spent);
+            if value != DELETED && self.add(found.row)? {
+                self.commit()?;
+                self.erasable[1].append(&mut spent);
+                self.make_room()?;
             }
-            Ok(())
-        })?;
-        // Old versions go first, as after a crash only the other pages could say which those are.
-        self.free(&old).and_then(|()| self.free(&spent))?;
-        self.store.shrink_log();
-        let of_record = BTreeSet::from_iter(record.iter().map(|&(_, place)| place));
-        self.move_rows(Pass::Vital, vital, &of_record)?;
-        self.move_rows(Pass::Record, record, &BTreeSet::new())
+        }
+        self.progress.next = Some(PROGRESS.to_vec());
+        self.commit()?;
+        self.finish()
     }
 
-    /// `None` for a row that is left behind, or that the new store has already.
-    fn pass_of(&self, row: &Row) -> Result<Option<Pass>, StoreError> {
-        let pass = match &row.write {
-            write if write.is_of_record() => Pass::Record,
-            write if Keep::Vital.covers(write, self.load) => Pass::Vital,
-            _ => return Ok(None),
-        };
-        Ok((!rows::has(&self.store.db, key_of(row))?).then_some(pass))
+    /// Leaves out a row that the node has written or deleted since. Returns whether the batch is due.
+    fn add(&mut self, row: Write) -> Result<bool, StoreError> {
+        let (key, value) = parts(&row);
+        if !rows::has(&self.store.db, key)? {
+            self.batch_bytes += (key.len() + value.len() + ROW_BYTES) as u64;
+            self.batch.push(row);
+        }
+        let reserve_bytes = self.store.reserve.as_ref().map_or(0, Reserve::whole_bytes);
+        Ok(self.batch_bytes >= (reserve_bytes / BATCHES_PER_RESERVE).max(BLOCK_BYTES))
     }
 
-    /// The rows go in the order of their keys. In any other, they could take twice the room that they had.
-    fn move_rows(&mut self, pass: Pass, mut queue: Queue, needed_later: &BTreeSet<Place>) -> Result<(), StoreError> {
-        let (mut begun, mut batch, mut spent) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let mut bytes = 0;
-        while let Some((key, place)) = queue.pop_first() {
-            let mut rows = begun.remove(&place).map_or_else(|| self.rows_for(pass, place), Ok)?;
-            if let Some(Row { write, chain }) = rows.pop_front() {
-                bytes += if let Write::Put { key, value } = &write { key.len() + value.len() } else { 0 };
-                batch.push(write);
-                spent.extend(chain);
-            }
-            match rows.front() {
-                Some(next) => {
-                    queue.insert((key_of(next).to_vec(), place));
-                    begun.insert(place, rows);
-                }
-                None => spent.extend(place.in_main().filter(|_| !needed_later.contains(&place))),
-            }
-            // All versions of a row go in one batch, as none would follow once the new store had its key.
-            if queue.first().is_none_or(|(next, _)| *next != key && bytes >= BATCH_PAGES * self.pages.page_bytes) {
-                if pass == Pass::Record && !self.leaves_half_a_reserve()? {
-                    return Err(StoreError::Full);
-                }
-                self.store.try_commit(&std::mem::take(&mut batch))?;
-                self.free(&std::mem::take(&mut spent))?;
-                self.store.shrink_log();
-                bytes = 0;
-            }
+    fn commit(&mut self) -> Result<(), StoreError> {
+        self.batch.push(self.progress.put());
+        self.store.try_commit(&std::mem::take(&mut self.batch), true)?;
+        self.batch_bytes = 0;
+        // A long log would hold room that the main file needs.
+        self.store.tidy();
+        Ok(())
+    }
+
+    /// The damaged store stays whole unless the move has had to draw on the reserve.
+    fn is_to_erase(&mut self) -> bool {
+        self.may_erase && self.store.is_full()
+    }
+
+    fn make_room(&mut self) -> io::Result<()> {
+        if self.is_to_erase() {
+            std::mem::take(&mut self.erasable).iter().try_for_each(|pages| self.erase(pages))?;
+            self.store.refill_reserve();
         }
         Ok(())
     }
 
-    fn rows_for(&self, pass: Pass, place: Place) -> Result<VecDeque<Row>, StoreError> {
-        let mut rows = Vec::new();
-        for row in self.pages.rows_at(place) {
-            rows.extend((self.pass_of(&row)? == Some(pass)).then_some(row));
-        }
-        rows.sort_by(|one, other| key_of(one).cmp(key_of(other)));
-        Ok(rows.into())
-    }
-
-    /// Once the damaged store is empty. Maydays and orders need that room more than the record does.
-    fn leaves_half_a_reserve(&self) -> io::Result<bool> {
-        let taken = self.files.iter().map(|file| Ok(file.metadata()?.blocks() * 512)).sum::<io::Result<u64>>()?;
-        let has_it = Reserve::has_half(self.data, self.load, taken);
-        Reserve::remove(self.data);
-        has_it
-    }
-
-    fn free(&self, numbers: &[u32]) -> io::Result<()> {
-        let (file, page_bytes) = (&self.files[0], self.pages.page_bytes as u64);
-        for at in numbers.iter().map(|&number| u64::from(number - 1) * page_bytes) {
+    fn erase(&self, pages: &[PageId]) -> io::Result<()> {
+        for &(layer, number) in pages {
+            let Some(file) = &self.files[layer] else { continue };
+            let page_bytes = self.salvage.index.layers[layer].page_bytes as u64;
+            let at = u64::from(number - 1) * page_bytes;
             punch(file, at, page_bytes)?;
             // Small pages give room only by the block.
             let block = at / BLOCK_BYTES * BLOCK_BYTES;
@@ -218,14 +224,23 @@ impl Move<'_> {
                 punch(file, block, BLOCK_BYTES)?;
             }
         }
-        file.sync_all()
+        self.files.iter().flatten().take_while(|_| !pages.is_empty()).try_for_each(File::sync_all)
     }
-}
 
-impl Store {
-    /// A log that has only been folded keeps all the room that it ever took.
-    fn shrink_log(&self) {
-        // The log keeps everything, and the next commit reports a disk that is full.
-        let _ = format::empty_log(&self.db);
+    /// Sets the layers aside, and then deletes the rows that only they gave a purpose.
+    fn finish(mut self) -> Result<(), StoreError> {
+        let layers = layers(self.data)?;
+        if self.is_to_erase() {
+            for path in layers.iter().map(|layer| layer.join(FILE)).flat_map(|path| [format::log_of(&path), path]) {
+                File::create(path)?.sync_all()?;
+            }
+        }
+        if let Some(oldest) = layers.first() {
+            let free = (1..).map(|number| self.data.join(format!("damaged-{number}"))).find(|path| !path.exists());
+            fs::rename(oldest, free.expect("the numbers don't run out"))?;
+            File::open(self.data)?.sync_all()?;
+        }
+        let keys = rows::keys_of_value(&self.store.db, DELETED)?.into_iter().chain([PROGRESS.to_vec()]);
+        self.store.try_commit(&Vec::from_iter(keys.map(|key| Write::Delete { key })), true)
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io;
 use std::path::Path;
 
 use echelon_node::Write;
@@ -25,6 +26,8 @@ pub struct Pages {
     main: Option<File>,
     log_file: Option<File>,
     log: Log,
+    /// For each page with any frame in the log, the offset of the last.
+    in_log: BTreeMap<u32, u64>,
     /// For each page with a sound frame in the log, the offset of the last.
     newest: BTreeMap<u32, u64>,
     /// The versions of pages that a damaged commit replaced. It may have moved their rows to a page that is lost.
@@ -48,7 +51,8 @@ impl Place {
 
 pub struct Row {
     pub write: Write,
-    /// The pages that it goes on in, if it is long.
+    pub hash: i64,
+    /// The pages of the main file that it goes on in, if it is long.
     pub chain: Vec<u32>,
 }
 
@@ -75,26 +79,26 @@ impl Pages {
             let replaced = newest.insert(frame.page, frame.offset);
             before_damage.extend((!frame.is_of_whole_commit).then_some((frame.page, replaced)));
         }
-        Ok(Self { page_bytes: page_bytes as usize, main, log_file, log, newest, before_damage })
+        let in_log = log.frames.iter().map(|frame| (frame.page, frame.offset)).collect();
+        Ok(Self { page_bytes: page_bytes as usize, main, log_file, log, in_log, newest, before_damage })
     }
 
-    /// Visits every version of every page, older versions first.
-    pub fn each_page(&self, mut visit: impl FnMut(Page) -> Result<(), StoreError>) -> Result<(), StoreError> {
+    /// Every version of every page, older versions first.
+    pub fn all(&self) -> io::Result<impl Iterator<Item = Page>> {
         let free = self.free_pages();
         // A freed page keeps its old rows. If the list of those is lost with the header, a whole tree tells as much.
         let tree =
             self.read(1).is_none_or(|first| !first.starts_with(FIRST_BYTES)).then(|| self.tree_pages()).flatten();
-        let is_in_use = |number| tree.as_ref().map_or(!free.contains(&number), |tree| tree.contains(&number));
+        let is_in_use = move |number| tree.as_ref().map_or(!free.contains(&number), |tree| tree.contains(&number));
         let main_bytes = self.main.as_ref().map(File::metadata).transpose()?.map_or(0, |about| about.len());
         let count = u32::try_from(main_bytes.div_ceil(self.page_bytes as u64)).unwrap_or(u32::MAX);
         let in_main = (1..=count).map(|number| Place { number, offset: None });
         let in_log = self.log.frames.iter().map(|frame| Place { number: frame.page, offset: Some(frame.offset) });
-        for place @ Place { number, offset } in in_main.chain(in_log) {
+        Ok(in_main.chain(in_log).map(move |place @ Place { number, offset }| {
             let is_newest = offset >= self.newest.get(&number).copied() && is_in_use(number);
             let is_current = is_newest || self.before_damage.contains(&(number, offset));
-            visit(Page { rows: self.rows_at(place), is_current, place })?;
-        }
-        Ok(())
+            Page { rows: self.rows_at(place), is_current, place }
+        }))
     }
 
     pub fn rows_at(&self, Place { number, offset }: Place) -> Vec<Row> {
@@ -119,8 +123,8 @@ impl Pages {
 
     /// A bad frame counts, as it may be the page's only version, and the frame before it may be what is spoilt.
     fn read(&self, number: u32) -> Option<Vec<u8>> {
-        match self.log.frames.iter().rfind(|frame| frame.page == number) {
-            Some(frame) => self.read_log(frame.offset),
+        match self.in_log.get(&number) {
+            Some(&offset) => self.read_log(offset),
             None => self.read_main(number),
         }
     }
@@ -158,7 +162,7 @@ impl Pages {
         // The cells of an interior page start with the number of a child.
         let child_bytes = if page.first() == Some(&INTERIOR) { 4 } else { 0 };
         let records = cells_of(page).filter_map(move |at| self.record(page.get(at + child_bytes..)?));
-        records.filter_map(|(record, chain)| Some(Row { write: row_of(&record)?, chain }))
+        records.filter_map(|(record, chain)| row_of(&record, chain))
     }
 
     /// A long record goes on in a chain of pages, each of which starts with the number of the next.
@@ -177,7 +181,8 @@ impl Pages {
             next = number_at(&page, 0)?;
         }
         record.truncate(length);
-        Some((record, chain.into_iter().collect()))
+        // If the log has a page, the version in the main file may hold other rows.
+        Some((record, chain.into_iter().filter(|number| !self.in_log.contains_key(number)).collect()))
     }
 }
 
@@ -199,12 +204,13 @@ fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
 }
 
 /// A record is the length of its header, the types of its three columns, and then those. A blob's type gives its length.
-fn row_of(mut record: &[u8]) -> Option<Write> {
+fn row_of(mut record: &[u8], chain: Vec<u32>) -> Option<Row> {
     let [_, key_type, _, value_type] = [(); 4].map(|()| take_varint(&mut record));
     let blob_bytes = |column_type: Option<usize>| Some(column_type?.checked_sub(12)? / 2);
     let key = record.split_off(..blob_bytes(key_type)?)?;
-    let (hash, value) = record.split_at(record.len().checked_sub(blob_bytes(value_type)?)?);
+    let (saved_hash, value) = record.split_at(record.len().checked_sub(blob_bytes(value_type)?)?);
+    let hash = rows::hash(key, value);
     // SQLite keeps a small number in fewer bytes.
-    let is_sound = hash.len() >= 6 && rows::hash(key, value).to_be_bytes().ends_with(hash);
-    is_sound.then(|| Write::Put { key: key.to_vec(), value: value.to_vec() })
+    let is_sound = saved_hash.len() >= 6 && hash.to_be_bytes().ends_with(saved_hash);
+    is_sound.then(|| Row { write: Write::Put { key: key.to_vec(), value: value.to_vec() }, hash, chain })
 }
