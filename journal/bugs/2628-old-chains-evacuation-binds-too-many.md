@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2628: An old chain's evacuation of an area binds a crew long after its move
 
@@ -16,8 +16,8 @@ The orders also followed a radio that joined the crew 4 s after the saving, whic
 ## Fix
 The checker lets an evacuation follow if it was issued within 20 s of the saving, its issuer need not have heard of that, and its first roll call awaits the unit. With that and the fix of 2500, the scenario is right with its own seed.
 
-## What is left
-With seed 2621042, a radio that began in another crew still takes the old chain's order 86 s after its issue. That is not traced. The error is on the safe side.
+With seed 2621042, a radio that began in another crew still took the old chain's order 86 s after its issue. That ended, untraced, once an order followed only the radios that a [departure](../departures.md) names.
+A radio that was outside the area when its crew left now goes on judging the order, by design.
 
 ## Test
-`open_2628_an_old_chains_evacuation_of_an_area_does_not_bind_a_crew_long_after_its_move` is expected to fail.
+`an_old_chains_evacuation_of_an_area_does_not_bind_a_crew_long_after_its_move` runs 64 seeds of the scenario, and failed before departures.

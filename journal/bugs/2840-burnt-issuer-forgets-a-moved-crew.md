@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2840: A burnt issuer's evacuation is whole without a crew that was moved out
 
@@ -13,7 +13,7 @@ The roll call was whole with 1 of 1, and a wait exited 0. The moved crew's radio
 `ask_gone_crews` runs only at a change to the tree. A post that gets the order after the move never asks that crew, and a roll call stops waiting for an issuer that has gone home.
 
 ## Fix
-None was tried. A post that first gets an evacuation could ask each crew that has left its target, unless ages prove that it left before. Without such ages that would widen [2842](2842-old-evacuation-reaches-a-crew-that-had-left.md).
+Whom an order follows is now worked out from the [departures](../departures.md) that a node holds, whenever the order arrives. No one has to ask the crew.
 
 ## Test
-`roll_calls::open_moves::open_a_burnt_issuers_evacuation_is_not_whole_without_the_crew_that_was_moved_out`, which is expected to fail.
+`roll_calls::departures::a_burnt_issuers_evacuation_is_not_whole_without_the_crew_that_was_moved_out`, which failed before the fix.

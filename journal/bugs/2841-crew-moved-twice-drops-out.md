@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2841: A crew that is moved on from a moved team drops out of a cut-off issuer's evacuation
 
@@ -13,7 +13,7 @@ In one of those, the enrolled radios never got the order. One run after the fix 
 `sync/tree.rs` takes a change's movers from `placed_in`, which leaves out the crews that are moving out of that unit. A post that has no time for the departure then takes its own start for the latest that it can be.
 
 ## Fix
-None was tried for the movers. A post no longer records a verdict that rests on that guess, so it binds no other unit. That guard has no test of its own.
+Each of the crew's [departures](../departures.md) is kept and names its radios, so no later move can drop them. A roll call that has the later move first keeps them `pending`, and is `partial`, until it has caught up with the posts.
 
 ## Test
-`roll_calls::open_moves::open_a_crew_that_is_moved_on_from_a_moved_team_stays_pending`, which is expected to fail.
+`roll_calls::departures::a_crew_that_is_moved_on_from_a_moved_team_stays_pending`, which failed before the fix.

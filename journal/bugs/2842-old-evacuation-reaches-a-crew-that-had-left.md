@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2842: An old evacuation reaches a crew that its issuer knew had left
 
@@ -12,7 +12,7 @@ A crew was moved from `d1` to `d2`, and `d1` then evacuated itself. `ic` restart
 An issuer that has missed a move can't rule out that the crew was back meanwhile, so it drops the time of the departure. The restarted post has no time either, and the order follows.
 
 ## Fix
-None was tried. The later move's former parents, or the post's record, could show that the crew was never back.
+The order signs the [departures](../departures.md) that its issuer knew, so no time is needed to spare that crew.
 
 ## Test
-`roll_calls::open_moves::open_an_old_evacuation_spares_a_crew_that_had_left_before_it`, which is expected to fail.
+`roll_calls::departures::an_old_evacuation_spares_a_crew_that_had_left_before_it`, which failed before the fix.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2843: A retired newcomer never takes the evacuation that awaits it
 
@@ -12,11 +12,8 @@ A cut-off issuer's evacuation followed a moved crew's newcomer, which was out of
 A radio that has saved its retirement takes only the orders that list it, and this one was only carried off.
 
 ## Fix
-That of [2700](2700-retiree-is-released-before-its-evacuation.md): the radio answers its evacuations before it says that it has saved its retirement. With that, the tester's case passed in 5 of 5 runs.
-By reading, a radio that saves its retirement before the former issuer's order arrives could still refuse that, as `still_takes` does not count `CARRIED_OFF`. That was not tried.
-
-## Cost
-None beyond that of 2700.
+The fix of [2700](2700-retiree-is-released-before-its-evacuation.md) covered a radio that gets the order before it saves its retirement. One that saved it first still refused the order.
+`still_takes` now counts every radio that the order follows. See [departures](../departures.md) for a crew that has gone home.
 
 ## Test
-That of 2700. Two attempts at this very history in the simulator showed no fault. The first was also run without the fix, so neither was kept.
+`roll_calls::departures::a_radio_that_has_saved_its_retirement_takes_an_evacuation_that_follows_it`, which failed before the fix. Two earlier attempts showed no fault. This one cuts off the issuer alone, and heals only after the radio has saved its retirement.

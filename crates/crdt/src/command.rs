@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use echelon_incident::{NodeId, Topology};
+use echelon_incident::{DepartureId, NodeId, Topology};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
@@ -138,6 +138,8 @@ pub struct Body {
     pub token: Option<OrderToken>,
     /// The radios that its issuer knows to have just been shut out, as a command is faster than that news.
     pub shuts_out: Box<[NodeId]>,
+    /// For an evacuation, the departures from its target that its issuer knew, sorted. It follows the radios of any other.
+    pub departures: Box<[DepartureId]>,
     /// The issuer's, over the id, the header and the rest of the body.
     pub signature: Signature,
 }

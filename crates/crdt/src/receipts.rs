@@ -1,9 +1,11 @@
 //! A command's roll call, as sets of devices that only grow.
 
-use echelon_incident::{NodeId, Topology};
+use std::ops::Range;
+
+use echelon_incident::{DepartureId, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, IdSet, Join, Said};
+use crate::{Entry, IdSet, Join, Said, fingerprint};
 
 /// Each set is a rung. Rung 0 is "applied", and the next two are first answers. Earlier releases went on up a ladder, whose odd
 /// rungs are "accepted" and even ones "unable". A device's highest counts, unless it has [`Said`] more. The other rungs follow the ladder.
@@ -61,19 +63,22 @@ impl Receipts {
     pub const OUTSIDE: u8 = 44;
     /// Those who were still outside it when they saw it expire, or when a post released them.
     pub const STAYED_OUTSIDE: u8 = 45;
-    /// Those whom a move of their unit took out of an evacuation's target before they had it. It follows them. So does any
-    /// order but a reassignment, if it names a void radio whose name they have again.
+    /// Those whom an order binds wherever they are, beside the radios of the departures that it follows. A radio that it has
+    /// followed adds itself as it confirms it, so the order goes on standing there.
     pub const CARRIED_OFF: u8 = 46;
     /// Those who were in a reassignment's target when it was given, unknown to its issuer. It does not move them.
     pub const LEFT_BEHIND: u8 = 47;
     /// Those whom an issuer on an old disk had named, and whose cards then took them out before their crews were heard.
     pub const POSSIBLE: u8 = 48;
-    /// Those of them that it has since found not to have come back. Also those whom a post enrolled after a reassignment,
-    /// or in a crew that had left an evacuation.
+    /// Those of them that it has since found not to have come back. Also those whom a post enrolled after a reassignment.
     pub const RULED_OUT: u8 = 49;
-    /// The crews that were moved out of an evacuation before they had answered it. It goes after them.
+    /// The crews that an earlier release found to have been moved out of an evacuation before they had answered it.
     pub const CREWS_ASKED: u8 = 50;
-    pub const RUNGS: u8 = 51;
+    /// The [marks](Self::mark_of) of the departures that are proved to be earlier than an evacuation which does not name them.
+    pub const EARLIER_DEPARTURES: u8 = 51;
+    pub const RUNGS: u8 = 52;
+    /// No node has such an id.
+    const MARKS: Range<u32> = 1 << 31..u32::MAX;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.
@@ -81,14 +86,26 @@ impl Receipts {
     /// These are matters of the call sign, so a new radio inherits them.
     pub const INHERITED: [u8; 3] = [Self::OVERRULED, Self::MOVED, Self::CARRIED_OFF];
 
-    /// All other rungs hold devices.
+    /// A number that stands for a departure in a set.
+    pub fn mark_of(departure: DepartureId) -> u32 {
+        Self::MARKS.start + (fingerprint(&departure) % Self::MARKS.len() as u64) as u32
+    }
+
+    pub fn is_of_devices(rung: u8) -> bool {
+        rung < Self::RUNGS && rung != Self::EARLIER_DEPARTURES && !Self::is_of_crews(rung)
+    }
+
     pub fn is_of_crews(rung: u8) -> bool {
         matches!(rung, Self::CREWS | Self::CREWS_ENDED | Self::CREWS_ASKED)
     }
 
     /// Whether all of these are of the kind that the rung holds.
     pub fn fits(tree: &Topology, rung: u8, nodes: &IdSet) -> bool {
-        if Self::is_of_crews(rung) { tree.are_units(nodes) } else { rung < Self::RUNGS && tree.are_devices(nodes) }
+        match rung {
+            Self::EARLIER_DEPARTURES => nodes.is_within(Self::MARKS),
+            _ if Self::is_of_crews(rung) => tree.are_units(nodes),
+            _ => Self::is_of_devices(rung) && tree.are_devices(nodes),
+        }
     }
 
     /// Where a crew answers the last word on a command.

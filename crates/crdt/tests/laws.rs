@@ -215,6 +215,7 @@ fn entry() -> impl Strategy<Value = Entry> {
                     text: n.to_string(),
                     token: None,
                     shuts_out: [].into(),
+                    departures: [].into(),
                     signature: signature(n),
                 })
             }),

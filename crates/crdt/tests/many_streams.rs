@@ -18,6 +18,7 @@ fn a_batch_is_chosen_in_order_from_thousands_of_streams_whose_ages_say_the_oppos
         text: String::new(),
         token: None,
         shuts_out: [].into(),
+        departures: [].into(),
         signature: Signature::from_bytes(&[0; 64]),
     };
     let entry_of = |epoch: u32| {

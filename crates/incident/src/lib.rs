@@ -39,7 +39,7 @@ pub use ranges::Ranges;
 pub use roster::Roster;
 pub use settings::{Duplex, Radio, SettingError, Settings, within};
 pub use shape::Shape;
-pub use topology::{Held, Rank, Topology};
+pub use topology::{Addressed, Held, Rank, Topology};
 pub use tree::{NodeId, Tier, Tree};
 pub use tree_change::{Act, Part, Retirees, TreeChange, TreeChangeId, Version, signature_digest};
 

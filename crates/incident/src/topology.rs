@@ -13,6 +13,7 @@
 mod berths;
 mod changes;
 mod departures;
+mod following;
 mod hosting;
 mod ids;
 mod overlay;
@@ -24,6 +25,7 @@ mod tests;
 
 use std::sync::Arc;
 
+pub use following::Addressed;
 pub use overlay::Held;
 use overlay::{Overlay, among};
 

@@ -58,11 +58,14 @@ pub enum Statement<'a> {
     ClearSealed(EventId, Seal, &'a str),
     /// A command that shuts radios out.
     ShuttingOut(CommandId, &'a Header, &'a Body),
+    /// An evacuation that names departures.
+    AfterDepartures(CommandId, &'a Header, &'a Body),
 }
 
 impl<'a> Statement<'a> {
     pub fn of_command(id: CommandId, header: &'a Header, body: &'a Body) -> Self {
         match body.token {
+            _ if !body.departures.is_empty() => Self::AfterDepartures(id, header, body),
             _ if !body.shuts_out.is_empty() => Self::ShuttingOut(id, header, body),
             Some(token) => Self::Keyed(id, header, &body.action, &body.text, token),
             None => Self::Command(id, header, &body.action, &body.text),
@@ -83,8 +86,11 @@ impl<'a> Statement<'a> {
             Self::ClearedOwn(id) => numbered(6, id),
             Self::Keyed(id, header, action, text, token) => numbered(7, (id, header, action, text, token)),
             Self::ClearSealed(id, seal, reason) => numbered(8, (id, seal, reason)),
-            Self::ShuttingOut(id, header, Body { action, text, token, shuts_out, signature: _ }) => {
+            Self::ShuttingOut(id, header, Body { action, text, token, shuts_out, .. }) => {
                 numbered(9, (id, header, action, text, (token, shuts_out)))
+            }
+            Self::AfterDepartures(id, header, Body { action, text, token, shuts_out, departures, signature: _ }) => {
+                numbered(10, (id, header, action, text, (token, shuts_out, departures)))
             }
         }
     }

@@ -102,7 +102,14 @@ impl Captured {
 
     pub fn body(&self, id: CommandId, header: &Header, action: Action, text: &str) -> Signed {
         let signature = Statement::Command(id, header, &action, text).sign(&self.credentials.signing_key());
-        Signed::Body(Arc::new(Body { action, text: text.to_owned(), token: None, shuts_out: [].into(), signature }))
+        Signed::Body(Arc::new(Body {
+            action,
+            text: text.to_owned(),
+            token: None,
+            shuts_out: [].into(),
+            departures: [].into(),
+            signature,
+        }))
     }
 
     /// Signed with the captured key, in the name of `by`.

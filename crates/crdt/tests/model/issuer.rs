@@ -61,6 +61,7 @@ impl Issuer {
             text: String::new(),
             token: None,
             shuts_out: [].into(),
+            departures: [].into(),
             signature: signature(),
         }));
         let entry = Entry { body, ..Entry::new(header, IssuedAt::Known(now)) };

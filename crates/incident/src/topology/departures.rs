@@ -81,9 +81,15 @@ impl Topology {
         ids
     }
 
-    /// Whether a record that has `named` these was written after a departure.
-    pub fn is_known_by(&self, named: &[DepartureId], departure: &Departure) -> bool {
-        named.iter().any(|&id| id == departure.id() || self.comes_after(id, departure))
+    /// Whether a record that has `named` these as a crew's last departures was written without knowing another. That takes the moves
+    /// of them all, and is false until those have come.
+    pub fn is_unknown_to(&self, named: &[DepartureId], departure: &Departure) -> bool {
+        let has_move = |it: &Departure| self.change(it.moved).is_some();
+        let is_held = |id: DepartureId| self.departures_of(id.crew).iter().any(|it| it.id() == id && has_move(it));
+        let is_other = |&id: &DepartureId| {
+            id != departure.id() && is_held(id) && has_move(departure) && !self.comes_after(id, departure)
+        };
+        named.iter().all(is_other)
     }
 
     /// Whether the same crew wrote it, for a move that supersedes the other's.

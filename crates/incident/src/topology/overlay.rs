@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::tree_change::Bound;
-use crate::{Act, Departure, DepartureId, IdSet, NodeId, Retirees, TreeChange, TreeChangeId};
+use crate::{Act, Departure, DepartureId, IdSet, NodeId, Retirees, TreeChange, TreeChangeId, Version};
 
 /// A change, with those who are known to have saved it, of the nodes that it [awaits](TreeChange::awaited).
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -152,6 +152,25 @@ impl Overlay {
         saved_by.contains(change.unit.0) || has_departed(&self.departures, change.unit, change.id())
     }
 
+    /// Whether a unit had left a former parent by an earlier move, which it had saved unknown to the post that made this one.
+    fn had_left(&self, unit: NodeId, former: NodeId, moved: &TreeChange) -> bool {
+        let earlier = &self.superseded[of_unit(&self.superseded, moved.unit)];
+        let leads_away = |version: &Version| {
+            let held = earlier.iter().find(|it| it.change.is_move() && it.change.version() == *version);
+            held.filter(|it| it.change.parents().next() != Some(former))
+        };
+        let has_left_by = |it: &Held| {
+            let id = DepartureId { crew: unit, tag: it.change.id().tag };
+            let rest = &self.departures[self.departures.partition_point(|departure| departure.id() < id)..];
+            let departure = rest.first().filter(|departure| departure.id() == id);
+            departure.map_or(unit == moved.unit && it.saved_by.contains(unit.0), |it| it.left.contains(former.0))
+        };
+        moved.seen.iter().filter_map(leads_away).filter(|it| has_left_by(it)).any(|it| {
+            let generation = it.change.version().generation;
+            moved.seen.iter().all(|seen| seen.generation < generation || leads_away(seen).is_some())
+        })
+    }
+
     /// Takes all the changes of one unit. A parent `is_closed` to it if that was retired by a post which had never known it there,
     /// or if the move has overtaken its addition.
     fn place(&mut self, held: &[Held], is_closed: impl Fn(NodeId) -> bool) {
@@ -173,7 +192,8 @@ impl Overlay {
             // No one is told whether a unit has heard that its move has lost, so it may believe in any earlier parent.
             let may_have_lost = it.change.parents().take(1 + bound as usize).any(&is_closed);
             let others = it.change.parents().take(if may_have_lost { usize::MAX } else { 1 + bound as usize });
-            self.also_under.extend(others.filter(|&other| other != parent).map(|other| (unit, other)));
+            let binds = |&other: &NodeId| other != parent && (may_have_lost || !self.had_left(unit, other, &it.change));
+            self.also_under.extend(Vec::from_iter(others.filter(binds).map(|other| (unit, other))));
             if it == winner && stands(it) && !self.is_saved(it) {
                 self.in_transit.extend(it.change.parents().nth(bound as usize).map(|from| (unit, from)));
             }
@@ -193,7 +213,8 @@ impl Overlay {
                 continue;
             }
             let rivals = held[of_unit(held, team)].iter().filter(|it| it.change.is_move());
-            for division in rivals.flat_map(|it| it.change.parents().take(1)).chain([former]) {
+            let former = Some(former).filter(|&former| !self.had_left(crew, former, change));
+            for division in rivals.flat_map(|it| it.change.parents().take(1)).chain(former) {
                 if Some(division) != parent_of(team) && !self.also_under.contains(&(team, division)) {
                     self.also_under.push((crew, division));
                 }

@@ -44,6 +44,7 @@ fn ic_after_two_hours(random: &mut ChaCha8Rng) -> Replica {
                 text: String::new(),
                 token: None,
                 shuts_out: [].into(),
+                departures: [].into(),
                 signature: Signature::from_bytes(&[0; 64]),
             };
             let issued = IssuedAt::Known(Time::from(number) * 60 * SECOND);

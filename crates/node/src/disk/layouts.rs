@@ -101,6 +101,7 @@ struct Lead<T, const LEAD: u8>(T);
 
 const FIRST: u8 = 0x7f;
 const SECOND: u8 = 0x7e;
+const THIRD: u8 = 0x7d;
 
 impl<T: Encode<Stored> + Default + PartialEq, const LEAD: u8> Encode<Stored> for Lead<T, LEAD> {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -120,17 +121,19 @@ impl<T: Decode<Stored> + Default, const LEAD: u8> Decode<Stored> for Lead<T, LEA
 
 impl Encode<Stored> for Body {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { action, text, token, shuts_out, signature } = self;
-        let leads = (Lead::<_, SECOND>(shuts_out.clone()), Lead::<_, FIRST>(*token));
+        let Self { action, text, token, shuts_out, departures, signature } = self;
+        let leads =
+            (Lead::<_, THIRD>(departures.clone()), Lead::<_, SECOND>(shuts_out.clone()), Lead::<_, FIRST>(*token));
         Encode::<Stored>::encode(&(leads, action, text, signature), out);
     }
 }
 
 impl Decode<Stored> for Body {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let Lead::<_, THIRD>(departures) = Decode::<Stored>::decode(bytes)?;
         let (Lead::<_, SECOND>(shuts_out), Lead::<_, FIRST>(token)) = Decode::<Stored>::decode(bytes)?;
         let (action, text, signature) = Decode::<Stored>::decode(bytes)?;
-        Ok(Self { action, text, token, shuts_out, signature })
+        Ok(Self { action, text, token, shuts_out, departures, signature })
     }
 }
 

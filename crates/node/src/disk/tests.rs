@@ -118,6 +118,7 @@ impl Dump {
                 text: "Go".into(),
                 token: None,
                 shuts_out: [].into(),
+                departures: [].into(),
                 signature: signature(),
             }));
             self.put(Row::Command(COMMAND).key(), (COMMAND, Entry { body, ..Entry::new(header.clone(), issued) }));
@@ -215,6 +216,7 @@ impl Dump {
             text: "Go".into(),
             token: None,
             shuts_out: [].into(),
+            departures: [].into(),
             signature: signature(),
         };
         let entry = Entry { body: Some(body.into()), ..Entry::new(header, IssuedAt::Known(1)) };
@@ -301,6 +303,7 @@ fn a_token_and_a_stamp_lead_their_values() {
         text: "Go".into(),
         token: Some([9; 4]),
         shuts_out: [].into(),
+        departures: [].into(),
         signature: signature(),
     };
     let bytes = echelon_incident::layout::to_bytes::<Stored>(&body);

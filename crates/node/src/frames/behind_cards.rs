@@ -15,7 +15,7 @@ use crate::replica::Replica;
 #[derive(Default)]
 pub struct BehindCards(BTreeMap<(Class, CommandId, u8), IdSet>);
 
-fn crews_of_owed_cards(replica: &Replica, outbox: &Outbox) -> IdSet {
+pub fn crews_of_owed_cards(replica: &Replica, outbox: &Outbox) -> IdSet {
     let mut crews = IdSet::default();
     for device in outbox.owed_cards() {
         let visited = replica.card(device).past.visits.0.into_iter().map(|visit| visit.crew);
@@ -50,13 +50,6 @@ fn must_wait(key: Key, waiting: &dyn Fn() -> IdSet, replica: &Replica, outbox: &
     nodes.meets(&waiting()) || (matches!(key, Key::Departure(_)) && outbox.owed(Class::Roster).any(follows_them))
 }
 
-/// The crews whose receipts of a command may not go yet. That of a gone crew also follows the names of those who left with it.
-pub fn crews_held_for(id: CommandId, rung: u8, replica: &Replica, outbox: &Outbox) -> IdSet {
-    let owes_names = [Receipts::CARRIED_OFF, Receipts::MAYBE].iter().any(|&it| outbox.owed_receipts(id, it).is_some());
-    let gone = (owes_names && rung != Receipts::CREWS_ASKED).then(|| replica.rung_of(id, Receipts::CREWS_ASKED));
-    IdSet::union(gone.into_iter().chain([crews_of_owed_cards(replica, outbox)]))
-}
-
 impl BehindCards {
     /// For a key that is about to go. Returns whether all of it must wait.
     pub fn hold(&mut self, class: Class, key: Key, replica: &Replica, outbox: &mut Outbox) -> bool {
@@ -73,7 +66,7 @@ impl BehindCards {
     /// Takes out of the outbox those of a command's that may not go yet.
     fn hold_receipts(&mut self, class: Class, id: CommandId, rung: u8, replica: &Replica, outbox: &mut Outbox) {
         let Some(owed) = outbox.owed_receipts(id, rung).filter(|_| Receipts::is_of_crews(rung)) else { return };
-        let crews = owed.intersection(&crews_held_for(id, rung, replica, outbox));
+        let crews = owed.intersection(&crews_of_owed_cards(replica, outbox));
         if !crews.is_empty() {
             outbox.receipts_delivered(id, rung, &crews);
             self.0.entry((class, id, rung)).or_default().insert_all(&crews);
@@ -89,7 +82,6 @@ impl BehindCards {
         let free = Vec::from_iter(outbox.held().filter(|&key| !must_wait(key, &|| waiting.clone(), replica, outbox)));
         outbox.release(|key| free.contains(&key));
         self.0.retain(|&(class, id, rung), crews| {
-            let waiting = crews_held_for(id, rung, replica, outbox);
             outbox.owe_receipts(class, id, rung, &crews.minus(&waiting));
             *crews = crews.intersection(&waiting);
             !crews.is_empty()

@@ -3,7 +3,7 @@
 use echelon_crdt::{Card, CommandId, EventId, IdSet, IssuedAt, Receipts, Sample, Time};
 use echelon_incident::{NodeId, TreeChangeId};
 
-use super::behind_cards::crews_held_for;
+use super::behind_cards::crews_of_owed_cards;
 use crate::DiskError;
 use crate::disk::Saver;
 use crate::peer::Exchange;
@@ -246,7 +246,8 @@ impl Records<'_> {
     pub fn in_dense_form(&self, item: &Item) -> Option<Item> {
         let &Item::Receipts { id, rung, ref devices } = item else { return None };
         // With fewer, it is shorter to leave out the id of the item before.
-        let is_worth_it = devices.runs().len() > size_of::<CommandId>() / 2 && self.is_to_area(id);
+        let is_worth_it =
+            devices.runs().len() > size_of::<CommandId>() / 2 && Receipts::is_of_devices(rung) && self.is_to_area(id);
         is_worth_it.then(|| Item::DenseReceipts { id, rung, devices: devices.into() })
     }
 
@@ -258,7 +259,7 @@ impl Records<'_> {
         let all: IdSet =
             if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() };
         Some(if Receipts::is_of_crews(rung) {
-            all.minus(&crews_held_for(id, rung, self.replica, &exchange.outbox))
+            all.minus(&crews_of_owed_cards(self.replica, &exchange.outbox))
         } else {
             all
         })

@@ -84,7 +84,7 @@ impl Presence {
         });
         let visiting: IdSet = link.interest.guests().keys().map(|&crew| tree.division_of(crew).0).collect();
         let view = IdSet::union(of_tops.chain(visiting.iter().map(|division| replica.members(NodeId(division)))));
-        let view = IdSet::union([view, link.interest.carried_outsiders(replica)]);
+        let view = IdSet::union([view, link.interest.followed_outsiders(replica)]);
         let view = view.minus(&link.presence.listener.list().intersection(link.interest.members())).minus(&overdue);
         let seen = self.all.filtered(|devices| devices.intersection(&view));
         Some(link.presence.teller.report(now, replica.path_period, &seen, &self.vouched))

@@ -1,6 +1,6 @@
 //! Holds back our word on one link, until the records that it vouches for have crossed.
 
-use echelon_crdt::Time;
+use echelon_crdt::{Receipts, Time};
 
 use super::caught_up::Returns;
 use super::muster::MusterOnLink;
@@ -49,6 +49,8 @@ impl<T: PartialEq> Held<T> {
 fn is_of_picture(key: &Key) -> bool {
     matches!(key, Key::Command(..) | Key::Card(_) | Key::Amendment(_) | Key::Mayday(_) | Key::Clearing(_))
         || matches!(key, Key::TreeChange(_) | Key::TreeSaved(_) | Key::Departure(_))
+        // Only an issuer's lists have the targets that have left.
+        || matches!(key, Key::Receipts(_, Receipts::LISTED | Receipts::MAYBE | Receipts::CARRIED_OFF | Receipts::POSSIBLE))
 }
 
 impl Exchange {

@@ -1,6 +1,6 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
-mod carried;
+mod followed;
 mod old_enrolments;
 mod old_reassignments;
 mod said_expired;
@@ -14,6 +14,7 @@ use echelon_crdt::{
 };
 use echelon_incident::{NodeId, Topology};
 
+pub(super) use self::followed::TakenAlong;
 use super::Replica;
 use crate::replica::repack::repack;
 
@@ -89,10 +90,11 @@ impl Replica {
         !entry.is_reassignment() && self.names_crew_by(contains, id, entry, crew, [])
     }
 
-    /// Whether an evacuation would have done so at some time.
-    pub fn once_bound_anyone_in(&self, id: CommandId, entry: &Entry, crew: NodeId) -> bool {
-        let has_held: Contains = |tree, unit, _, crew| tree.has_ever_held(unit, crew);
-        self.names_crew_by(has_held, id, entry, crew, [])
+    /// Whether an evacuation binds a device only because it follows it.
+    pub fn only_follows(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
+        entry.is_evacuation()
+            && !self.is_within(id, entry, device, self.crew_of(device))
+            && self.yet_to_apply(id, &self.taken_along(id)).contains(device.0)
     }
 
     /// Whether a node that has only a command's header can tell that it is for this device.
@@ -102,14 +104,14 @@ impl Replica {
             && self.binds(id, entry, device)
     }
 
-    /// An evacuation binds a moved unit by both its chains, until that has saved the move. It then follows those who have yet to get it.
+    /// An evacuation binds a moved unit by both its chains, until each crew has departed. It then follows those who have yet to get it.
     ///
     /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away,
     /// and a call sign that it has moved itself until that confirms it, as a failing disk may lose it after the move.
     pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         if entry.is_evacuation() {
             return self.is_within_by(Topology::may_contain_by, id, entry, device, crew)
-                || self.carried_off(id).contains(device.0);
+                || self.followed(id).contains(device.0);
         }
         let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
         if !entry.is_reassignment() {
@@ -132,7 +134,7 @@ impl Replica {
     /// All that it binds now. Only a device itself can tell that it is outside an area, so that makes no difference here.
     pub fn bound_by(&self, id: CommandId, entry: &Entry) -> IdSet {
         let mut bound = self.bound_in_target(id, entry);
-        bound.insert_all(&self.on_roster(&self.carried_off(id)));
+        bound.insert_all(&self.on_roster(&self.followed(id)));
         bound
     }
 
@@ -236,6 +238,7 @@ impl Replica {
         self.secondhand.remove(&id);
         self.issued_by.remove(&id);
         self.cancelled.remove(&id);
+        self.taken_along.get_mut().remove(&id);
         // Ending it takes it out of the digests.
         let entry = self.commands.get_mut(&id)?;
         let before = entry.clone();
@@ -315,7 +318,7 @@ impl Replica {
     pub fn following(&self, device: NodeId) -> impl Iterator<Item = CommandId> + '_ {
         let follows = move |&id: &CommandId| {
             let entry = &self.commands[&id];
-            let may_follow = entry.is_reassignment() || self.carried_off(id).contains(device.0);
+            let may_follow = entry.is_reassignment() || self.followed(id).contains(device.0);
             may_follow && self.amendments.current_radio(entry.header.target) != device && self.binds(id, entry, device)
         };
         self.standing_for(device).chain(self.standing().filter(follows))

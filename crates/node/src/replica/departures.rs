@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, Entry, IdSet, SECOND, Time};
+use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Tier, Topology, TreeChange};
 
 use super::Replica;
@@ -31,8 +31,7 @@ impl Replica {
             let may_have_been_back = above.iter().any(|unit| tree.skips_a_move_since(before, NodeId(unit)));
             for pair @ (_, unit) in above.iter().map(|unit| (crew, NodeId(unit))) {
                 let [was_in, is_in] = [before, tree].map(|tree| tree.may_contain(unit, crew));
-                let is_back = is_in && !(crew == self.me && self.outgrown.contains(unit.0));
-                if is_back || may_have_been_back {
+                if is_in || may_have_been_back {
                     self.departures.remove(&pair);
                 }
                 if was_in && !is_in {
@@ -44,22 +43,6 @@ impl Replica {
             }
         }
         gone
-    }
-
-    /// A crew that has left a unit, with no time for that here, is taken to have done so by then.
-    pub fn undated_departures_by(&self, now: Time) -> Time {
-        self.started_at.max(now - AGES_KEPT_FOR)
-    }
-
-    /// Of an order's issuer and the units that it names, those that a crew has left.
-    pub fn ties_of(&self, id: CommandId, entry: &Entry, crew: NodeId) -> impl Iterator<Item = NodeId> {
-        let (tree, units) = (self.tree(), self.units_named_by(entry).chain([id.issuer()]));
-        units.filter(move |&unit| !tree.may_contain(unit, crew) && tree.has_ever_held(unit, crew))
-    }
-
-    /// A time since which an order has not bound a crew.
-    pub fn departure_from(&self, id: CommandId, entry: &Entry, crew: NodeId) -> Option<Time> {
-        entry.targets().chain([id.issuer()]).filter_map(|unit| self.departures.get(&(crew, unit))).max().copied()
     }
 
     pub fn departures_by(&self, change: &TreeChange) -> impl Iterator<Item = ((NodeId, NodeId), Time)> {

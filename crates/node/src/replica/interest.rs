@@ -178,12 +178,11 @@ impl Interest {
         self.guests.iter().any(is_for_guest)
             || (entry.is_reassignment() && is_for_mover())
             || self.is_bound_on_paper(replica, id, entry)
-            || self.serves_carried_off(replica, id)
-            || self.has_awaited_gone_crew(replica, id)
             || match replica.scope(id.issuer(), &entry.header) {
                 Some(unit) => self.holds_commands_of(tree, unit) || self.is_witness_for(tree, unit),
                 None => self.has_over(tree, id.issuer()),
             }
+            || self.serves_followed(replica, id)
     }
 
     /// A stream's first header names the streams before it, so all under the issuer need it. An expiry follows a
@@ -227,7 +226,10 @@ impl Interest {
     pub fn enrolled_in_roll_calls(&self, replica: &Replica) -> IdSet {
         let held = replica.receipts.iter().filter(|&(&id, _)| self.holds_roll_call(replica, id));
         let rungs = held.flat_map(|(_, receipts)| receipts.rungs());
-        IdSet::union(rungs.map(|(_, devices)| devices.intersection(replica.amendments.enrolled())))
+        let ours = replica.standing_evacuations().filter(|&(id, _)| self.holds_roll_call(replica, id));
+        let taken = IdSet::union(ours.map(|(id, _)| replica.followed(id)));
+        let named = rungs.map(|(_, devices)| devices).chain([&taken]);
+        IdSet::union(named.map(|devices| devices.intersection(replica.amendments.enrolled())))
     }
 
     /// The others keep their own devices' receipts, to give back after a loss. Of those listed they need only the ones that
@@ -235,6 +237,9 @@ impl Interest {
     pub fn share_of_receipts(&self, replica: &Replica, id: CommandId, rung: u8, devices: &IdSet) -> IdSet {
         if self.holds_roll_call(replica, id) {
             return devices.clone();
+        }
+        if rung == Receipts::EARLIER_DEPARTURES {
+            return self.share_of_departures(replica, devices);
         }
         if Receipts::is_of_crews(rung) {
             let tops = self.tops.iter().filter(|_| !self.is_device());

@@ -38,7 +38,7 @@ use echelon_crdt::{
     Card, CommandId, CommandLog, Gaps, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps,
     Time, Track, TrackId, Values,
 };
-use echelon_incident::{Incident, NodeId, Tier, Topology, TreeChangeId};
+use echelon_incident::{DepartureId, Incident, NodeId, Tier, Topology, TreeChangeId};
 pub use interest::{Guests, Interest};
 use issuer_notes::IssuerNotes;
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
@@ -87,8 +87,9 @@ pub struct Replica {
     /// On a unit, the earliest that each change can have been made, where this start knows.
     pub tree_changed_at: BTreeMap<TreeChangeId, Time>,
     pub departures: Departures,
-    /// The units that this one had left, and is under again only as a post has moved it on without knowing that.
-    outgrown: IdSet,
+    /// When each departure that was not on the disk first came here.
+    pub departures_came_at: BTreeMap<DepartureId, Time>,
+    taken_along: commands::TakenAlong,
     pub amendments: Amendments,
     cards: PackedMap<Card>,
     /// The crews of the devices that are not in their home crew.
@@ -158,7 +159,8 @@ impl Replica {
             me,
             tree_changed_at: BTreeMap::new(),
             departures: Departures::new(),
-            outgrown: IdSet::default(),
+            departures_came_at: BTreeMap::new(),
+            taken_along: Default::default(),
             amendments: Amendments::default(),
             cards: PackedMap::default(),
             away: BTreeMap::new(),

@@ -25,6 +25,7 @@ impl Replica {
     /// For a tree in which everyone has the same place.
     pub fn set_tree(&mut self, tree: Topology) {
         self.incident = Arc::new(self.incident.with_tree(tree));
+        self.taken_along.get_mut().clear();
         self.moves += 1;
     }
 

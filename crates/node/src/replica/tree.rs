@@ -150,28 +150,6 @@ impl Replica {
         IdSet::union([unit].into_iter().chain(self.tree().moving_out_of(unit)).map(|unit| self.members(unit)))
     }
 
-    /// After a change to the tree.
-    pub fn note_outgrown(&mut self, before: &Topology) {
-        let (tree, own) = (self.tree(), self.unit_of(self.me));
-        let had_left = |unit| self.outgrown.contains(unit) || !before.may_contain(NodeId(unit), own);
-        let is_back = |unit| tree.may_contain(NodeId(unit), own) && !tree.contains(NodeId(unit), own);
-        let above = before.with_all_ever_above([own]);
-        // A move that it has missed may have taken it back there.
-        let has_missed_none = || above.iter().all(|unit| !tree.skips_a_move_since(before, NodeId(unit)));
-        self.outgrown = above.iter().filter(|&it| had_left(it) && is_back(it) && has_missed_none()).collect();
-    }
-
-    /// Whether a command binds a radio of this crew by such a unit alone.
-    pub fn has_outgrown(&self, id: CommandId, entry: &Entry, radio: NodeId) -> bool {
-        let is_outgrown = |unit: NodeId| self.outgrown.contains(unit.0);
-        let may_bind = |&target: &NodeId| {
-            self.amendments.current_radio(target) == radio || self.tree().may_contain(target, self.crew_of(radio))
-        };
-        !self.outgrown.is_empty()
-            && !self.plainly_binds(id, entry, radio)
-            && (is_outgrown(id.issuer()) || entry.targets().filter(may_bind).all(is_outgrown))
-    }
-
     /// The radios that have been retired with their units, and may still be on the ground.
     pub fn leaving(&self) -> IdSet {
         let untold = self.tree().leaving().intersection(&self.tree().devices()).minus(self.amendments.shut_out());

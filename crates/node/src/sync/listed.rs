@@ -4,9 +4,8 @@
 //! A device of which it can't prove that it was in the target while the command stood goes on a second list. It is named all the
 //! same, but as one that may have been a target.
 
-mod carried;
 mod contacts;
-mod gone_crews;
+mod following;
 mod latecomers;
 mod left_behind;
 mod lost_newcomers;
@@ -17,7 +16,6 @@ mod unconfirmed_movers;
 pub(super) use contacts::Contacts;
 use echelon_crdt::{CommandId, Entry, IdSet, IssuedAt, Receipts, Time, Visit};
 use echelon_incident::NodeId;
-pub(super) use gone_crews::Weighed;
 pub use released::to_list_on_release;
 
 use super::spread::Way;
@@ -195,7 +193,6 @@ impl Replicating<'_> {
             self.merge_receipts(id, Receipts::LISTED, &awaited, None);
         }
         self.list_heir(device);
-        self.review_gone_crew(self.replica.crew_of(device));
         self.each_onward(None, |replica, _, way, exchange| {
             let is_there = way == Way::Down && exchange.interest.serves(device);
             for rung in Receipts::LISTS.into_iter().filter(|_| is_there) {

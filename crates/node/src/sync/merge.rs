@@ -115,7 +115,7 @@ impl Replicating<'_> {
 
     /// Sends part of a command towards where a device now is. No comparison may have covered it while it was elsewhere,
     /// so a command to the device goes up too.
-    fn send_after(&mut self, device: NodeId, id: CommandId, part: Part) {
+    pub(super) fn send_after(&mut self, device: NodeId, id: CommandId, part: Part) {
         let is_ours = !self.is_device && self.route.interest.members().contains(device.0);
         self.each_onward(None, |replica, _, way, exchange| {
             let Some(entry) = replica.commands().get(&id) else { return false };
@@ -187,6 +187,7 @@ impl Replicating<'_> {
         }
         self.command_changed(id);
         self.saver.note_command(self.now, self.replica, id, before.as_ref());
+        self.weigh_departures_from(id);
         if let Some(body) = &entry.body {
             self.ask_name(entry.header.target, source);
             body.action.destination().into_iter().for_each(|crew| self.ask_for_unit(crew, source));
@@ -225,6 +226,7 @@ impl Replicating<'_> {
     pub(crate) fn expire_commands(&mut self) {
         while let Some(id) = self.replica.expire_next(self.now) {
             self.command_changed(id);
+            self.weigh_departures_from(id);
             // Nodes that know when it was issued all expire it together. The others must be told.
             if self.replica.commands()[&id].issued.known().is_none() && !self.is_device {
                 self.spread_command(id, Part::Header, None);
@@ -268,12 +270,13 @@ impl Replicating<'_> {
         self.saver.note_receipts(self.now, self.replica, id, rung, &new);
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);
-        if Receipts::is_of_crews(rung) {
+        if !Receipts::is_of_devices(rung) {
             return;
         }
         self.pass_outcome_to_heirs(id, rung, &new);
         if rung == Receipts::CARRIED_OFF {
-            new.iter().for_each(|device| self.send_after(NodeId(device), id, Part::Body));
+            let others = new.minus(&self.replica.taken_along(id));
+            others.iter().for_each(|device| self.send_after(NodeId(device), id, Part::Body));
         }
         new.minus(&self.replica.on_roster(&new)).iter().for_each(|device| self.ask_name(NodeId(device), source));
         if source.is_some() && rung < Receipts::LADDER && new.contains(self.me.0) {

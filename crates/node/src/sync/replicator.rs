@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{CommandId, Receipts, Time};
+use echelon_crdt::{CommandId, IdSet, Time};
 use echelon_incident::{Incident, NodeId};
 use ed25519_dalek::SigningKey;
 use rand::Rng;
@@ -53,7 +53,8 @@ pub struct Replicator {
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
     pub(super) possible_contacts: Contacts,
     pub(super) mover_contacts: Contacts,
-    pub(super) weighed: super::listed::Weighed,
+    /// Against every evacuation, since a radio last went home.
+    pub(super) are_departures_weighed: bool,
     /// On a crew. Each is with when its link was found dead, and the version of the card that was held then.
     pub(super) lost_newcomers: BTreeMap<NodeId, (Time, u64)>,
     /// On a crew, its own receipts that wait for a newcomer's card, by command and rung. Each is with since when.
@@ -101,7 +102,7 @@ impl Replicator {
             dates_due_at: BTreeMap::new(),
             possible_contacts: Contacts::default(),
             mover_contacts: Contacts::default(),
-            weighed: Default::default(),
+            are_departures_weighed: false,
             lost_newcomers: BTreeMap::new(),
             held_answers: BTreeMap::new(),
             last_issued: None,
@@ -197,7 +198,7 @@ impl Replicating<'_> {
         self.review_just_shut_out();
         self.review_early_cards();
         self.confirm_tree_changes();
-        self.review_gone_crews();
+        self.review_departures();
         self.review_possible_targets();
         self.list_untold_retirees();
         self.list_unconfirmed_movers();
@@ -240,7 +241,7 @@ impl Replicating<'_> {
             self.note_theft(&reshaping.change);
         }
         match *change {
-            Change::Receipts { rung: Receipts::CREWS_ASKED } => self.send_after_gone_crews(),
+            Change::Departure(ref departure) => self.follow_departure(departure),
             Change::Placed(device) => {
                 self.follow_move(device);
                 self.send_inherited_maydays(device);
@@ -254,11 +255,16 @@ impl Replicating<'_> {
                 self.introduce_gaps(id);
                 self.introduce_to_deputy(id);
             }
-            Change::Tree(_) => self.answer_all_as_crew(),
+            Change::Tree(ref reshaping) => {
+                self.answer_all_as_crew();
+                self.review_departures_after(&reshaping.change);
+            }
+            Change::RetirementSaved => self.state.are_departures_weighed = false,
             Change::Amendment(ref amendment) => {
                 self.note_arrival_of(crate::peer::Key::Amendment(amendment.id()));
                 self.tell_of_shut_out();
-                amendment.newcomer().into_iter().for_each(|_| self.note_enrolment(amendment.id().device));
+                let home = amendment.newcomer().and_then(|newcomer| self.replica.tree().parent(newcomer.device));
+                home.into_iter().for_each(|crew| self.add_unheard_newcomers(crew));
             }
             Change::Twin(id) => self.raise_clash(id),
             Change::Compared(Section::Orders, _) => {
@@ -273,6 +279,9 @@ impl Replicating<'_> {
             Change::Heard => self.list_heard_targets(),
             Change::Ready => {
                 self.recall_uncounted_criticals();
+                let crews = IdSet::from_iter(self.replica.tree().departures().iter().map(|it| it.crew.0));
+                crews.iter().for_each(|crew| self.add_unheard_newcomers(NodeId(crew)));
+                self.state.are_departures_weighed = false;
                 self.answer_all_as_crew();
             }
             _ => {}

@@ -9,11 +9,10 @@ use crate::signing::is_genuine;
 
 impl Replicating<'_> {
     /// Whether a standing command is for a radio that has yet to show it, or to say that it is outside its area.
-    pub(super) fn awaits_radio(&self, id: CommandId, entry: &Entry, radio: NodeId) -> bool {
+    fn awaits_radio(&self, id: CommandId, entry: &Entry, radio: NodeId) -> bool {
         let replica = &*self.replica;
         let answers = [Receipts::APPLIED, Receipts::SHOWN, Receipts::OUTSIDE];
         replica.binds(id, entry, radio)
-            && !replica.has_outgrown(id, entry, radio)
             && !answers.iter().any(|&rung| replica.has_receipt(id, rung, radio))
             // No radio that has heard of a theft takes the thief's.
             && is_genuine(&replica.incident, id, entry, None)

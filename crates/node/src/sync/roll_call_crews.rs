@@ -29,7 +29,6 @@ impl Replicating<'_> {
 
     fn give_answer(&mut self, id: CommandId, rung: u8) {
         self.list_lost_newcomers();
-        self.weigh_own_radios(id);
         self.merge_receipts(id, rung, &IdSet::of(self.me.0), None);
     }
 

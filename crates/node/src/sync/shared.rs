@@ -205,8 +205,20 @@ impl Listing<'_> {
         // At `ic`, nineteen commands in twenty are of other divisions.
         let asked = ids.start().issuer().0..ids.end().issuer().0.saturating_add(1);
         let near = interest.issuers(replica.tree()).intersection(&asked.into());
-        for (&id, entry) in near.iter().flat_map(|issuer| replica.commands().range(CommandId::all_of(NodeId(issuer)))) {
-            self.command(id, entry);
+        // The cancellation or expiry of a command from elsewhere must follow a device that has come from there.
+        let has_come = |receipts: &Receipts| {
+            receipts.rungs().any(|(rung, all)| match rung {
+                Receipts::EARLIER_DEPARTURES => !interest.share_of_departures(replica, all).is_empty(),
+                _ => interest.served().any(|served| all.meets(served)),
+            })
+        };
+        for (&id, entry) in replica.commands().range(ids.clone()) {
+            if near.contains(id.issuer().0)
+                || replica.receipts.get(&id).is_some_and(has_come)
+                || (entry.is_evacuation() && interest.wants_body(replica, id, entry))
+            {
+                self.command(id, entry);
+            }
         }
         for (&stream, sweep) in replica.sweeps().range(ids.start().stream..=ids.end().stream) {
             self.add(command_place(replica.tree(), stream.command(0), 0), Key::Sweep(stream), || {
@@ -216,12 +228,8 @@ impl Listing<'_> {
             });
         }
         for (&id, receipts) in replica.receipts.range(ids) {
-            if near.contains(id.issuer().0) {
+            if near.contains(id.issuer().0) || has_come(receipts) {
                 self.receipts(id, receipts);
-            } else if receipts.rungs().any(|(_, devices)| interest.served().any(|served| devices.meets(served))) {
-                // A device has come from there, and the command's cancellation or expiry must follow it.
-                self.receipts(id, receipts);
-                replica.commands().get(&id).into_iter().for_each(|entry| self.command(id, entry));
             }
         }
     }

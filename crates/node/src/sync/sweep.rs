@@ -123,6 +123,7 @@ impl Replicating<'_> {
                 side.holds_commands_of(replica.tree(), stream.issuer)
                     || side.is_under(replica.tree(), stream.issuer)
                     || side.members().meets(&targets)
+                    || !side.share_of_departures(replica, &targets).is_empty()
             },
             |outbox| outbox.mark(Class::Roster, Key::Sweep(stream)),
         );

@@ -4,7 +4,7 @@ mod departures;
 
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, IdSet, Receipts, Time};
+use echelon_crdt::{CommandId, IdSet, Time};
 use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId};
 
 use super::Replicating;
@@ -225,22 +225,17 @@ impl Replicating<'_> {
         let movers = IdSet::union(moved.iter().map(|&unit| self.replica.placed_in(unit)));
         self.list_unit_leavers(&movers);
         let outside = self.outside_expired_commands(&movers);
-        let evacuees = self.evacuees_among(&movers);
         if is_new {
             self.replica.retree(after)
         } else {
             self.replica.set_tree(after)
         }
-        self.replica.note_outgrown(&before);
         if !self.is_device {
             let has_heard = |crew| self.progress.heard.has(crew);
             let mut crews = self.replica.note_departures(&before, told, has_heard, self.now);
             if is_new {
                 crews.insert_all(&self.replica.tree().units_of_tier(change.unit, Tier::Crew));
             }
-            self.list_carried_off(evacuees);
-            self.ask_gone_crews(&before, &crews);
-            self.review_gone_crews();
             self.send_memos_after(&before, &crews);
         }
         self.note_late_units(outside, made_since);
@@ -262,6 +257,8 @@ impl Replicating<'_> {
             self.changes.push_back(Change::TreeForgotten);
         }
         self.replica.tree_changed_at.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
+        let tree = self.replica.tree().clone();
+        self.replica.departures_came_at.retain(|id, _| tree.departures_of(id.crew).iter().any(|it| it.id() == *id));
         self.replica.departures.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
     }
 
@@ -286,7 +283,8 @@ impl Replicating<'_> {
         if self.is_device && !due.is_empty() && !self.has_answered_evacuations() {
             return;
         }
-        if !ours.is_empty() && (!tree.is_crew(me) || self.give_old_orders()) {
+        // A crew that has yet to catch up may not know all its radios.
+        if !tree.is_crew(me) || (self.progress.ready && self.peers.is_level_with_upstream()) {
             due.extend(ours);
         }
         due.retain(|&id| self.saver.has_saved_row(Row::TreeChange(id)));
@@ -302,21 +300,5 @@ impl Replicating<'_> {
                 self.depart(id);
             }
         }
-    }
-
-    /// Returns whether each radio in touch with this crew has the evacuations that have been waiting for it in another division.
-    /// One that has seen other changes than the crew may think that it has outgrown them, so the crew says that they follow it.
-    fn give_old_orders(&mut self) -> bool {
-        let replica = &*self.replica;
-        let in_touch = || self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&id, _)| id);
-        let radios = Vec::from_iter(in_touch().filter(|&id| replica.parent_of(id) == Some(self.me)));
-        let waits_for = |id: CommandId, radio: NodeId| {
-            let entry = &replica.commands()[&id];
-            !replica.plainly_binds(id, entry, radio) && self.awaits_radio(id, entry, radio)
-        };
-        let lacking = |id| radios.iter().filter(|&&radio| waits_for(id, radio)).map(|radio| radio.0).collect::<IdSet>();
-        let owed = Vec::from_iter(replica.standing().map(|id| (id, lacking(id))).filter(|(_, it)| !it.is_empty()));
-        owed.iter().for_each(|(id, radios)| self.merge_receipts(*id, Receipts::CARRIED_OFF, radios, None));
-        self.progress.ready && self.peers.is_level_with_upstream() && owed.is_empty()
     }
 }

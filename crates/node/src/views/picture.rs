@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use echelon_api::{ApiError, Commands, CommandsQuery, ErrorCode, ReadingSummary, StateFilter, Summary, UnitQuery};
-use echelon_crdt::{Body, CommandId, Entry, Totals};
+use echelon_crdt::{Body, CommandId, Entry, IdSet, Totals};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -111,8 +111,8 @@ impl View<'_> {
                 let crews = crews.iter().map(|device| replica.crew_of(NodeId(device)));
                 crews.chain(replica.ground_of(id, entry)).any(|part| tree.may_contain(unit, part))
             };
-            let follows = replica
-                .carried_off(id)
+            let followed = replica.followed(id);
+            let follows = IdSet::union([replica.on_roster(&followed), followed.intersection(&replica.leaving())])
                 .iter()
                 .map(NodeId)
                 .any(|radio| self.route.interest.serves(radio) && tree.contains(unit, replica.crew_of(radio)));

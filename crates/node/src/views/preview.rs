@@ -40,7 +40,14 @@ impl View<'_> {
         let addressees = self.addressees(command)?;
         let plain = if command.kind == CommandKind::Evacuate { Action::Evacuate } else { Action::Notice };
         let action = addressees.action(command.kind).unwrap_or(plain);
-        let body = Body { action, text: String::new(), token: None, shuts_out: [].into(), signature: [0; 64].into() };
+        let body = Body {
+            action,
+            text: String::new(),
+            token: None,
+            shuts_out: [].into(),
+            departures: [].into(),
+            signature: [0; 64].into(),
+        };
         let target = *addressees.targets.last().expect("an order has a target");
         let header = Header { target, expires_s: None, after: Box::default() };
         let entry = Entry { body: Some(body.into()), ..Entry::new(header, IssuedAt::Known(self.now)) };

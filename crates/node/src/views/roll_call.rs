@@ -107,9 +107,10 @@ impl View<'_> {
         let target = replica.amendments.current_radio(entry.header.target);
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
         let mut bound = replica.bound_by(id, entry).intersection(&replica.on_the_ground_in(target));
-        bound.join(&replica.on_roster(&replica.carried_off(id)));
+        bound.join(&replica.on_roster(&replica.followed(id)));
         bound.join(&released.iter().filter(|&radio| replica.binds(id, entry, NodeId(radio))).collect());
         bound.join(&under_twins);
+        bound.join(&self.awaiting_departure(id, entry));
         replica.targets_of(entry).for_each(|target| _ = bound.join(&replica.members_of_rivals(target)));
         let listed = rung(Receipts::LISTED);
         let mut named = match tree.is_device(target) {
@@ -127,7 +128,10 @@ impl View<'_> {
         if entry.expired && entry.cancel.is_none() && !late.is_empty() {
             bound = bound.minus(&self.latecomers(id, entry, &late, &named, &confirmed));
         }
-        let maybe = rung(Receipts::MAYBE).minus(&late);
+        // An order that has ended follows no one, but a move is no answer to it.
+        let taken = if entry.is_dead() { replica.yet_to_apply(id, &replica.taken_along(id)) } else { IdSet::default() };
+        bound.join(&taken.intersection(&named));
+        let maybe = IdSet::union([rung(Receipts::MAYBE), taken]).minus(&late);
         let maybe = on_roll(&IdSet::union([replica.amendments.successors_of(&maybe), maybe]));
         if entry.cancel.is_some() {
             bound.join(&maybe.minus(&heirs));

@@ -164,6 +164,13 @@ impl View<'_> {
         )
     }
 
+    /// The radios whose crews' departures may be on their way. Every departure goes to the posts, and comes from there.
+    pub(super) fn awaiting_departure(&self, id: CommandId, entry: &Entry) -> IdSet {
+        let heard = self.replica.reach().intersection(&self.progress.caught_up);
+        let has_all = self.incident.tree.posts().minus(&heard).iter().all(|post| post == self.me.0);
+        if has_all { IdSet::default() } else { self.replica.gone_without_departure(id, entry) }
+    }
+
     /// An order to a name that several units have has one roll call for them all.
     fn ground_with_twins(&self, id: CommandId, entry: &Entry) -> Vec<NodeId> {
         let all = self.replica.twins(id).chain([(id, entry)]).flat_map(|(id, entry)| self.replica.ground_of(id, entry));
@@ -190,6 +197,11 @@ impl View<'_> {
             sources.insert(issuer.0);
             lost.extend((self.is_out_of_reach(issuer) && !self.has_gone_home(issuer)).then_some(issuer));
         }
+        if !self.awaiting_departure(id, entry).is_empty() {
+            let posts = tree.posts().minus(&sources);
+            lost.extend(posts.iter().map(NodeId).filter(|&post| self.is_out_of_reach(post)));
+            sources.insert_all(&posts);
+        }
         let ground = self.ground_with_twins(id, entry);
         lost.extend(self.hiding_radios_on(&ground).into_iter().filter(|&unit| unit != issuer));
         awaited.extend(self.yet_to_answer(&ground, &self.answered(id, entry)));
@@ -202,7 +214,7 @@ impl View<'_> {
         let is_unknown = |radio| tree.is_device(radio) && self.replica.lacks_name(radio);
         let mut serving = entry.targets().filter(|radio| !self.replica.amendments.retired().contains(radio.0));
         awaited.extend((issuer != self.me && serving.any(is_unknown)).then_some(issuer));
-        let unnamed = self.replica.carried_off(id).minus(self.replica.amendments.retired());
+        let unnamed = self.replica.followed(id).minus(self.replica.amendments.retired());
         let is_coming = !tree.may_name_void_changes() && unnamed.iter().map(NodeId).any(is_unknown);
         awaited.extend(is_coming.then(|| tree.top()));
         awaited.extend(self.doubted_units().contains(issuer.0).then_some(issuer));

@@ -479,6 +479,7 @@ pub enum Item {
 /// On disk and under its signature, a command's text is plain.
 mod packed_body {
     use echelon_crdt::{Action, OrderToken};
+    use echelon_incident::DepartureId;
     use serde::{Deserializer, Serializer};
 
     use super::*;
@@ -490,7 +491,7 @@ mod packed_body {
         Notice,
         Other(Action),
         Keyed(OrderToken, Action),
-        ShuttingOut(Box<[NodeId]>, Option<OrderToken>, Action),
+        Full(Box<[NodeId]>, Box<[DepartureId]>, Option<OrderToken>, Action),
     }
 
     #[derive(Serialize, Deserialize)]
@@ -502,9 +503,11 @@ mod packed_body {
     }
 
     pub fn serialize<S: Serializer>(body: &Body, serializer: S) -> Result<S::Ok, S::Error> {
-        let Body { action, text, token, shuts_out, signature } = body.clone();
+        let Body { action, text, token, shuts_out, departures, signature } = body.clone();
         let head = match (token, action) {
-            (token, action) if !shuts_out.is_empty() => Head::ShuttingOut(shuts_out, token, action),
+            (token, action) if !(shuts_out.is_empty() && departures.is_empty()) => {
+                Head::Full(shuts_out, departures, token, action)
+            }
             (None, Action::Evacuate) => Head::Evacuate,
             (None, Action::Notice) => Head::Notice,
             (None, action) => Head::Other(action),
@@ -515,14 +518,14 @@ mod packed_body {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<Body>, D::Error> {
         let Packed { head, text, signature } = Packed::deserialize(deserializer)?;
-        let (shuts_out, token, action) = match head {
-            Head::Evacuate => ([].into(), None, Action::Evacuate),
-            Head::Notice => ([].into(), None, Action::Notice),
-            Head::Other(action) => ([].into(), None, action),
-            Head::Keyed(token, action) => ([].into(), Some(token), action),
-            Head::ShuttingOut(radios, token, action) => (radios, token, action),
+        let ((shuts_out, departures), token, action) = match head {
+            Head::Evacuate => (Default::default(), None, Action::Evacuate),
+            Head::Notice => (Default::default(), None, Action::Notice),
+            Head::Other(action) => (Default::default(), None, action),
+            Head::Keyed(token, action) => (Default::default(), Some(token), action),
+            Head::Full(radios, departures, token, action) => ((radios, departures), token, action),
         };
-        Ok(Arc::new(Body { action, text, token, shuts_out, signature }))
+        Ok(Arc::new(Body { action, text, token, shuts_out, departures, signature }))
     }
 }
 

@@ -57,12 +57,16 @@ impl Item {
                 let is_sound = |body: &Body| {
                     body.text.len() <= TEXT_BYTES_MAX
                         && body.action.fits(tree)
+                        && body.departures.is_sorted()
                         && body.shuts_out.len() <= Body::SHUTS_OUT_MAX
                         && body.shuts_out.iter().all(|&radio| tree.is_device(radio))
                 };
                 header.fits(tree, *id) && signed.body().is_none_or(|body| is_sound(body))
             }
-            Self::Receipts { id, rung, devices } => tree.is_unit(id.issuer()) && Receipts::fits(tree, *rung, devices),
+            Self::Receipts { id, rung, devices } => {
+                let are_few = *rung != Receipts::EARLIER_DEPARTURES || devices.len() <= Self::RUNS_MAX as u64;
+                tree.is_unit(id.issuer()) && Receipts::fits(tree, *rung, devices) && are_few
+            }
             Self::Answer { id, device, said } => {
                 tree.is_unit(id.issuer())
                     && tree.is_device(*device)

@@ -31,7 +31,7 @@ impl Drafting<'_> {
         let is_owed = |id: &CommandId| {
             !replica.has_receipt(*id, Receipts::APPLIED, self.me) && replica.commands().contains_key(id)
         };
-        let applied = self.own.inbox.ids().filter(is_owed).map(|id| (id, Receipts::APPLIED));
+        let applied = self.own.inbox.ids().filter(is_owed).flat_map(|id| self.receipts_for(id));
         for (id, rung) in applied.chain(self.own.owed_outcomes.iter().copied()) {
             draft.own.effects.push(Effect::Receipt(id, rung));
             draft.own.needs_meta = true;
@@ -108,11 +108,8 @@ impl Drafting<'_> {
         let void = replica.twins_of_cancelled(issuer);
         let counts = |id| counts(id) && replica.still_takes(id);
         let binds = |id, entry: &Entry| {
-            let has_outgrown =
-                || replica.has_outgrown(id, entry, self.me) && !replica.carried_off(id).contains(self.me.0);
-            let is_spared = || self.own.is_spared(id, entry) || has_outgrown();
             replica.binds(id, entry, self.me)
-                && !is_spared()
+                && !self.own.is_spared(id, entry)
                 && !void.contains(&id)
                 && counts(id)
                 && !self.is_thiefs(id, entry)
@@ -179,7 +176,13 @@ impl Drafting<'_> {
         };
         self.own.unshown.extend((kind == LineKind::Twin).then_some(id));
         self.draft_line(draft, kind, id, entry.body.as_deref().expect("a command that is due has its body"));
-        draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
+        draft.own.effects.extend(self.receipts_for(id).map(|(id, rung)| Effect::Receipt(id, rung)));
+    }
+
+    /// An order that has followed this radio would no longer bind it once it is confirmed, unless it also says that.
+    fn receipts_for(&self, id: CommandId) -> impl Iterator<Item = (CommandId, u8)> + use<> {
+        let has_followed = self.replica.only_follows(id, &self.replica.commands()[&id], self.me);
+        has_followed.then_some((id, Receipts::CARRIED_OFF)).into_iter().chain([(id, Receipts::APPLIED)])
     }
 
     /// Whether an earlier command that it has walked away from may turn out to bind it still.

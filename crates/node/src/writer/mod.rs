@@ -145,6 +145,7 @@ impl Writing<'_> {
             Change::Command | Change::Vouched => self.review_late_entries(),
             Change::OwnMove { .. }
             | Change::Tree(_)
+            | Change::Departure(_)
             | Change::Gap
             | Change::DateWaitEnded
             | Change::Receipts {

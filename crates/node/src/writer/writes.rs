@@ -228,7 +228,9 @@ impl Drafting<'_> {
         let header = Header { target, expires_s: command.expires_s, after };
         let token = (!draft.write.is_empty()).then(|| token(self.signing_key, &draft.write));
         let shuts_out = self.replica.notes.just_shut_out.iter().map(|&(radio, _)| radio).collect();
-        let mut body = Body { action, text: command.text.clone(), token, shuts_out, signature: [0; 64].into() };
+        let departures = self.replica.departures_to_sign(target, &action);
+        let mut body =
+            Body { action, text: command.text.clone(), token, shuts_out, departures, signature: [0; 64].into() };
         body.signature = Statement::of_command(id, &header, &body).sign_marked(self.signing_key, &draft.mark);
         let entry = Entry { body: Some(Arc::new(body)), ..Entry::new(header, IssuedAt::Known(self.now)) };
         let mut receipts = Receipts::default();

@@ -14,8 +14,7 @@ fn assert_never_shows(symptom: &str, text: &str) {
 }
 
 #[test]
-#[should_panic(expected = "which did not bind it then")]
-fn open_2628_an_old_chains_evacuation_of_an_area_does_not_bind_a_crew_long_after_its_move() {
+fn an_old_chains_evacuation_of_an_area_does_not_bind_a_crew_long_after_its_move() {
     assert_never_shows("which did not bind it then", include_str!("../../../../journal/bugs/2628-2621030.toml"));
 }
 
@@ -32,4 +31,15 @@ fn a_newcomer_to_a_retired_crew_has_its_true_summary_after_a_restart() {
 #[test]
 fn a_message_is_not_received_before_its_units_new_relay_has_it() {
     assert_never_shows("had a false receipt for", &crate::once_failed("tree-2621254"));
+}
+
+#[test]
+fn an_old_chains_evacuation_neither_follows_a_later_joiner_nor_stays_listed_for_a_replaced_radio() {
+    for text in [
+        include_str!("../../../../journal/bugs/3004-110001282.toml"),
+        include_str!("../../../../journal/bugs/3004-120000249.toml"),
+    ] {
+        let report = run(&text.parse().unwrap(), &Options::default()).unwrap();
+        assert!(!report.has_wrong(), "bug 3004: {report}");
+    }
 }

@@ -1,12 +1,12 @@
 //! No target vanishes from a roll call, and none is added that was not one.
 
+mod departures;
 mod every_order;
 mod gone_crews;
 mod lasting;
 mod new_orders;
 mod newcomers;
 mod on_the_ground;
-mod open_moves;
 mod released;
 mod reshaped;
 mod retired_meanwhile;

@@ -64,6 +64,7 @@ fn text_never_crosses_a_link_in_the_clear() {
         text: notice.text.clone(),
         token: None,
         shuts_out: [].into(),
+        departures: [].into(),
         signature: [0; 64].into(),
     };
     let body = postcard::to_stdvec(&Signed::Body(Arc::new(body))).unwrap();

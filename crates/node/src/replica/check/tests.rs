@@ -35,6 +35,7 @@ fn replica(me: &str, tree: Topology) -> Replica {
             text: String::new(),
             token: None,
             shuts_out: [].into(),
+            departures: [].into(),
             signature: Signature::from_bytes(&[0; 64]),
         };
         replica.join_entry(

@@ -35,8 +35,7 @@ impl Replica {
             let bound = crews.iter().filter(|&crew| self.binds_anyone_in(id, entry, NodeId(crew)));
             IdSet::from_iter(bound.chain(is_in_place.then_some(unit.0)))
         };
-        let gone = [self.awaited_gone_crews(id)];
-        let all = IdSet::union(self.units_named_by(entry).filter(|_| !entry.is_reassignment()).map(parts).chain(gone));
+        let all = IdSet::union(self.units_named_by(entry).filter(|_| !entry.is_reassignment()).map(parts));
         all.iter().map(NodeId).filter(|&unit| !tree.lineage(unit).skip(1).any(|it| all.contains(it.0))).collect()
     }
 
@@ -52,7 +51,7 @@ impl Replica {
     /// The units whose orders can bind this device, from the lowest of its own chain.
     pub fn issuers_over_us(&self) -> Vec<NodeId> {
         let (mut issuers, interest) = (Vec::from_iter(self.superiors()), self.own_interest());
-        let followers = self.standing().filter(|&id| self.carried_off(id).contains(self.me.0));
+        let followers = self.standing().filter(|&id| self.followed(id).contains(self.me.0));
         for other in interest.other_chains(self.tree()).chain(followers.map(|id| id.issuer())) {
             if !issuers.contains(&other) {
                 issuers.push(other);

@@ -180,6 +180,7 @@ impl Search {
                     text: String::new(),
                     token: None,
                     shuts_out: [].into(),
+                    departures: [].into(),
                     signature: [0; 64].into(),
                 })),
                 ..Entry::new(Header { target: issuer, expires_s: None, after: [].into() }, IssuedAt::Known(0))

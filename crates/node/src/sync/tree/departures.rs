@@ -45,6 +45,29 @@ impl Replicating<'_> {
         }
     }
 
+    /// On a post and on the crew itself. A radio that was enrolled in the crew with no knowledge of a departure may have been there
+    /// before it. So it joins that departure, unless the crew knew of it.
+    pub(in crate::sync) fn add_unheard_newcomers(&mut self, crew: NodeId) {
+        if !(self.progress.ready && (crew == self.me || self.incident.tree.is_post(self.me))) {
+            return;
+        }
+        let tree = self.replica.tree().clone();
+        for same in tree.departures_of(crew).chunk_by(|one, next| one.id() == next.id()) {
+            let (replica, first) = (&*self.replica, &same[0]);
+            let known = IdSet::union(same.iter().flat_map(|it| [&it.radios, &it.elsewhere]));
+            let unheard = tree.spares_in(crew).intersection(replica.amendments.enrolled()).minus(&known);
+            let may_be_earlier = |&radio: &u32| {
+                let mut enrolments = replica.amendments.of(NodeId(radio)).filter(|it| it.newcomer().is_some());
+                enrolments.any(|it| tree.is_unknown_to(it.departures(), first))
+            };
+            let radios: IdSet = replica.on_roster(&unheard).iter().filter(may_be_earlier).collect();
+            if !radios.is_empty() && first.cause != Cause::Converted {
+                let addition = Departure { radios, elsewhere: IdSet::default(), ..Departure::clone(first) };
+                self.merge_departure(Arc::new(addition.signed_with(self.signing_key)), &Departures::new(), None);
+            }
+        }
+    }
+
     fn sign_departure(&mut self, departure: Departure) {
         let enrolled = self.replica.tree().spares_in(self.me).intersection(self.replica.amendments.enrolled());
         let departure = Departure { elsewhere: enrolled.minus(&departure.radios), ..departure };
@@ -60,6 +83,7 @@ impl Replicating<'_> {
             self.saver.mark(self.now, Row::Departure(same.key()));
         }
         self.saver.mark(self.now, Row::Departure(key));
+        self.replica.departures_came_at.entry(departure.id()).or_insert(self.now);
         match before.change(departure.moved).filter(|held| held.change.is_move()) {
             Some(held) => self.reshape(held.change.clone(), after, None, left),
             None => self.replica.set_tree(after),

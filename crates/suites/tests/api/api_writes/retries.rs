@@ -283,6 +283,7 @@ fn a_token_adds_five_bytes_to_an_order_and_its_absence_none() {
             text: String::new(),
             token,
             shuts_out: [].into(),
+            departures: [].into(),
             signature: [0; 64].into(),
         };
         postcard::to_stdvec(&Signed::Body(body.into())).unwrap().len()

@@ -1,0 +1,53 @@
+//! Whom an evacuation or a message follows out of the units that it is for.
+//!
+//! Only a departure takes a crew out of a unit. The writer signs the departures that it knew, and every other one adds its radios
+//! to those who are bound. So a radio passes from one set to the other in a single step, in whatever order the records arrive.
+
+use super::Topology;
+use crate::{Departure, DepartureId, IdSet, NodeId};
+
+/// Whom an order or a message is for.
+#[derive(Debug, Clone, Copy)]
+pub struct Addressed<'a> {
+    /// It holds only within this unit.
+    pub issuer: NodeId,
+    /// Units and radios.
+    pub named: &'a IdSet,
+}
+
+impl Topology {
+    /// The radios that a departure takes out of an order's reach. `None` if it has no bearing on that order.
+    fn taken_by(&self, departure: &Departure, Addressed { issuer, named }: Addressed) -> Option<IdSet> {
+        let Departure { from, left, radios, .. } = departure;
+        let leaves_issuer = left.contains(issuer.0);
+        if named.meets(if leaves_issuer { from } else { left }) {
+            (self.is_post(issuer) || from.contains(issuer.0)).then(|| radios.clone())
+        } else {
+            (leaves_issuer && named.meets(radios)).then(|| named.intersection(radios))
+        }
+    }
+
+    /// What a new order or message signs, sorted. It leaves out the crews that have gone home, or a season's would add up.
+    pub fn departures_to_sign(&self, to: Addressed) -> Vec<DepartureId> {
+        let known = self.followed_departures(to, |departure| self.is_over(departure));
+        let mut ids = Vec::from_iter(known.map(|(departure, _)| departure.id()));
+        ids.dedup();
+        ids
+    }
+
+    /// The departures that take radios out of an order's reach and are not spared, each with those radios.
+    pub fn followed_departures(
+        &self,
+        to: Addressed,
+        is_spared: impl Fn(&Departure) -> bool,
+    ) -> impl Iterator<Item = (&Departure, IdSet)> {
+        // No one leaves the incident.
+        let is_for_all = self.is_post(to.issuer) && *to.named == IdSet::of(self.top().0);
+        let all = self
+            .departures()
+            .iter()
+            .take_while(move |_| !is_for_all)
+            .filter_map(move |it| Some((it.as_ref(), self.taken_by(it, to)?)));
+        all.filter(move |(departure, _)| !is_spared(departure))
+    }
+}

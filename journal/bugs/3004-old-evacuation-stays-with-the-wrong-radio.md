@@ -1,0 +1,20 @@
+Status: fixed
+
+# 3004: An old chain's evacuation follows a later joiner, or stays listed for a replaced radio
+
+## Found by
+The swarm, with seeds [110001282](3004-110001282.toml) and [120000249](3004-120000249.toml).
+
+## How it showed
+In the first, two radios joined a crew under 2 s after its team had saved a move, and the old division's evacuation followed them for good.
+In the second, a crew and its team went on listing an evacuation that had followed a radio which was then replaced.
+
+## Cause
+`ic` could not tell by times that the two had come later, and marked them as followed. And a unit's list of orders counted followed radios that were no longer on the roster.
+
+## Fix
+Only the radios in the crew's [departure](../departures.md) are followed. The list counts only those that are on the roster or may still be on the ground.
+
+## Test
+`an_old_chains_evacuation_neither_follows_a_later_joiner_nor_stays_listed_for_a_replaced_radio` runs both scenarios, which are wrong in the release before the fix. Each rests on one draw, so
+`roll_calls::departures::a_moved_crew_lists_an_old_evacuation_only_while_that_follows_one_of_its_radios` has the second history in steps.
