@@ -124,6 +124,12 @@ impl Addresses {
         }
     }
 
+    /// These and then those, however many that makes.
+    pub fn and(mut self, other: Self) -> Self {
+        self.0.extend(Vec::from_iter(other.0.into_iter().filter(|one| !self.0.contains(one))));
+        self
+    }
+
     pub fn meets(&self, other: &Self) -> bool {
         self.0.iter().any(|one| other.0.contains(one))
     }

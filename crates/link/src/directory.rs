@@ -14,6 +14,9 @@ pub trait Directory: Send + Sync {
     /// None unless it is a unit, as only those are dialled. Several if it is unknown which of its relays was started.
     fn keys_to_dial(&self, unit: NodeId) -> Vec<[u8; 32]>;
 
+    /// Whether a revoked post made the unit's relay, and the part of the revocation that rules on that has yet to come.
+    fn awaits_ruling(&self, unit: NodeId) -> bool;
+
     /// For a dialler whose key for this unit may be from a stolen post.
     fn revocations_of_posts(&self) -> Vec<Vec<u8>>;
 
@@ -54,10 +57,14 @@ impl Directory for Incident {
     fn keys_to_dial(&self, unit: NodeId) -> Vec<[u8; 32]> {
         let (tree, unit) = (&self.tree, self.tree.host_of(unit));
         // The earlier relay may be the true one, and the only way to the rest of that revocation.
-        match tree.last_replacement(unit).is_some_and(|change| tree.awaits_ruling(change)) {
+        match self.awaits_ruling(unit) {
             true => self.keys.link_keys_ever(tree, unit).collect(),
             false => self.keys.serving_link_keys(tree, unit),
         }
+    }
+
+    fn awaits_ruling(&self, unit: NodeId) -> bool {
+        self.tree.last_replacement(self.tree.host_of(unit)).is_some_and(|change| self.tree.awaits_ruling(change))
     }
 
     fn revocations_of_posts(&self) -> Vec<Vec<u8>> {
@@ -92,7 +99,7 @@ impl Directory for Incident {
         let unit = self.tree.host_of(unit);
         let has_it = |change: &Arc<TreeChange>| change.is_replacement() && change.key().map(|key| key[0]) == initial;
         match initial {
-            _ if self.tree.last_replacement(unit).is_some_and(|change| self.tree.awaits_ruling(change)) => Some(true),
+            _ if self.awaits_ruling(unit) => Some(true),
             None => Some(self.tree.last_replacement(unit).is_none()),
             Some(_) => self.tree.changes_of(unit).any(has_it).then(|| self.tree.serving_replacements(unit).any(has_it)),
         }

@@ -215,7 +215,13 @@ impl<T> Endpoint<T> {
             return Some((Transmit { peer: unit, heard_at: None, bytes }, air_time));
         }
         let link = self.links.entry(unit).or_default();
-        let keys = self.identity.directory.keys_to_dial(unit);
+        let mut keys = self.identity.directory.keys_to_dial(unit);
+        // A relay that has a working session and has not brought the ruling may be a thief's. Only another can say.
+        let is_working =
+            |session: &Session<T>| !session.is_in_doubt() && now - session.heard_at() < SUCCESSOR_SILENT_FOR;
+        if link.session.as_deref().is_some_and(is_working) && self.identity.directory.awaits_ruling(unit) {
+            keys.retain(|key| digest(key) != link.answered_by);
+        }
         if link.dial.as_ref().is_none_or(|dial| dial.dials.len() != keys.len()) {
             let dials = keys.into_iter().map(|key| self.identity.dial(key, link.ticket)).collect::<Option<_>>()?;
             link.dial = Some(Box::new(Dialling { dials, began: now, terms_at: now + TERMS_AFTER }));
@@ -532,6 +538,7 @@ impl<T> Endpoint<T> {
             };
             let Dialling { dials, began, .. } = *link.dial.take().expect("it has just accepted");
             let dial = dials.into_vec().swap_remove(place);
+            link.answered_by = dial.key;
             let kbps = self.identity.directory.kbps_between([self.identity.node, peer]);
             let session = Session::new(dial.into_keys(), theirs, self.radios.estimate_of(from, kbps), began, now)
                 .after(link.session.as_deref());

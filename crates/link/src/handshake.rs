@@ -15,7 +15,7 @@ use snow::{Builder, HandshakeState};
 use crate::broadcast::Secret;
 use crate::cipher::Keys;
 use crate::directory::Directory;
-use crate::packet::WIRE_VERSION;
+use crate::packet::{Digest, WIRE_VERSION, digest};
 
 const PATTERN: &str = "Noise_IK_25519_ChaChaPoly_BLAKE2s";
 /// For a message that only its reader can open, outside any session.
@@ -79,6 +79,8 @@ pub struct Identity {
 /// A handshake that waits for its answer. `hello` is sent again unchanged.
 pub struct Dial {
     state: Box<HandshakeState>,
+    /// Of the key that it is for.
+    pub key: Digest,
     pub hello: Vec<u8>,
     pub copies: u8,
 }
@@ -130,7 +132,7 @@ impl Identity {
         let mut claim = postcard::to_stdvec(&(self.node, self.certificate, self.greeting)).ok()?;
         claim.extend(ticket.iter().flatten());
         let hello = write(&mut state, &claim)?;
-        Some(Dial { state: Box::new(state), hello, copies: 0 })
+        Some(Dial { state: Box::new(state), key: digest(&key), hello, copies: 0 })
     }
 
     /// `None` for a stranger.

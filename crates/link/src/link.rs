@@ -46,6 +46,8 @@ pub struct Link<T> {
     /// The last welcome that we accepted, and its ticket.
     pub welcome: Option<Digest>,
     pub ticket: Option<Ticket>,
+    /// Of the key that made that welcome.
+    pub answered_by: Digest,
     /// How many packets in a row from its address could not be read.
     unreadable: u8,
     /// The low bits of the second in which it was last asked for its key.
@@ -64,6 +66,7 @@ impl<T> Default for Link<T> {
             dial: None,
             welcome: None,
             ticket: None,
+            answered_by: Digest::default(),
             unreadable: 0,
             key_asked_in: 0,
         }

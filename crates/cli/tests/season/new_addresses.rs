@@ -2,6 +2,7 @@
 
 use rustix::process::Signal;
 
+use crate::common::eventually;
 use crate::ground::{Ground, host};
 
 /// No crew runs, so a search would find none.
@@ -115,4 +116,47 @@ fn a_radio_that_reaches_no_other_unit_is_summoned_by_its_crews_new_relay() {
     ground.ok(&format!("unit replace Ash --address {}:24179 --out incident/nodes/Spare", host()));
     ground.start("Spare");
     ground.assert_evacuates("Alpha", "a1");
+}
+
+/// A stolen `ic` has given Ash a relay at another address, and a1 has linked to it. That relay is now off, and the post is revoked.
+/// The true relay has never run, so it can't call the radio back.
+fn after_a_thiefs_replacement(port: u16) -> Ground {
+    let (units, deputy) = ([",,", "Alpha,,", "Alpha,T1,", "Alpha,T1,Ash"], format!("--deputy={}:{}", host(), port + 9));
+    let mut ground = Ground::made(port, &units, "Alpha,T1,Ash,a1,-,", &deputy);
+    ground.start("ic ic2 Alpha T1");
+    ground.until("status", |status| status["state"] == "ready");
+    // A revocation that keeps some deed has a shorter part that rules on none, and the radio is sent only that.
+    ground.ok("order notice Alpha Briefing");
+    let list = ground.until("post deeds ic --back 0 --node ic2", |list| list["deeds"][0].is_object());
+    let last = list["deeds"][0]["id"].as_str().unwrap();
+    let address = format!("{}:{}", host(), port + 8);
+    ground.ok(&format!("unit replace Ash --address {address} --out incident/nodes/Thief"));
+    ground.start("Thief a1");
+    ground.until("summary --node ic2", |summary| summary["present"] == 1);
+    ["Thief", "ic"].into_iter().for_each(|node| _ = ground.stop(node, Signal::KILL));
+    ground.ok(&format!("post revoke ic --back 0 --after {last} --stale --unsure void --node ic2"));
+    ground.until("units --node T1", |list| !list.to_string().contains(&address));
+    ground
+}
+
+fn assert_true_relay_evacuates_a1(ground: &mut Ground) {
+    ground.start("Ash");
+    let id = ground.json("order evacuate Alpha Leave --node ic2")["id"].as_str().unwrap().to_owned();
+    eventually(|| ground.shows("a1", &id).then_some(()));
+}
+
+/// Bug 3011.
+#[test]
+fn a_radio_leaves_the_address_that_a_stolen_post_gave_its_crew() {
+    assert_true_relay_evacuates_a1(&mut after_a_thiefs_replacement(24_180));
+}
+
+#[test]
+fn a_radio_leaves_a_thiefs_relay_that_goes_on_answering_it() {
+    let mut ground = after_a_thiefs_replacement(24_190);
+    ground.start("Thief");
+    ground.until("status Thief", |status| {
+        status["links"].as_array().unwrap().iter().any(|link| link["peer"] == "a1" && link["up"] == true)
+    });
+    assert_true_relay_evacuates_a1(&mut ground);
 }

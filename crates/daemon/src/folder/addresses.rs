@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::path::Path;
 
 use echelon_incident::address::Addresses;
-use echelon_incident::{DEPUTY_NAME, Incident, NodeId, SettingError, Topology, Tree, name};
+use echelon_incident::{Act, DEPUTY_NAME, Incident, NodeId, SettingError, Topology, Tree, name};
 
 use super::files::{At, FolderError};
 
@@ -94,15 +94,23 @@ impl AddressBook {
         Some(if remote.is_ipv4() { (Ipv4Addr::UNSPECIFIED, 0).into() } else { (Ipv6Addr::UNSPECIFIED, 0).into() })
     }
 
-    /// A post's word takes the place of the file's.
+    /// An address from a post takes the place of the file's. If that post has been revoked, the address may be a thief's, and only
+    /// the true relay may be able to say so. So until the ruling has come, every address that the unit has had is dialled.
     pub fn to_dial(&self, tree: &Topology, unit: NodeId) -> Option<Addresses> {
         let unit = tree.host_of(unit);
-        self.pinned
-            .get(&unit)
-            .copied()
-            .map(Addresses::from)
-            .or_else(|| tree.address(unit)?.parse().ok())
-            .or_else(|| self.dialled(unit))
+        if let Some(&pinned) = self.pinned.get(&unit) {
+            return Some(pinned.into());
+        }
+        let present = tree.address(unit).and_then(|address| address.parse().ok()).or_else(|| self.dialled(unit));
+        if !tree.last_address_change(unit).is_some_and(|change| tree.awaits_ruling(change)) {
+            return present;
+        }
+        let changes = tree.changes().iter().filter(|held| held.change.unit == unit);
+        let given = changes.filter_map(|held| match &held.change.act {
+            Act::Address(address) | Act::Add { address: Some(address), .. } => address.parse().ok(),
+            _ => None,
+        });
+        present.into_iter().chain(given).chain(self.dialled(unit)).reduce(Addresses::and)
     }
 
     /// Sets where a unit is dialled in this run. An added unit goes by its code.

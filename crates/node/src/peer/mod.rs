@@ -75,6 +75,8 @@ pub struct Exchange {
     pub moved_at: Option<Time>,
     /// The start of the peer's that the session is with.
     pub start: Incarnation,
+    /// Since when the peer's relay has been one that a revoked post made, with no ruling on that.
+    pub unruled_since: Option<Time>,
     /// Of the net that the link crosses.
     pub period: Period,
     /// What the peer's side needs from us.

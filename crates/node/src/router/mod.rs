@@ -53,6 +53,7 @@ impl Routing<'_> {
         self.review_periods();
         self.review_nets();
         self.review_peers();
+        self.doubt_unruled_relays();
         self.review_old_ways();
         self.review_former_units();
         self.review_search();

@@ -2,18 +2,21 @@
 
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
+use echelon_link::Directory;
 use rand::Rng;
 
 use super::Routing;
 use crate::change::Change;
 use crate::peer::{Cue, DEAD_AFTER, Exchange, Peer};
-use crate::period::Period;
+use crate::period::{Period, Timer};
 use crate::replica::Interest;
 
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
 const FORGOTTEN_AFTER: Time = 300 * SECOND;
 /// What a net's frames say of it is not authenticated, so it keeps a link alive for no longer than this.
 const DEAD_IN_CROWD_AFTER: Time = 45 * SECOND;
+/// A relay that has a revocation gives all of it in its first comparison.
+const RULING_WITHIN: Timer = Timer::new(15 * SECOND, 8);
 
 pub struct Refused;
 
@@ -77,6 +80,19 @@ impl Routing<'_> {
             || self.route.is_poor != self.has_poor_upstream()
             || self.route.has_maydays != self.has_maydays()
             || self.replica.parent().is_some_and(|parent| self.is_losing(parent));
+    }
+
+    /// A relay that a revoked post made may be a thief's, and would then never pass on the rest of that revocation. So if that does
+    /// not come, the unit's other relays are dialled. The session stays until one answers.
+    pub(super) fn doubt_unruled_relays(&mut self) {
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_dialled) {
+            let Some(with) = &mut peer.exchange else { continue };
+            with.unruled_since = self.incident.awaits_ruling(id).then(|| with.unruled_since.unwrap_or(self.now));
+            if with.unruled_since.is_some_and(|since| self.now - since >= RULING_WITHIN.at(with.period)) {
+                peer.hello.get_or_insert((self.now, 0));
+                peer.wake();
+            }
+        }
     }
 
     pub fn review_liveness(&mut self, id: NodeId) {
