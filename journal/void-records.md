@@ -34,6 +34,7 @@ Before, the first unit to refuse a thief's order reported it. That unit may lack
 
 A team forgets a retired unit of another division once no order names it, but keeps that unit's clearings. So a node that refuses a void relay's clearing sends the evidence back, and a holder of that clearing saves the change.
 At first it did not save it, and the mayday then stayed closed one tier further down.
+By reading, a relay on an empty disk between the two can't pass that on, as it holds neither record. The mayday is then open above it, and stays closed below.
 
 A void enrolment is compared wherever an order that names its id is. A node takes one for each such id, and only from a unit. We had planned a cap of 64 here too. But a list can name more radios than that, and the orders held bound it already.
 
@@ -59,9 +60,10 @@ It also covers a thief's move on a disk of an earlier release, which had erased 
 No air without a theft. After one, a node keeps the thief's records that it had, as it did before the revocation, and a start checks the signature of each change and amendment that the revocation does not keep.
 Evidence of a void relay is longer by that change, about 120 B by count.
 
-The mechanism is no shorter than the patches were. It is about as long, as the two ways for a void record to travel are new.
+We had expected to delete about 100 lines. The rule in fact added about 180 to the node, as the two ways for a void record to travel are new. The list of deeds then lost about 60.
 
 ## Test
 
 `void_records` in the `slow` suite gives one real node three deeds of two posts and two revocations. It does so in all 120 orders, for each choice of kept deeds, with and without a restart after each record.
 The node must end with the tree, roster and trust of one that got only the deeds which stand. Five sets of deeds cover relays, radios, moves, addresses, and both posts revoked.
+The first four failed before this change. The fifth was not run then.

@@ -21,6 +21,7 @@ A lower unit signs the radios of its own that it knows to be revoked in the same
 A unit could always withhold its own order, so this gives a thief nothing. Any issuer goes on naming a radio for as long as its crew is out of reach, as the two records then arrive together.
 
 That leaves the issuer which has not heard. So the reply to `revoke` now waits, within its 5 s, until each unit on the way to the radio's team has said that it and all below it have the news. After that no order can reach the radio there, whoever gives it.
+A replacement does not wait, as its reply brings the new key. To be sure of the old radio, revoke it first.
 
 ## What is left
 An order names 32 radios at most, as each adds about 3 B to every hop of an evacuation. If more are revoked while their crews are cut off, the first of them race as before when contact returns. We would not hold up an evacuation to prevent that.
