@@ -128,19 +128,22 @@ impl Replica {
         self.tree().has_ever_held(team, crew) && !self.tree().may_contain(team, crew)
     }
 
-    /// How many of the relays that answer for a memo's unit are known to have been stolen.
+    /// How many of the relays that answer for a memo's unit may have been a thief's. A stolen post can have made one for any unit.
     pub fn thefts_for(&self, memo: &Memo) -> u32 {
-        let (tree, host) = (self.tree(), self.tree().host_of(memo.to));
-        let changes = [host].into_iter().chain(tree.other_post(host)).flat_map(|unit| tree.changes_of(unit));
-        // Not every node holds a void change. So the true relay answers again after any post's revocation, and those that do await that.
-        let may_be_void = tree.host_of(self.me) == host || tree.void_relays_of(host).next().is_some();
-        let revoked_posts = if may_be_void && !tree.is_post(host) { tree.short_revocations().count() } else { 0 };
-        (changes.filter(|change| change.tells_of_theft()).count() + revoked_posts) as u32
+        self.count_thefts(memo, true)
     }
 
     /// Whether its unit's receipt may be a stolen relay's. No relay gives another for a memo that is closed.
     pub fn may_be_with_thief(&self, memo: &Memo) -> bool {
-        memo.rulings.thefts < self.thefts_for(memo) && self.memos.open.contains_key(&memo.id)
+        let has_void_relay = self.tree().void_relays_of(self.tree().host_of(memo.to)).next().is_some();
+        memo.rulings.thefts < self.count_thefts(memo, has_void_relay) && self.memos.open.contains_key(&memo.id)
+    }
+
+    fn count_thefts(&self, memo: &Memo, counts_posts: bool) -> u32 {
+        let (tree, host) = (self.tree(), self.tree().host_of(memo.to));
+        let changes = [host].into_iter().chain(tree.other_post(host)).flat_map(|unit| tree.changes_of(unit));
+        let revoked_posts = if counts_posts && !tree.is_post(host) { tree.short_revocations().count() } else { 0 };
+        (changes.filter(|change| change.tells_of_theft()).count() + revoked_posts) as u32
     }
 
     /// A hosted unit goes by the name of its host, for which either post may answer.

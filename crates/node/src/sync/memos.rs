@@ -206,7 +206,7 @@ impl Replicating<'_> {
         let Some(Filed { memo, since, .. }) = self.replica.memos.open.get(&id) else { return };
         let Some(node) = self.replica.receives_as(memo) else { return };
         let is_addressee = self.replica.addressees_of(memo).contains(node.0);
-        if memo.received.contains(node.0) && !(is_addressee && self.replica.may_be_with_thief(memo)) {
+        if memo.received.contains(node.0) && !(is_addressee && memo.rulings.thefts < self.replica.thefts_for(memo)) {
             return;
         }
         let has_placed_all = || self.progress.ready && self.unplaced_since().is_none_or(|at| *since < at);
