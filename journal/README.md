@@ -45,6 +45,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Values that can't be true, and readers that don't read](values.md)
 - [Summaries](summaries.md)
 - [Messages, reasons and crew-mates](messages.md)
+- [Messages that follow a moved crew](messages-follow-departures.md)
 - [Replies that name a hosted unit](hosted-names.md)
 
 ## Routes and links

@@ -21,6 +21,9 @@ A caller who has gone home counts only where the tree puts its crew. The new cha
 ## What failed
 Changing only when a node lets go of a stray mayday did nothing, as a unit keeps those until they are cleared.
 
+The message was looked for again once messages [followed departures](../messages-follow-departures.md), which replaced the code that ruled on moved crews. Seeds 440040 to 440099 with `--audiences --extras` were right, and so were 120 random histories of moves, cuts, restarts and lost disks.
+Two other tests each left a receipt waiting for good, as a device was not told that a retired radio had gone home. One came with that change and was mended in it. The other is [3162](3162-leavers-receipt-awaits-a-retired-crew.md), which needs a sender that has left the team, and the checker does not judge those. So neither is this bug.
+
 ## Cost
 None.
 

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2724: A team's warning went to a crew that had long left
 
@@ -12,14 +12,10 @@ A crew was moved to another division. Forty seconds later a radio warned the old
 A restart loses the times of departures, and only the team's relay judged by them.
 
 ## Fix
-A message names the crews that its sender knows to have left. The team spares those, unless it has a later time for a departure, as the crew may have been back.
+A message names the departures that its sender knew, and follows every other. See [Messages that follow a moved crew](../messages-follow-departures.md).
 
 ## What failed
-Nothing else was tried.
-
-## Cost
-By count, 1 B more in each message on the wire, and those crews if there are any. A crew that came back and left again, all unknown to the sender, is missed if the team has no time for that either.
+The first fix named the crews that the sender knew to have left. A crew that came back and left again, all unknown to the sender, was then missed if the team had no time for that either. A name must be of one departure, and not of the crew.
 
 ## Test
-`messages::moved_crews::it_spares_a_crew_that_its_sender_knew_to_be_gone` failed without the fix.
-`open_2724_it_follows_a_crew_that_was_back_unknown_to_its_sender` shows what is left, and is expected to fail.
+`messages::moved_crews::it_spares_a_crew_that_its_sender_knew_to_be_gone` failed before the first fix, and `it_follows_a_crew_that_was_back_unknown_to_its_sender` before the second.

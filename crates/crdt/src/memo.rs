@@ -1,8 +1,9 @@
 //! What clients call a message: a few words from one node to a unit above it.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use echelon_incident::{NodeId, Tier, Topology};
+use echelon_incident::{DepartureId, NodeId, Tier, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::{IdSet, Incarnation, Join, Time};
@@ -29,27 +30,39 @@ pub struct Memo {
     pub is_direct: bool,
     pub text: String,
     pub at: Option<Time>,
-    /// Of `to`, its crews and its devices, those that have saved it. Also the `followed` radios that have left the incident.
+    /// Of `to`, its crews and its devices, those that have saved it. Also the radios that it followed until they left the incident.
     pub received: IdSet,
-    /// The crews that have been moved out of `to` since it was sent, and those of their radios that lacked it.
-    pub followed: IdSet,
     pub rulings: Rulings,
 }
 
-/// Which changes to the tree a memo's receipts take account of. They say nothing of any other.
+/// Which changes to the tree a message takes account of.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rulings {
-    /// The crews that are proved to have been moved out of its unit before it was sent.
-    pub spared: IdSet,
+    /// The departures from its unit that its sender knew, or that a unit held before it was sent. It follows all others.
+    pub spared: BTreeSet<DepartureId>,
+    /// The crews and radios that it followed under a release that had no departures.
+    pub carried_off: IdSet,
     /// How many thefts of its unit's relays were known to the last one that saved it.
     pub thefts: u32,
 }
 
 impl Join for Rulings {
     fn join(&mut self, other: &Self) -> bool {
-        let knows_more = other.thefts > self.thefts;
+        let knows_more = other.thefts > self.thefts || !other.spared.is_subset(&self.spared);
         self.thefts = self.thefts.max(other.thefts);
-        self.spared.join(&other.spared) || knows_more
+        self.spared.extend(&other.spared);
+        self.carried_off.join(&other.carried_off) || knows_more
+    }
+}
+
+impl Rulings {
+    /// The part that goes with the message itself. The count of thefts holds only together with the receipts.
+    pub fn on_moves(self) -> Self {
+        Self { thefts: 0, ..self }
+    }
+
+    pub fn fits(&self, tree: &Topology) -> bool {
+        self.spared.iter().all(|id| tree.is_crew(id.crew)) && tree.are_nodes(&self.carried_off)
     }
 }
 
@@ -60,10 +73,6 @@ impl Memo {
     }
 
     pub fn fits(&self, tree: &Topology) -> bool {
-        tree.has(self.id.from)
-            && tree.is_unit(self.to)
-            && tree.are_nodes(&self.received)
-            && tree.are_nodes(&self.followed)
-            && tree.are_nodes(&self.rulings.spared)
+        tree.has(self.id.from) && tree.is_unit(self.to) && tree.are_nodes(&self.received) && self.rulings.fits(tree)
     }
 }

@@ -54,12 +54,17 @@ impl Lookup<'_> {
     fn sight_of_memo(&self, memo: &Memo) -> Option<Partial> {
         let ground = self.replica.ground_of_memo(memo);
         let (tree, mut awaited) = (&self.incident.tree, self.yet_to_answer(&ground, &memo.received));
-        // A team may have dropped the history of a retired crew.
-        let is_unruled = !self.replica.crews_to_rule_on(memo).minus(tree.retired()).is_empty();
-        awaited.extend((is_unruled && !awaited.contains(&memo.to)).then_some(memo.to));
-        // Word that it follows a radio can overtake that radio's enrolment.
-        let followed = memo.followed.minus(&memo.received).intersection(&tree.devices());
-        awaited.extend(followed.iter().any(|radio| self.replica.lacks_enrolment(NodeId(radio))).then(|| tree.top()));
+        // After an outage its unit's receipt can overtake the moves that this node has missed. A node is told whom it has caught up
+        // with only in its own team and chain.
+        let own = self.replica.unit_of(self.me);
+        let source = tree.lineage(memo.to).find(|&it| tree.contains(it, own) || tree.contains(tree.team_of(own), it));
+        awaited.extend(source.filter(|&it| !self.is_out_of_reach(it) && !self.progress.caught_up.contains(it.0)));
+        awaited.extend(self.replica.lacks_a_departure_for(memo).then_some(memo.to));
+        // A departure can overtake the enrolment of a radio that it names.
+        let followed = self.replica.radios_followed_by(memo).minus(&memo.received);
+        let is_coming =
+            !tree.may_name_void_changes() && followed.iter().any(|it| self.replica.lacks_enrolment(NodeId(it)));
+        awaited.extend(is_coming.then(|| tree.top()));
         let [out_of_reach, behind] =
             [self.hiding_radios_on(&ground), awaited].map(|units| self.names_of_relays(&units));
         Partial { out_of_reach, behind, ..Partial::default() }.if_any()

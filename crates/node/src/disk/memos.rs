@@ -1,8 +1,8 @@
 //! The rows of memos: each one by its id, their log, and which are open. A start reads only those.
 
-use echelon_crdt::{IdSet, Memo, MemoId, Rulings};
+use echelon_crdt::{Memo, MemoId, Rulings};
 use echelon_incident::layout::{self, Decode, Encode, Tail, layouts};
-use echelon_incident::{NodeId, Topology};
+use echelon_incident::{Cause, NodeId, Topology};
 
 use super::layouts::Stored;
 use super::{Saver, Table, get, put, sound};
@@ -12,15 +12,14 @@ use crate::{Disk, DiskError, Write};
 layouts! { Stored:
     struct MemoId { from: NodeId, start: [u8; 4], number: u32 }
     struct LogPoint { count: u32, chain: u64 }
-    struct Rulings { spared: IdSet, thefts: u32 }
 }
 
 impl Encode<Stored> for Filed {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { memo, point, start, since, is_shown, is_closed } = self;
-        let Memo { id, to, is_direct, text, at, received, followed, rulings } = memo;
+        let Self { memo, point, start, since, is_shown, is_closed, spared_crews } = self;
+        let Memo { id, to, is_direct, text, at, received, rulings: Rulings { spared, carried_off, thefts } } = memo;
         Encode::<Stored>::encode(&((id, to, text, at, received), (point, start, since, is_shown, is_closed)), out);
-        Encode::<Stored>::encode(&(followed, rulings, is_direct), out);
+        Encode::<Stored>::encode(&(carried_off, spared_crews, thefts, is_direct, Vec::from_iter(spared)), out);
     }
 }
 
@@ -28,10 +27,21 @@ impl Decode<Stored> for Filed {
     fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
         let ((id, to, text, at, received), (point, start, since, is_shown, is_closed)) =
             Decode::<Stored>::decode(bytes)?;
-        let (Tail(followed), Tail(rulings), Tail(is_direct)) = Decode::<Stored>::decode(bytes)?;
-        let memo = Memo { id, to, is_direct, text, at, received, followed, rulings };
-        Ok(Self { memo, point, start, since, is_shown, is_closed })
+        let (Tail(carried_off), Tail((spared_crews, thefts)), Tail(is_direct), Tail::<Vec<_>>(spared)) =
+            Decode::<Stored>::decode(bytes)?;
+        let rulings = Rulings { spared: spared.into_iter().collect(), carried_off, thefts };
+        let memo = Memo { id, to, is_direct, text, at, received, rulings };
+        Ok(Self { memo, point, start, since, is_shown, is_closed, spared_crews })
     }
+}
+
+/// `None` if the row is not that message's. One of an earlier release spares the departures that were converted for its spared crews.
+fn restored(tree: &Topology, id: MemoId, mut filed: Filed) -> Option<Filed> {
+    let crews = filed.spared_crews.minus(&filed.memo.rulings.carried_off);
+    let converted =
+        crews.iter().flat_map(|crew| tree.departures_of(NodeId(crew))).filter(|it| it.cause == Cause::Converted);
+    filed.memo.rulings.spared.extend(converted.map(|it| it.id()));
+    (filed.memo.id == id && is_sound(tree, &filed)).then_some(filed)
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,7 +85,7 @@ pub fn read_memos(disk: &dyn Disk, tree: &Topology) -> Result<Memos, DiskError> 
     Table::OpenMemos.each(disk, |_| true, |id: MemoId| ids.push(id))?;
     for id in ids {
         // A salvage may have lost it.
-        let filed = get::<Filed>(disk, &MemoRow::Whole.key(id))?.filter(|it| it.memo.id == id && is_sound(tree, it));
+        let filed = get::<Filed>(disk, &MemoRow::Whole.key(id))?.and_then(|it| restored(tree, id, it));
         memos.open.extend(filed.map(|filed| (id, Filed { memo: Memo { at: None, ..filed.memo }, ..filed })));
     }
     memos.end = memos.open.values().map(|filed| filed.point).max_by_key(|point| point.count).unwrap_or_default();
@@ -92,7 +102,7 @@ impl Saver {
         if let Some(filed) = memos.get(id) {
             return Ok(Some(filed.clone()));
         }
-        let mut filed = self.get::<Filed>(&MemoRow::Whole.key(id))?.filter(|it| it.memo.id == id && is_sound(tree, it));
+        let mut filed = self.get::<Filed>(&MemoRow::Whole.key(id))?.and_then(|it| restored(tree, id, it));
         filed.iter_mut().filter(|filed| !self.is_this_start(filed.start)).for_each(|filed| filed.memo.at = None);
         Ok(filed)
     }

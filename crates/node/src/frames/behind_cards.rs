@@ -42,12 +42,7 @@ fn owes_retirees_receipts(key: Key, replica: &Replica, outbox: &Outbox) -> bool 
 
 fn must_wait(key: Key, waiting: &dyn Fn() -> IdSet, replica: &Replica, outbox: &Outbox) -> bool {
     let Some(nodes) = speakers(replica, key) else { return owes_retirees_receipts(key, replica, outbox) };
-    // Until its sender hears that a message follows a crew, only the unsaved move makes it await that crew.
-    let follows_them = |owed| match owed {
-        Key::MemoReceipts(id) => replica.memos.open.get(&id).is_some_and(|open| open.memo.followed.meets(&nodes)),
-        _ => false,
-    };
-    nodes.meets(&waiting()) || (matches!(key, Key::Departure(_)) && outbox.owed(Class::Roster).any(follows_them))
+    nodes.meets(&waiting())
 }
 
 impl BehindCards {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_crdt::{IdSet, Incarnation, Memo, MemoId, Rulings, Time, fingerprint};
-use echelon_incident::NodeId;
+use echelon_incident::{Addressed, Departure, NodeId};
 
 use super::{Interest, Replica};
 
@@ -32,6 +32,8 @@ pub struct Filed {
     pub is_shown: bool,
     /// Whether a post has said that it need be passed on no more.
     pub is_closed: bool,
+    /// The crews that it spared under a release that had no departures.
+    pub spared_crews: IdSet,
 }
 
 #[derive(Default)]
@@ -79,8 +81,12 @@ impl Interest {
         let is_near = |unit| self.touches(tree, if self.is_device() { unit } else { tree.team_of(unit) });
         self.holds_receipts_of(replica, memo)
             || self.is_witness_for(tree, replica.unit_of(memo.id.from))
-            || replica.ground_of_memo(memo).into_iter().chain(replica.crews_gone_with(memo)).any(is_near)
-            || self.served().any(|served| served.meets(&memo.followed))
+            || replica.ground_of_memo(memo).into_iter().any(is_near)
+            || self.serves_any(&replica.radios_followed_by(memo))
+    }
+
+    fn serves_any(&self, radios: &IdSet) -> bool {
+        self.served().any(|served| served.meets(radios))
     }
 
     /// Any other side keeps only its own devices' and crews' receipts.
@@ -98,34 +104,35 @@ impl Interest {
 }
 
 impl Replica {
-    /// The crews that have been moved out of a memo's unit since it was sent.
-    pub fn crews_gone_with(&self, memo: &Memo) -> impl Iterator<Item = NodeId> {
-        let named = memo.followed.iter().map(NodeId).filter(|&node| self.tree().is_crew(node));
-        named.chain(self.crews_gone_unnamed(memo))
+    /// The departures from a message's unit that it does not spare, each with its radios.
+    pub fn departures_followed_by(&self, memo: &Memo) -> Vec<(&Departure, IdSet)> {
+        let (tree, to) = (self.tree(), Addressed { issuer: memo.to, named: &IdSet::of(memo.to.0) });
+        let is_spared = |it: &Departure| memo.rulings.spared.contains(&it.id()) || tree.is_over(it);
+        let may_follow = memo.is_for_devices(tree) && !tree.is_crew(memo.to);
+        if may_follow { tree.followed_departures(to, is_spared).collect() } else { Vec::new() }
     }
 
-    /// Those of them that had answered it, and that its team has yet to name.
-    fn crews_gone_unnamed(&self, memo: &Memo) -> impl Iterator<Item = NodeId> {
+    /// The radios that a message is for wherever they are.
+    pub fn radios_followed_by(&self, memo: &Memo) -> IdSet {
+        let taken = self.departures_followed_by(memo).into_iter().map(|(_, radios)| radios);
+        self.with_heirs(IdSet::union(taken.chain([memo.rulings.carried_off.intersection(&self.tree().devices())])))
+    }
+
+    pub fn with_heirs(&self, radios: IdSet) -> IdSet {
+        IdSet::union([self.amendments.successors_of(&radios), radios])
+    }
+
+    /// Whether a crew that has answered a message is out of its unit, though no departure here says so. A crew's next move takes it
+    /// out too, and can overtake that departure.
+    pub fn lacks_a_departure_for(&self, memo: &Memo) -> bool {
         let tree = self.tree();
-        let all = memo.received.iter().map(NodeId).take_while(|_| memo.is_for_devices(tree));
-        let gone = all.filter(|&node| tree.is_crew(node) && tree.has_moved(node) && !tree.may_contain(memo.to, node));
-        gone.filter(|crew| !memo.followed.contains(crew.0))
-    }
-
-    /// The crews that have been moved out of a memo's team, before it was sent or since.
-    pub fn crews_gone_from(&self, memo: &Memo) -> IdSet {
-        let moved = if memo.is_for_devices(self.tree()) { self.tree().moved_crews() } else { IdSet::default() };
-        moved.iter().filter(|&crew| self.has_left(memo.to, NodeId(crew))).collect()
-    }
-
-    /// Those of them that an open memo neither follows nor spares yet.
-    pub fn crews_to_rule_on(&self, memo: &Memo) -> IdSet {
-        let gone = if self.memos.open.contains_key(&memo.id) { self.crews_gone_from(memo) } else { IdSet::default() };
-        gone.minus(&memo.followed).minus(&memo.rulings.spared)
-    }
-
-    pub fn has_left(&self, team: NodeId, crew: NodeId) -> bool {
-        self.tree().has_ever_held(team, crew) && !self.tree().may_contain(team, crew)
+        let answered = memo.received.intersection(&tree.moved_crews()).minus(&memo.rulings.carried_off);
+        let has_departed = |crew| tree.departures_of(crew).iter().any(|it| it.left.contains(memo.to.0));
+        answered
+            .minus(tree.retired())
+            .iter()
+            .map(NodeId)
+            .any(|crew| !tree.may_contain(memo.to, crew) && !has_departed(crew))
     }
 
     /// How many of the relays that answer for a memo's unit may have been a thief's. A stolen post can have made one for any unit.
@@ -158,14 +165,10 @@ impl Replica {
     /// The devices that a memo is for, and that have no receipt.
     pub fn yet_to_receive(&self, memo: &Memo) -> Option<IdSet> {
         let sender = IdSet::of(self.amendments.current_radio(memo.id.from).0);
-        let followed = || {
-            let radios = memo.followed.intersection(&self.tree().devices());
-            IdSet::union([self.on_roster(&radios), self.leaving().intersection(&radios)])
-        };
         let all = || {
-            let units = self.crews_gone_unnamed(memo).chain([memo.to]);
-            let in_units = units.flat_map(|unit| [self.on_the_ground_in(unit), self.leaving_in(unit)]);
-            IdSet::union(in_units.chain([followed()]))
+            let followed = self.radios_followed_by(memo);
+            let followed = [self.on_roster(&followed), self.leaving().intersection(&followed)];
+            IdSet::union([self.on_the_ground_in(memo.to), self.leaving_in(memo.to)].into_iter().chain(followed))
         };
         memo.is_for_devices(self.tree()).then(|| all().minus(&memo.received).minus(&sender))
     }

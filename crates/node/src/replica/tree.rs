@@ -134,10 +134,16 @@ impl Surroundings<'_> {
     }
 
     /// Of those who have saved a change, the ones that this side needs to know of. Any unit may have a retired radio on a roll call,
-    /// and a device awaits its team-mates' maydays and receipts.
+    /// and a device awaits the maydays and receipts of those whom it can warn, even after their crews have left.
     pub fn share_of(&self, Held { change, saved_by }: &Held) -> IdSet {
-        let is_in_team = |place| change.changes_any(&self.tree.units_in(self.tree.team_of(place)));
-        if change.is_move() || !self.side.is_device() || self.side.places().any(is_in_team) {
+        let tree = self.tree;
+        let is_awaited = |place| {
+            let unit = Some(tree.team_of(place)).filter(|&it| !tree.is_hosted(it)).unwrap_or(tree.division_of(place));
+            let mut departures = tree.departures().iter().filter(|it| it.left.contains(unit.0));
+            change.changes_any(&tree.units_in(unit))
+                || change.retirees().is_some_and(|retirees| departures.any(|it| it.radios.meets(&retirees.devices)))
+        };
+        if change.is_move() || !self.side.is_device() || self.side.places().any(is_awaited) {
             return saved_by.clone();
         }
         IdSet::union(self.side.served().map(|served| saved_by.intersection(served)))
@@ -246,7 +252,8 @@ impl Replica {
             .map(|unit| unit.0)
             .collect();
         let on_roll_calls = self.receipts.values().flat_map(|all| all.rungs()).map(|(_, nodes)| nodes);
-        let named = IdSet::union(on_roll_calls.chain([&units]));
+        let followed = IdSet::union(self.memos.open.values().map(|filed| self.radios_followed_by(&filed.memo)));
+        let named = IdSet::union(on_roll_calls.chain([&units, &followed]));
         let changes = || tree.all_changes().map(|held| &held.change);
         let far = changes().filter(|change| around.nearness(change).is_none_or(|nearness| nearness == Nearness::Far));
         let unnamed =

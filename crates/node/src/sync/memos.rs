@@ -33,27 +33,21 @@ pub fn memo_item(replica: &Replica, now: Time, id: MemoId) -> Option<Item> {
         is_direct: *is_direct,
         text: text.clone(),
         age: at.map(|at| Age::at_least(now - at)),
-        spared: rulings.spared.clone(),
+        rulings: rulings.clone().on_moves(),
     })
 }
 
 /// `side` is that of a link down.
 pub fn memo_receipts_item(replica: &Replica, side: Option<&Interest>, id: MemoId) -> Option<Item> {
     let memo = &replica.memos.open.get(&id)?.memo;
-    let [nodes, followed] = match side {
-        Some(side) => [&memo.received, &memo.followed].map(|all| side.share_of_memo(replica, memo, all)),
+    let (nodes, rulings) = match side {
+        Some(side) => (side.share_of_memo(replica, memo, &memo.received), side.rulings_of(replica, memo)),
         None if replica.is_of_device() => {
-            [memo.received.intersection(&IdSet::of(replica.receives_as(memo)?.0)), IdSet::default()]
+            (memo.received.intersection(&IdSet::of(replica.receives_as(memo)?.0)), Rulings::default())
         }
-        None => [memo.received.clone(), memo.followed.clone()],
+        None => (memo.received.clone(), memo.rulings.clone()),
     };
-    let rulings = match side {
-        Some(side) => side.rulings_of(replica, memo),
-        None if replica.is_of_device() => Rulings::default(),
-        None => memo.rulings.clone(),
-    };
-    let has_any = !nodes.is_empty() || !followed.is_empty() || rulings != Rulings::default();
-    has_any.then_some(Item::MemoReceipts(id, nodes, followed, rulings))
+    (!nodes.is_empty() || rulings != Rulings::default()).then_some(Item::MemoReceipts(id, nodes, rulings))
 }
 
 impl Replicating<'_> {
@@ -74,7 +68,10 @@ impl Replicating<'_> {
             Ok(Some(filed)) if filed.is_closed => {
                 return self.answer_source(source, Key::MemoClosed(id), !self.is_device);
             }
-            _ if is_open => return self.answer_source(source, Key::Memo(id), false),
+            _ if is_open => {
+                self.answer_source(source, Key::Memo(id), false);
+                return self.merge_memo_receipts(id, &IdSet::default(), &memo.rulings, source);
+            }
             _ if memos.open_of(id.from).count() >= 2 * OPEN_MEMOS_MAX => return self.counters.records_over_limit += 1,
             Ok(earlier) => self.file(memo, earlier),
             Err(_) => {
@@ -82,18 +79,20 @@ impl Replicating<'_> {
                 self.file(memo, None)
             }
         };
-        let (memo, recent) = (filed.memo.clone(), self.now - URGENT_FOR);
+        let (at, recent) = (filed.memo.at, self.now - URGENT_FOR);
         let is_in_flood =
             self.replica.memos.open_of(id.from).filter(|other| other.since > recent).count() >= URGENT_MAX;
-        let class = if memo.at > Some(recent) && !is_in_flood { Class::Urgent } else { Class::Repair };
+        let class = if at > Some(recent) && !is_in_flood { Class::Urgent } else { Class::Repair };
         self.replica.memos.leaving.remove(&id);
         self.replica.memos.open.insert(id, filed);
+        self.spare_earlier_departures(id);
         self.log_memo(id);
         self.ask_name(id.from, source);
         self.answer_source(source, Key::Memo(id), false);
         if class == Class::Urgent {
             self.guard(Key::Memo(id), source);
         }
+        let memo = self.replica.memos.open[&id].memo.clone();
         self.spread(
             source,
             |replica, side| side.wants_memo(replica, &memo),
@@ -107,7 +106,7 @@ impl Replicating<'_> {
         self.is_device
             || [memo.to, self.replica.unit_of(memo.id.from)].iter().any(|&unit| tree.contains(me, unit))
             || (memo.is_for_devices(tree) && tree.may_contain(memo.to, me))
-            || memo.followed.contains(me.0)
+            || self.replica.departures_followed_by(memo).iter().any(|(departure, _)| departure.crew == me)
     }
 
     /// At a start. The last may have stopped between the fsync of its own memo and that of the log.
@@ -130,9 +129,9 @@ impl Replicating<'_> {
     fn file(&self, mut memo: Memo, earlier: Option<Filed>) -> Filed {
         let is_shown = self.shows(&memo);
         let (point, was_shown) = earlier.as_ref().map_or((LogPoint::default(), false), |it| (it.point, it.is_shown));
-        if let Some(Filed { memo: Memo { received, followed, rulings, .. }, .. }) = earlier {
+        if let Some(Filed { memo: Memo { received, rulings, .. }, .. }) = earlier {
             memo.rulings.join(&rulings);
-            memo = Memo { received, followed, ..memo };
+            memo = Memo { received, ..memo };
         }
         Filed {
             memo,
@@ -141,6 +140,7 @@ impl Replicating<'_> {
             since: self.now,
             is_shown: is_shown || was_shown,
             is_closed: false,
+            spared_crews: IdSet::default(),
         }
     }
 
@@ -155,29 +155,17 @@ impl Replicating<'_> {
         self.saver.save_soon(self.now);
     }
 
-    pub(super) fn merge_memo_receipts(
-        &mut self,
-        id: MemoId,
-        nodes: &IdSet,
-        followed: &IdSet,
-        rulings: &Rulings,
-        source: Source,
-    ) {
+    pub(super) fn merge_memo_receipts(&mut self, id: MemoId, nodes: &IdSet, rulings: &Rulings, source: Source) {
         let Some(Filed { memo, .. }) = self.replica.memos.open.get_mut(&id) else {
             let exchange = source.and_then(|id| self.peers.exchange_mut(id));
             return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
         };
-        let new = IdSet::union([nodes.minus(&memo.received), followed.minus(&memo.followed)]);
-        let has_new_rulings = memo.rulings.join(rulings);
+        let (new, has_new_rulings) = (nodes.minus(&memo.received), memo.rulings.join(rulings));
+        memo.received.insert_all(nodes);
+        let memo = memo.clone();
+        self.tell_of_sparing(&memo, source);
         if new.is_empty() && !has_new_rulings {
             return;
-        }
-        let before = memo.clone();
-        memo.received.insert_all(nodes);
-        let follows_more = memo.followed.insert_all(followed);
-        let memo = memo.clone();
-        if follows_more {
-            self.send_memo_further(&before, &memo, source);
         }
         self.saver.mark(self.now, Row::Memo(id, MemoRow::Whole));
         self.changes.push_back(Change::Memos);
@@ -210,13 +198,9 @@ impl Replicating<'_> {
             return;
         }
         let has_placed_all = || self.progress.ready && self.unplaced_since().is_none_or(|at| *since < at);
-        let (gone, spared) = self.gone_without(memo);
-        let rulings = Rulings { spared, thefts: if is_addressee { self.replica.thefts_for(memo) } else { 0 } };
-        // A start that is catching up may yet get back the receipt that it gave when it knew the times.
-        let may_answer =
-            if self.incident.tree.is_crew(self.me) { has_placed_all() } else { gone.is_empty() || self.progress.ready };
-        if may_answer {
-            self.merge_memo_receipts(id, &IdSet::of(node.0), &gone, &rulings, None);
+        let thefts = if is_addressee { self.replica.thefts_for(memo) } else { 0 };
+        if !self.incident.tree.is_crew(self.me) || has_placed_all() {
+            self.merge_memo_receipts(id, &IdSet::of(node.0), &Rulings { thefts, ..Rulings::default() }, None);
         }
     }
 
@@ -250,7 +234,6 @@ impl Replicating<'_> {
         self.look_up_unread_memos();
         self.show_memos_of_newcomers();
         self.confirm_saved_memos();
-        self.rule_on_gone_crews();
         self.review_followed();
         if self.now < self.state.memos_review_at {
             return;

@@ -111,17 +111,12 @@ impl Replicating<'_> {
                 }
             }
             Item::Verdict(verdict) => self.receive_verdict(peer, verdict),
-            Item::Memo { id, to, is_direct, text, age, spared } => {
-                let at = age.map(|age| built_at - age.span());
-                let ((received, followed), rulings) = (Default::default(), echelon_crdt::Rulings { spared, thefts: 0 });
-                self.merge_memo(
-                    echelon_crdt::Memo { id, to, is_direct, text, at, received, followed, rulings },
-                    source,
-                );
+            Item::Memo { id, to, is_direct, text, age, rulings } => {
+                let (at, received, rulings) =
+                    (age.map(|age| built_at - age.span()), Default::default(), rulings.on_moves());
+                self.merge_memo(echelon_crdt::Memo { id, to, is_direct, text, at, received, rulings }, source);
             }
-            Item::MemoReceipts(id, nodes, followed, rulings) => {
-                self.merge_memo_receipts(id, &nodes, &followed, &rulings, source)
-            }
+            Item::MemoReceipts(id, nodes, rulings) => self.merge_memo_receipts(id, &nodes, &rulings, source),
             Item::MemoClosed(id) => self.close_memo(id, source),
             Item::AskForMates => self.peers.queue(peer, crate::peer::Class::Roster, Key::Mates),
             Item::Mates(all) => self.receive_mates(all.fixes(built_at)),

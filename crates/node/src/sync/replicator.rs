@@ -241,7 +241,10 @@ impl Replicating<'_> {
             self.note_theft(&reshaping.change);
         }
         match *change {
-            Change::Departure(ref departure) => self.follow_departure(departure),
+            Change::Departure(ref departure) => {
+                self.follow_departure(departure);
+                self.send_memos_after(departure);
+            }
             Change::Placed(device) => {
                 self.follow_move(device);
                 self.send_inherited_maydays(device);

@@ -244,10 +244,9 @@ impl Listing<'_> {
             if interest.wants_memo(replica, memo) {
                 self.add(place, Key::Memo(id), || Some(fingerprint(&id)));
                 self.add(place + 1, Key::MemoReceipts(id), || {
-                    let shares = [&memo.received, &memo.followed].map(|all| interest.share_of_memo(replica, memo, all));
+                    let share = interest.share_of_memo(replica, memo, &memo.received);
                     let rulings = interest.rulings_of(replica, memo);
-                    let has_any = shares.iter().any(|share| !share.is_empty()) || rulings != Default::default();
-                    has_any.then(|| fingerprint(&(id, shares, rulings)))
+                    (!share.is_empty() || rulings != Default::default()).then(|| fingerprint(&(id, share, rulings)))
                 });
             }
         }

@@ -5,7 +5,7 @@ mod departures;
 use std::sync::Arc;
 
 use echelon_crdt::{CommandId, IdSet, Time};
-use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId};
+use echelon_incident::{Held, NodeId, Topology, TreeChange, TreeChangeId};
 
 use super::Replicating;
 use super::spread::Way;
@@ -232,11 +232,7 @@ impl Replicating<'_> {
         }
         if !self.is_device {
             let has_heard = |crew| self.progress.heard.has(crew);
-            let mut crews = self.replica.note_departures(&before, told, has_heard, self.now);
-            if is_new {
-                crews.insert_all(&self.replica.tree().units_of_tier(change.unit, Tier::Crew));
-            }
-            self.send_memos_after(&before, &crews);
+            self.replica.note_departures(&before, told, has_heard, self.now);
         }
         self.note_late_units(outside, made_since);
         if self.is_device && movers.contains(self.me.0) {

@@ -461,9 +461,9 @@ pub enum Item {
         #[serde(with = "crate::coding::text::packed")]
         text: String,
         age: Option<Age>,
-        spared: IdSet,
+        rulings: echelon_crdt::Rulings,
     },
-    MemoReceipts(echelon_crdt::MemoId, IdSet, IdSet, echelon_crdt::Rulings),
+    MemoReceipts(echelon_crdt::MemoId, IdSet, echelon_crdt::Rulings),
     MemoClosed(echelon_crdt::MemoId),
     /// A device asks where the rest of its crew are.
     AskForMates,

@@ -86,13 +86,11 @@ impl Item {
             Self::Mayday { id, background, .. } => {
                 id.fits(tree) && background.maybe_cleared_by.is_none_or(|unit| tree.is_unit(unit))
             }
-            Self::Memo { id, to, is_direct, text, spared, .. } => {
+            Self::Memo { id, to, is_direct, text, rulings, .. } => {
                 let is_addressed = tree.is_unit(*to) && !(*is_direct && tree.is_post(*to));
-                tree.are_nodes(spared) && tree.has(id.from) && is_addressed && text.len() <= MESSAGE_BYTES_MAX
+                rulings.fits(tree) && tree.has(id.from) && is_addressed && text.len() <= MESSAGE_BYTES_MAX
             }
-            Self::MemoReceipts(_, nodes, followed, rulings) => {
-                [nodes, followed, &rulings.spared].iter().all(|all| tree.are_nodes(all))
-            }
+            Self::MemoReceipts(_, nodes, rulings) => tree.are_nodes(nodes) && rulings.fits(tree),
             Self::MemoClosed(_) => true,
             Self::AskForMates => true,
             Self::Mates(all) => all.fixes(0).all(|(device, _)| tree.is_device(device)),
@@ -167,9 +165,7 @@ impl Item {
                 track.device == sender
             }
             Self::Memo { id, .. } => id.from == sender,
-            Self::MemoReceipts(_, nodes, followed, rulings) => {
-                *nodes == IdSet::of(sender.0) && followed.is_empty() && *rulings == Default::default()
-            }
+            Self::MemoReceipts(_, nodes, rulings) => *nodes == IdSet::of(sender.0) && *rulings == Default::default(),
             Self::MemoClosed(_) => false,
             Self::AskForMates | Self::Crew { .. } => true,
             Self::Mates(_) => false,

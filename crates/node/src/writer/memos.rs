@@ -46,12 +46,12 @@ impl Drafting<'_> {
             text: message.text.clone(),
             at: Some(self.now),
             received: IdSet::default(),
-            followed: IdSet::default(),
             rulings: Default::default(),
         };
-        memo.rulings.spared = self.replica.crews_gone_from(&memo);
+        memo.rulings.spared = self.replica.departures_followed_by(&memo).iter().map(|(known, _)| known.id()).collect();
         let (point, start, since) = (LogPoint::default(), self.incarnation, self.now);
-        let filed = Filed { memo, point, start, since, is_shown: true, is_closed: false };
+        let filed =
+            Filed { memo, point, start, since, is_shown: true, is_closed: false, spared_crews: IdSet::default() };
         let reply = self.show_memo(&filed.memo);
         draft.own.writes.extend(put_memo(&filed));
         draft.own.effects.push(Effect::Memo(filed.memo));

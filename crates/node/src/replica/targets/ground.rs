@@ -17,12 +17,8 @@ impl Replica {
         [unit].into_iter().chain(self.crews_moving_out_of(unit).iter().map(NodeId)).collect()
     }
 
-    /// A crew that has been moved out counts until it has answered.
     pub fn ground_of_memo(&self, memo: &Memo) -> Vec<NodeId> {
-        let mut ground = if memo.is_for_devices(self.tree()) { self.ground_of_unit(memo.to) } else { Vec::new() };
-        let is_awaited = |&crew: &NodeId| !memo.received.contains(crew.0) && !self.tree().may_contain(memo.to, crew);
-        ground.extend(self.crews_gone_with(memo).filter(is_awaited));
-        ground
+        if memo.is_for_devices(self.tree()) { self.ground_of_unit(memo.to) } else { Vec::new() }
     }
 
     /// No unit of it is under another. A reassignment can gain no one, so it has none.

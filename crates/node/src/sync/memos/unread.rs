@@ -37,7 +37,6 @@ impl Replicating<'_> {
         if let Some(Filed { memo, point, is_shown, .. }) = earlier {
             (filed.point, filed.is_shown) = (point, filed.is_shown || is_shown);
             filed.memo.received.insert_all(&memo.received);
-            filed.memo.followed.insert_all(&memo.followed);
             filed.memo.rulings.join(&memo.rulings);
         }
         let is_closed = std::mem::take(&mut filed.is_closed);

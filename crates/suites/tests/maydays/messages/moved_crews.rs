@@ -1,5 +1,7 @@
 //! A team's warning follows just those crews that were in the team when it was sent, whichever relays stop.
 
+use echelon_api::NewDevice;
+
 use super::*;
 
 const BEHIND_THE_RIDGE: [&str; 3] = [STRIKE, "d1-s1-c2", TEAM_MATE];
@@ -92,9 +94,9 @@ fn it_spares_a_crew_that_its_sender_knew_to_be_gone() {
     assert_eq!(texts(&mut cluster, DEVICE).len(), 0);
 }
 
+/// Bug 2724.
 #[test]
-#[should_panic(expected = "the moved crew lacks it")]
-fn open_2724_it_follows_a_crew_that_was_back_unknown_to_its_sender() {
+fn it_follows_a_crew_that_was_back_unknown_to_its_sender() {
     let mut cluster = Cluster::changing("2x2x2x1", false, &[], 1);
     move_crew(&mut cluster);
     cluster.cut("d1-s1-c2");
@@ -110,4 +112,165 @@ fn open_2724_it_follows_a_crew_that_was_back_unknown_to_its_sender() {
     cluster.run_for(MINUTE);
     cluster.heal();
     cluster.expect("it is delivered", |cluster| is_truly_delivered(cluster, &id));
+}
+
+#[test]
+fn it_spares_a_crew_that_a_relay_knew_to_be_gone_before_it_was_sent() {
+    for cut in [TEAM_MATE, "d1-s1-c2"] {
+        let mut cluster = Cluster::changing("2x2x2x1", false, &[], 1);
+        cluster.cut(cut);
+        move_crew(&mut cluster);
+        let id = say(&mut cluster, TEAM_MATE, STRIKE, "Spot fire");
+        cluster.run_for(5 * SECOND);
+        cluster.heal();
+        cluster.expect("it is delivered", |cluster| read(cluster, TEAM_MATE, &id).is_delivered());
+        cluster.run_for(MINUTE);
+        assert_eq!(texts(&mut cluster, DEVICE).len(), 0, "{cut} was cut off");
+    }
+}
+
+/// Its crew's relay is dead by then, and has nothing more to say.
+#[test]
+fn it_follows_a_radio_that_was_off_to_whichever_crew_it_joins() {
+    let mut cluster = Cluster::changing("2x2x2x1", false, &[], 1);
+    cluster.kill(DEVICE);
+    let id = leave_unwarned(&mut cluster);
+    cluster.kill(CREW);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.walk(DEVICE, "d2-s2-c1");
+    cluster.call(DEVICE, place("d2-s2-c1")).unwrap();
+    cluster.expect("it is delivered", |cluster| is_truly_delivered(cluster, &id));
+}
+
+#[test]
+fn it_does_not_go_to_a_radio_that_joins_the_crew_after_that_has_left() {
+    let (mut cluster, newcomer) = (Cluster::changing("2x2x2x1", false, &[], 1), "d2-s2-c1-u1");
+    cluster.kill(DEVICE);
+    let id = leave_unwarned(&mut cluster);
+    cluster.walk(newcomer, CREW);
+    cluster.call(newcomer, place(CREW)).unwrap();
+    cluster.run_for(MINUTE);
+    assert_eq!(texts(&mut cluster, newcomer).len(), 0);
+    assert_eq!(read(&mut cluster, TEAM_MATE, &id).pending.unwrap(), [DEVICE]);
+}
+
+fn leave_unwarned(cluster: &mut Cluster) -> String {
+    let id = say(cluster, TEAM_MATE, STRIKE, "Spot fire");
+    cluster.run_for(20 * SECOND);
+    move_crew(cluster);
+    assert_eq!(read(cluster, TEAM_MATE, &id).pending.unwrap(), [DEVICE]);
+    id
+}
+
+const CHIEF: &str = "d1-s2-c1-u1";
+
+/// It works directly for the first division.
+fn with_a_chief() -> Cluster {
+    let mut cluster = Cluster::changing("2x2x2x1", false, &[], 1);
+    let key = key_from(&mut cluster, "ic", enrolment(NewDevice { replace: true, ..newcomer(CHIEF, "d1") }));
+    cluster.bring_in_range(CHIEF, "d1");
+    cluster.start_new(CHIEF, &key);
+    cluster.expect_service(CHIEF);
+    cluster
+}
+
+#[test]
+fn a_warning_to_a_division_awaits_no_one_who_has_gone_home_from_it() {
+    let mut cluster = with_a_chief();
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    cluster.run_for(MINUTE);
+    [CREW, DEVICE].into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(2 * MINUTE);
+    let id = say(&mut cluster, CHIEF, "d1", "Get out");
+    cluster.expect("it is delivered", |cluster| read(cluster, CHIEF, &id).is_delivered());
+}
+
+/// Bug 3007.
+#[test]
+fn a_warning_to_a_division_reaches_all_of_it_and_follows_a_team_that_leaves() {
+    let mut cluster = with_a_chief();
+    cluster.kill(DEVICE);
+    let id = say(&mut cluster, CHIEF, "d1", "Get out");
+    cluster.run_for(20 * SECOND);
+    assert_eq!([TEAM_MATE, "d1-s2-c2-u1", "d2-s1-c1-u1"].map(|node| texts(&mut cluster, node).len()), [1, 1, 0]);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.relink(STRIKE, "d2");
+    cluster.run_for(MINUTE);
+    assert_eq!([CHIEF, "ic"].map(|node| read(&mut cluster, node, &id).pending.unwrap()), [[DEVICE]; 2]);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect("it is delivered", |cluster| read(cluster, CHIEF, &id).is_delivered());
+    assert_eq!(texts(&mut cluster, DEVICE), ["Get out"]);
+}
+
+/// The crew's radio is off until the end, and the crew is in the team when the warning is sent.
+fn follows_through_random_faults(seed: u64) {
+    let (mut rng, mut cluster) =
+        (rand_chacha::ChaCha8Rng::seed_from_u64(seed), Cluster::changing("2x2x2x1", false, &[], seed));
+    let nodes = ["ic", "d1", "d2", STRIKE, "d2-s1", CREW, "d1-s1-c2", TEAM_MATE];
+    let (mut team, mut id) = (STRIKE, None);
+    cluster.kill(DEVICE);
+    for step in 0..12 {
+        let node = *nodes.choose(&mut rng).unwrap();
+        match rng.random_range(0..6) {
+            _ if id.is_none() && step >= 5 && team == STRIKE => {
+                let is_back = |cluster: &mut Cluster| cluster.at(CREW).status().parent.as_deref() == Some(STRIKE);
+                if !is_back(&mut cluster) {
+                    cluster.heal();
+                    cluster.expect("the crew is back", is_back);
+                }
+                id = Some(say(&mut cluster, TEAM_MATE, STRIKE, "Spot fire"));
+            }
+            draw if draw < 2 || (id.is_none() && step >= 5) => {
+                let others = [STRIKE, "d1-s2", "d2-s1"].into_iter().filter(|&it| it != team);
+                let to = if id.is_none() && team != STRIKE {
+                    STRIKE
+                } else {
+                    *Vec::from_iter(others).choose(&mut rng).unwrap()
+                };
+                cluster.expect("it is moved", |cluster| cluster.call("ic", transfer(CREW, to)).is_ok());
+                cluster.relink(CREW, to);
+                team = to;
+            }
+            2 if node != "ic" => _ = cluster.cut(node),
+            3 => cluster.heal(),
+            4 if !["ic", TEAM_MATE].contains(&node) => cluster.restart(node, StartDisk::Empty),
+            _ => cluster.restart(node, StartDisk::Kept),
+        }
+        for _ in 0..rng.random_range(1..60) {
+            cluster.run_for(SECOND / 4);
+            assert!(id.as_ref().is_none_or(|id| !read(&mut cluster, TEAM_MATE, id).is_delivered()), "seed {seed}");
+        }
+    }
+    let id = id.unwrap();
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect(&format!("it is delivered, seed {seed}"), |cluster| is_truly_delivered(cluster, &id));
+}
+
+#[test]
+fn it_follows_a_crew_through_random_moves_and_faults() {
+    (0..8).for_each(follows_through_random_faults);
+}
+
+/// Returns a message that every radio of the team has.
+fn warn_and_leave_the_team(cluster: &mut Cluster) -> String {
+    let id = say(cluster, TEAM_MATE, STRIKE, "Spot fire");
+    cluster.walk(TEAM_MATE, "d1-s2-c1");
+    cluster.call(TEAM_MATE, place("d1-s2-c1")).unwrap();
+    cluster.run_for(MINUTE);
+    assert!(read(cluster, TEAM_MATE, &id).is_delivered());
+    id
+}
+
+#[test]
+#[should_panic(expected = "bug 3162")]
+fn open_3162_a_sender_that_has_left_the_team_awaits_no_crew_that_has_gone_home() {
+    let mut cluster = Cluster::changing("1x2x2x1", false, &[], 1);
+    let id = warn_and_leave_the_team(&mut cluster);
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    cluster.run_for(MINUTE);
+    [CREW, DEVICE].into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(3 * MINUTE);
+    assert!(read(&mut cluster, TEAM_MATE, &id).is_delivered(), "bug 3162");
 }
