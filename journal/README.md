@@ -33,6 +33,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The model check of commands](model-check.md)
 - [Compaction](compaction.md)
 - [A roll call is evidence](roll-calls.md)
+- [Departures, and moves that are kept](departure-records.md)
 - [Whom an evacuation follows](departures.md)
 - [Orders to a list or an area](areas.md)
 

@@ -11,10 +11,18 @@ A model testing from outside, on 80 to 93 real processes.
 - A radio that joined the target of a cancelled order got the cancellation 146 s later. That is [820](820-newcomer-waits-for-a-cancelled-orders-words.md).
 
 ## Cause
-Neither of the first two is traced. By reading, the second is a name that stays in `recovery/late_copies.rs`.
+The first is not traced.
+
+The second: a unit's advert names the issuers whose copies of receipts are late on its uplink. A team that has just been moved is often late, as it sends all its copies again.
+If its old link ended before it took that advert back, the old division went on passing the name to `ic` until it forgot the team, 300 s later.
+The simulator now shows the same reply for as long. The real runs were not repeated, so it is not proved that they had no other cause.
+
+## Fix
+For the second, only a live link's advert counts (`recovery/late_copies.rs`). An issuer behind a dead link is out of reach, which makes its roll calls `partial` in any case.
 
 ## What failed
-Seven simulated runs moved a team away and back, three of them under load, and none showed the fault. The real runs also moved crews into or out of that team, and replaced relays.
+Seven simulated runs moved a team away and back, three of them under load, and none showed the fault. Nor did 40 more, most with a slow uplink: a link that is too full to come level sends no such advert.
+With two divisions the old link stays as a spare, and the advert is taken back. It takes three divisions, and a backlog on a link of the usual rate.
 
 ## Test
-None.
+For the second, `units::moves::a_team_that_leaves_its_division_with_a_backlog_keeps_no_roll_call_partial`.

@@ -14,7 +14,7 @@ By the fix of 222, an earlier release's disk recorded no catalogue until it had 
 ## Fix
 The first start records its catalogue. An edit before the node has reached `ic` converts later values by name, and leaves those of an earlier release, which are *unnamed*, in their places. A catalogue that is too short for those is refused, as before.
 
-Until then the node keeps which starts are unnamed (`disk/inherited.rs`), and the wire says so with each critical event, mayday and first entry of a track. So a neighbour knows, and nothing is guessed from ages or ranks.
+Until then the node keeps which starts are unnamed (`disk/old/inherited.rs`), and the wire says so with each critical event, mayday and first entry of a track. So a neighbour knows, and nothing is guessed from ages or ranks.
 A hash of the catalogue would say no more than this one bit. A link comes up only between equal catalogues, and the hash of an earlier release's is just what no one has.
 
 A card has no such bit. If an edit would change capabilities that a neighbour has brought, the node forgets them, as an old disk would have. They come again from their device, which knows whether it set them under this release.

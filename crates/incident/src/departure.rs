@@ -6,7 +6,7 @@ use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, Decode, Encode, layouts};
-use crate::{IdSet, Incident, NodeId, Tier, Topology, TreeChangeId, is_signed};
+use crate::{IdSet, NodeId, PublicKeys, Tier, Topology, TreeChangeId, is_signed};
 
 /// How an order, a message or an enrolment names a departure. All that one crew writes for one move share an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub type DepartureKey = (DepartureId, [u8; 4]);
 pub enum Cause {
     /// The crew has saved the move.
     Saved,
-    /// The move has become void, which has taken the crew back.
+    /// A post's revocation has made a move void, or made it stand again. Both the crew and each post write one.
     Undone,
     /// The crew saved the move under a release that had no departures.
     Converted,
@@ -31,7 +31,7 @@ pub enum Cause {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {
     pub crew: NodeId,
-    /// The move of the crew, or of its team.
+    /// The move of the crew, or of its team. For one that is undone, the crew and the revocation's tag.
     pub moved: TreeChangeId,
     pub cause: Cause,
     /// Every unit whose evacuations bound the crew until then, itself too.
@@ -81,8 +81,7 @@ impl<F> Decode<F> for Departure {
 
 impl Departure {
     pub fn id(&self) -> DepartureId {
-        let tag = if self.cause == Cause::Undone { self.moved.tag.map(|byte| !byte) } else { self.moved.tag };
-        DepartureId { crew: self.crew, tag }
+        DepartureId { crew: self.crew, tag: self.moved.tag }
     }
 
     pub fn key(&self) -> DepartureKey {
@@ -120,7 +119,7 @@ impl Departure {
 
     /// Any relay that the crew or a post has had may have signed it, a stolen one too. A further departure only adds to those whom
     /// an evacuation follows, so to drop one could lose a radio.
-    pub fn is_genuine(&self, Incident { tree, keys, .. }: &Incident) -> bool {
+    pub fn is_genuine(&self, tree: &Topology, keys: &PublicKeys) -> bool {
         [tree.host_of(self.crew)].into_iter().chain(tree.chain_of_command(tree.top())).any(|signer| {
             keys.all_of(tree, signer).any(|key| self.is_under(key.as_bytes()))
                 || tree.voided_keys(signer).any(|key| self.is_under(key))

@@ -332,10 +332,6 @@ impl TreeChange {
         bound.left.iter().any(|&(one, version)| one == crew && last_move <= Some(version))
     }
 
-    pub fn takes_along(&self, crew: NodeId) -> bool {
-        self.crews().iter().any(|&(one, _)| one == crew)
-    }
-
     /// Whether it changes any of these units.
     pub fn changes_any(&self, units: &IdSet) -> bool {
         units.contains(self.unit.0) || self.retirees().is_some_and(|retirees| retirees.units.meets(units))

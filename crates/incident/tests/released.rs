@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use echelon_incident::{Act, Amendment, Authority, Edit, IdSet, Newcomer, NodeId, Tier, Topology, Tree, TreeChange};
+use echelon_incident::{
+    Act, Amendment, Authority, Cause, Departure, Edit, IdSet, Newcomer, NodeId, Tier, Topology, Tree, TreeChange,
+    layout,
+};
 
 /// Signatures are deterministic, so each text also pins what was signed and how the keys are derived.
 #[test]
@@ -44,4 +47,17 @@ fn changes_to_the_tree_and_an_added_relays_key_have_their_released_bytes() {
         (relay.tree_changes.len(), &blake3::hash(relay.to_text().as_bytes()).to_hex()[..16]),
         (4, "2009ae5b942f132e")
     );
+}
+
+#[test]
+fn a_departure_has_its_released_bytes() {
+    let authority = Authority::from_seed([1; 32]);
+    let tree = Topology::from(Arc::new(Tree::from_shape("2x1x1x1".parse().unwrap())));
+    let [crew, team] = ["d1-s1-c1", "d2-s1"].map(|name| tree.find(name).unwrap());
+    let act = tree.act_to_move(crew, team);
+    let change = Arc::new(TreeChange::sign(&tree, crew, act, &authority.credentials(NodeId::IC), &[]));
+    let unsigned = tree.with_changes([change.clone()]).departure_by(crew, &change, Cause::Converted);
+    let departure = Departure { radios: IdSet::of(7), elsewhere: IdSet::of(9), ..unsigned };
+    let bytes = layout::to_bytes::<()>(&departure.signed_with(&authority.credentials(crew).signing_key()));
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "b4d644078813e57d");
 }

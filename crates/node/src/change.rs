@@ -30,11 +30,9 @@ pub enum Change {
     // From the replicator, of the tree.
     /// A change is new here, or a unit is now known to have saved its move.
     Tree(Box<Reshaping>),
-    /// A change is new here that a later one has superseded already.
-    TreeHistory,
     /// A departure is new here. If its move is in force, a `Tree` has come just before.
     Departure(Arc<Departure>),
-    /// More nodes are known to have saved their retirement.
+    /// More nodes are known to have saved their retirement, or a superseded address or rate has come.
     RetirementSaved,
     /// Some retired units of other divisions are known no longer.
     TreeForgotten,

@@ -66,6 +66,7 @@ fn evacuations_and_a_message_reach_the_radios_of_moved_crews_and_spare_a_crew_th
         assert_eq!(texts(&incident.json(&format!("inbox --node {radio}"))["entries"]), ["upgraded"], "{radio}");
         assert_eq!(incident.json(&format!("messages --node {radio}"))["messages"], json!([]), "{radio}");
     }
+    assert_departures_outlive_the_conversion(&mut incident);
     for post in ["ic", "ic2"] {
         for line in ["maydays", "roster"] {
             let now = incident.until(&format!("{line} --node {post}"), |reply| reply["stale"] != true);
@@ -76,4 +77,14 @@ fn evacuations_and_a_message_reach_the_radios_of_moved_crews_and_spare_a_crew_th
         };
         assert_eq!(parents(&incident.json(&format!("units --node {post}"))), parents(&answers["reads"][post]["units"]));
     }
+}
+
+/// A node that converts its disk keeps that to itself, so one with an empty disk learns who has left only from the crews.
+fn assert_departures_outlive_the_conversion(incident: &mut Incident) {
+    incident.stop("d1", Signal::KILL);
+    std::fs::remove_dir_all(incident.path("incident/nodes/d1/data")).unwrap();
+    start_in_place(incident, "d1");
+    incident.until("units --node d1", |units| units["stale"] != true && !units.to_string().contains("also_under"));
+    let roll_call = incident.json("order evacuate d1 after-the-upgrade --node d1 --wait");
+    assert_eq!(roll_call["targets"], 2, "only the crew that stays: {roll_call}");
 }

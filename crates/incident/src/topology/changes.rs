@@ -29,7 +29,7 @@ impl Topology {
         superseded: Vec<Held>,
         departures: Arc<[Arc<Departure>]>,
     ) -> Self {
-        let mut overlay = Overlay::new(held, superseded, departures, self.deputy_id());
+        let mut overlay = Overlay::new(held, superseded, departures, self);
         // An added deputy's new relay starts without the addition.
         overlay.adds_deputy |=
             overlay.held.iter().any(|it| self.is_deputy(it.change.unit) && it.change.is_replacement());
@@ -158,7 +158,7 @@ impl Topology {
         moves(self).any(|change| !change.seen.iter().all(is_known))
     }
 
-    fn last_move_of(&self, unit: NodeId) -> Option<Version> {
+    pub(super) fn last_move_of(&self, unit: NodeId) -> Option<Version> {
         self.changes_of(unit).filter(|change| change.is_move()).map(|change| change.version()).max()
     }
 
@@ -207,7 +207,7 @@ impl Topology {
         let had_left = move |team, crew| {
             self.changes_of(team).any(|change| change.leaves_behind(crew, self.last_move_of(crew)))
                 && (self.parent(crew) == Some(team) || !self.contains(division, crew))
-                && !self.changes_of(team).any(|change| change.takes_along(crew))
+                && !self.changes_of(team).any(|change| self.takes_along(change, crew))
         };
         let crews = |team| self.children(team).chain(self.moving_out_of(team));
         let teams = self.children(division).filter(|&child| self.tier(child) == Tier::Strike).filter(has_come);
@@ -246,7 +246,7 @@ impl Topology {
     /// Whether a crew may ever have been in a unit. One that joined a team after the team had left a division was not in that.
     pub fn has_ever_held(&self, unit: NodeId, crew: NodeId) -> bool {
         let took_it_from_there = |team| {
-            let was_in = |change: &TreeChange| change.takes_along(crew) || change.leaves_behind(crew, None);
+            let was_in = |change: &TreeChange| self.takes_along(change, crew) || change.leaves_behind(crew, None);
             self.changes_of(team).any(|change| was_in(change) && change.parents().any(|parent| parent == unit))
         };
         unit == crew || self.parents_ever(crew).any(|team| self.may_contain(unit, team) || took_it_from_there(team))
@@ -273,7 +273,7 @@ impl Topology {
 
     /// Whether `between` is in `unit` by any of the chains that bind this crew of it.
     pub fn may_contain_by(&self, unit: NodeId, between: NodeId, crew: NodeId) -> bool {
-        let awaits = |change: &Arc<TreeChange>| change.takes_along(crew);
+        let awaits = |change: &Arc<TreeChange>| self.takes_along(change, crew);
         self.may_contain(unit, between)
             || (self.also_under(crew).any(|other| other == unit) && self.changes_of(between).any(awaits))
     }
@@ -371,10 +371,20 @@ impl Topology {
     /// The changes that have lost to another, which their posts had not seen. Each stays until a later change settles it.
     pub fn losers(&self) -> impl Iterator<Item = &Arc<TreeChange>> {
         let mut seen_by = BTreeMap::<Version, Vec<&Retirees>>::new();
+        let mut unsettled = IdSet::default();
         for (retirement, retirees) in self.changes().iter().filter_map(|it| Some((&it.change, it.change.retirees()?))) {
             retirement.seen.iter().for_each(|&version| seen_by.entry(version).or_default().push(retirees));
+            // A retirement can overtake a move that it has seen, and which supersedes one that is here.
+            let moves = || retirees.units.iter().flat_map(|unit| self.moves_of(NodeId(unit)));
+            let is_lacking = |seen: &Version| {
+                seen.generation > 0 && moves().all(|it| it.version() != *seen && !it.seen.contains(seen))
+            };
+            if retirement.seen.iter().any(is_lacking) && !self.may_name_void_changes() {
+                unsettled.insert_all(&retirees.units);
+            }
         }
         self.changes().iter().map(|it| &it.change).filter(move |change| match &change.act {
+            Act::Move { .. } if unsettled.contains(change.unit.0) => false,
             Act::Move { .. } if self.is_retired(change.unit) => {
                 !seen_by.get(&change.version()).into_iter().flatten().any(|it| it.units.contains(change.unit.0))
             }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::Topology;
 use super::overlay::has_departed;
-use crate::{Cause, Departure, DepartureId, DepartureKey, IdSet, NodeId, TreeChange, TreeChangeId};
+use super::{Held, Topology};
+use crate::{Cause, Departure, DepartureId, DepartureKey, IdSet, NodeId, Tier, TreeChange, TreeChangeId};
 
 // The records.
 impl Topology {
@@ -41,6 +41,14 @@ impl Topology {
         &all[all.partition_point(|it| it.crew < crew)..all.partition_point(|it| it.crew <= crew)]
     }
 
+    /// Whether a neighbour that has the same changes in force can check it, and can tell where its crew is.
+    pub fn can_pass_on(&self, departure: &Departure) -> bool {
+        let may_be_by_void_relay = self.void_relays_of(self.host_of(departure.crew)).next().is_some();
+        departure.signature.is_some()
+            && self.is_placed(departure.crew)
+            && !(may_be_by_void_relay && self.keys.as_deref().is_some_and(|keys| !departure.is_genuine(self, keys)))
+    }
+
     /// Whether a unit is known to have saved a move. A crew says so only by a departure.
     pub fn has_saved(&self, unit: NodeId, moved: TreeChangeId) -> bool {
         match self.is_crew(unit) {
@@ -49,18 +57,60 @@ impl Topology {
         }
     }
 
+    /// Whether a team's move awaits a crew's departure. Its post names the crews that it knows, and those who know others add them.
+    pub fn takes_along(&self, moved: &TreeChange, crew: NodeId) -> bool {
+        let is_added = |held: &Held| moved.is_move() && self.is_crew(crew) && held.saved_by.contains(crew.0);
+        moved.crews().iter().any(|&(one, _)| one == crew) || self.change(moved.id()).is_some_and(is_added)
+    }
+
+    /// The crews in a moved team that its move does not take along.
+    pub fn crews_missed_by(&self, moved: &TreeChange) -> IdSet {
+        let team = Some(moved.unit).filter(|&unit| moved.is_move() && self.tier(unit) == Tier::Strike);
+        let crews = team.into_iter().flat_map(|team| self.children(team).chain(self.moving_out_of(team)));
+        let is_missed = |&crew: &NodeId| {
+            !self.takes_along(moved, crew)
+                && !self.has_gone_home(crew)
+                && !moved.leaves_behind(crew, self.last_move_of(crew))
+        };
+        crews.filter(is_missed).map(|crew| crew.0).collect()
+    }
+
+    fn has_gone_home(&self, node: NodeId) -> bool {
+        self.is_retired(node) && !self.leaving().contains(node.0)
+    }
+
     /// The unsigned departure, with no radios yet, of a crew that saves this move now.
     ///
     /// It leaves each unit whose evacuations bind it, unless that is in its new chain. If the move has lost to another, it also
     /// leaves the parent that the move gave, where some nodes have counted it.
     pub fn departure_by(&self, crew: NodeId, moved: &TreeChange, cause: Cause) -> Departure {
         let given = moved.parents().next().filter(|_| self.contains(moved.unit, crew));
+        self.departure_to(self, crew, given, moved.id(), cause)
+    }
+
+    /// Likewise for each crew that a warrant has taken out of a unit, as the tree `after` it lacks a move or has it again.
+    pub fn departures_by_warrant(&self, warrant: &TreeChange, after: &Self) -> impl Iterator<Item = Departure> {
+        let crews = IdSet::union(after.moved_since(self).map(|unit| self.units_of_tier(unit, Tier::Crew)));
+        let all = Vec::from_iter(crews.iter().map(NodeId)).into_iter().map(move |crew| {
+            self.departure_to(after, crew, None, TreeChangeId { unit: crew, tag: warrant.id().tag }, Cause::Undone)
+        });
+        all.filter(|it| it.left.iter().any(|unit| !after.may_contain(NodeId(unit), it.crew)))
+    }
+
+    fn departure_to(
+        &self,
+        after: &Self,
+        crew: NodeId,
+        given: Option<NodeId>,
+        moved: TreeChangeId,
+        cause: Cause,
+    ) -> Departure {
         let has_bound = |unit| self.may_contain(unit, crew) || given.is_some_and(|it| self.may_contain(unit, it));
         let above = self.with_all_ever_above([crew].into_iter().chain(given));
         let from = IdSet::from_iter(above.iter().filter(|&unit| has_bound(NodeId(unit))));
-        let left = from.iter().filter(|&unit| !self.contains(NodeId(unit), crew)).collect();
+        let left = from.iter().filter(|&unit| !after.contains(NodeId(unit), crew)).collect();
         let (radios, elsewhere) = Default::default();
-        Departure { crew, moved: moved.id(), cause, from, left, radios, elsewhere, signature: None }
+        Departure { crew, moved, cause, from, left, radios, elsewhere, signature: None }
     }
 }
 
@@ -68,8 +118,7 @@ impl Topology {
 impl Topology {
     /// Whether its crew and all its radios have been retired, and are known to be off the ground.
     pub fn is_over(&self, departure: &Departure) -> bool {
-        let has_gone_home = |node| self.is_retired(NodeId(node)) && !self.leaving().contains(node);
-        has_gone_home(departure.crew.0) && departure.radios.iter().all(has_gone_home)
+        self.has_gone_home(departure.crew) && departure.radios.iter().all(|radio| self.has_gone_home(NodeId(radio)))
     }
 
     /// The shortest list that shows its writer to know every departure of a crew that is held here. Sorted.
@@ -82,9 +131,9 @@ impl Topology {
     }
 
     /// Whether a record that has `named` these as a crew's last departures was written without knowing another. That takes the moves
-    /// of them all, and is false until those have come.
+    /// of them all, and is false until those have come. A void one may never come.
     pub fn is_unknown_to(&self, named: &[DepartureId], departure: &Departure) -> bool {
-        let has_move = |it: &Departure| self.change(it.moved).is_some();
+        let has_move = |it: &Departure| self.change(it.moved).is_some() || self.may_name_void_changes();
         let is_held = |id: DepartureId| self.departures_of(id.crew).iter().any(|it| it.id() == id && has_move(it));
         let is_other = |&id: &DepartureId| {
             id != departure.id() && is_held(id) && has_move(departure) && !self.comes_after(id, departure)
@@ -96,7 +145,6 @@ impl Topology {
     fn comes_after(&self, id: DepartureId, other: &Departure) -> bool {
         let held = |tag| self.change(TreeChangeId { tag, ..other.moved }).map(|held| &held.change);
         id.crew == other.crew
-            && other.cause != Cause::Undone
             && held(id.tag).zip(held(other.moved.tag)).is_some_and(|(later, earlier)| later.supersedes(earlier))
     }
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::Topology;
 use crate::tree_change::Bound;
 use crate::{Act, Departure, DepartureId, IdSet, NodeId, Retirees, TreeChange, TreeChangeId, Version};
 
@@ -13,7 +14,8 @@ use crate::{Act, Departure, DepartureId, IdSet, NodeId, Retirees, TreeChange, Tr
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Held {
     pub change: Arc<TreeChange>,
-    /// For a move it has no crew, as those write departures. It has the radios that are known to have gone along.
+    /// A crew says that it has saved a move by its departure instead. For a move, this also has those who are known to have gone
+    /// along: radios, and any crews of a team that its post did not know.
     pub saved_by: IdSet,
 }
 
@@ -101,7 +103,9 @@ fn may_be_void(held: &[Held], deputy: NodeId, unit: NodeId) -> bool {
 }
 
 impl Overlay {
-    pub fn new(mut held: Vec<Held>, superseded: Vec<Held>, departures: Arc<[Arc<Departure>]>, deputy: NodeId) -> Self {
+    /// It asks `ids` only what follows from an id.
+    pub fn new(mut held: Vec<Held>, superseded: Vec<Held>, departures: Arc<[Arc<Departure>]>, ids: &Topology) -> Self {
+        let deputy = ids.deputy_id();
         held.shrink_to_fit();
         let (mut overlay, mut told) = (Self { superseded, departures, ..Self::default() }, IdSet::default());
         let retirements = Vec::from_iter(held.iter().filter_map(|it| Some((it, it.change.retirees()?))));
@@ -134,7 +138,7 @@ impl Overlay {
                     || !(retired.contains(unit) || is_known(&held, deputy, parent))
             });
         }
-        held.iter().for_each(|it| overlay.hold_back_crews(&it.change, &held, &told, deputy));
+        held.iter().for_each(|it| overlay.hold_back_crews(it, &held, &told, ids));
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
         // The deputy's berth is no one's child either. No device can be in that, so nothing waits for it when the deputy is dead.
         let is_deputys = |it: &Held| it.change.by == deputy && it.change.adds_to_berth();
@@ -202,12 +206,15 @@ impl Overlay {
 
     /// A crew may be cut off as its team is moved. While it may be in that team, it stays in each division that it may believe
     /// itself to be in, until its departure has come or it is known to have `gone`.
-    fn hold_back_crews(&mut self, change: &TreeChange, held: &[Held], gone: &IdSet, deputy: NodeId) {
+    fn hold_back_crews(&mut self, Held { change, saved_by }: &Held, held: &[Held], gone: &IdSet, ids: &Topology) {
+        let Act::Move { formers, bound, .. } = &change.act else { return };
+        let added = saved_by.iter().map(NodeId).filter(|&node| node != change.unit && ids.is_crew(node));
+        let added = added.flat_map(|crew| formers.iter().take(bound.formers as usize).map(move |&it| (crew, it)));
         let (team, parent_of) = (change.unit, |unit: NodeId| among(&self.parents, unit.0..unit.0 + 1).next());
-        for &(crew, former) in change.crews() {
+        for (crew, former) in bound.crews.iter().copied().chain(added) {
             let has_left = || parent_of(crew).is_some_and(|it| it != team) && !self.also_under.contains(&(crew, team));
             // An added crew that has gone home is forgotten, with its departures.
-            let is_forgotten = crew > deputy && of_unit(held, crew).is_empty();
+            let is_forgotten = ids.is_added(crew) && of_unit(held, crew).is_empty();
             if has_departed(&self.departures, crew, change.id()) || gone.contains(crew.0) || is_forgotten || has_left()
             {
                 continue;

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{Act, Authority, Cause, Credentials, TreeChange};
+use crate::{Act, Authority, Cause, Credentials, Departure, TreeChange};
 
 fn post() -> Credentials {
     Authority::from_seed([1; 32]).credentials(NodeId::IC)
@@ -137,4 +137,82 @@ fn a_move_that_overtakes_the_addition_of_a_division_has_not_lost() {
         let early = tree.with_changes(all.changes().iter().filter(|it| it.change.unit != division).cloned());
         assert_eq!((early.parent(unit), early.losers().count()), (tree.parent(unit), 0));
     }
+}
+
+fn signed(tree: &Topology, unit: NodeId, act: Act) -> Arc<TreeChange> {
+    TreeChange::sign(tree, unit, act, &post(), &[]).into()
+}
+
+#[test]
+fn a_retirement_that_overtakes_its_units_last_move_makes_no_earlier_one_a_loser() {
+    let tree = uneven();
+    let [crew, home, other] = ["d1-s1-c1", "d1-s1", "d1-s2"].map(|name| tree.find(name).unwrap());
+    let away = moved(&tree, crew, other).unwrap();
+    let back = moved(&away, crew, home).unwrap();
+    let retirement =
+        |tree: &Topology| signed(tree, crew, tree.act_to_retire(IdSet::of(crew.0), IdSet::default(), true));
+    assert_eq!(away.with_changes([retirement(&back)]).losers().count(), 0);
+    assert_eq!(back.with_changes([retirement(&away)]).losers().count(), 1);
+}
+
+#[derive(Clone)]
+enum Record {
+    Change(Held),
+    Departure(Arc<Departure>),
+}
+
+/// Merges each set of the records by every way that it can be reached from a smaller one, which covers every order.
+fn merged_in_every_order(tree: &Topology, records: &[Record]) -> Topology {
+    let mut trees = vec![tree.clone()];
+    for set in 1..1usize << records.len() {
+        let members = records.iter().enumerate().filter(|(place, _)| set >> place & 1 == 1);
+        let mut ways = members.map(|(place, record)| match record.clone() {
+            Record::Change(held) => trees[set ^ 1 << place].with_changes([held]),
+            Record::Departure(departure) => trees[set ^ 1 << place].with_departures([departure]),
+        });
+        let first = ways.next().unwrap();
+        assert!(ways.all(|other| other == first), "the set {set:b}");
+        // A start reads the departures, and then all the changes at once.
+        assert_eq!(tree.with_departures(first.departures().to_vec()).with_changes(first.all_changes().cloned()), first);
+        trees.push(first);
+    }
+    trees.pop().unwrap()
+}
+
+#[test]
+fn the_tree_and_the_departures_are_the_same_for_every_order_of_arrival() {
+    let tree = Topology::from(Arc::new(Tree::from_shape("2x2x2x1".parse().unwrap())));
+    let id = |name| tree.find(name).unwrap();
+    let [crew, home, second, third] = ["d1-s1-c1", "d1-s1", "d1-s2", "d2-s1"].map(id);
+    let move_to = |tree: &Topology, unit, parent| signed(tree, unit, tree.act_to_move(unit, parent));
+    let key = Authority::from_seed([1; 32]).credentials(crew).signing_key();
+    let departure = |tree: &Topology, change: &TreeChange, cause, radio| Departure {
+        radios: IdSet::of(id(radio).0),
+        ..tree.departure_by(crew, change, cause)
+    };
+    // Two posts move the crew at once, and a later move settles that. One of them has also moved its first team.
+    let [first, rival] = [second, third].map(|team| move_to(&tree, crew, team));
+    let both = tree.with_changes([first.clone(), rival.clone()]);
+    let (last, of_team) = (move_to(&both, crew, third), move_to(&tree, home, id("d2")));
+    let (after_first, after_last) = (tree.with_changes([first.clone()]), both.with_changes([last.clone()]));
+    let converted = departure(&after_first, &first, Cause::Converted, "d1-s1-c1-u1");
+    let twice = ["d1-s1-c1-u1", "d1-s2-c1-u1"].map(|radio| departure(&after_last, &last, Cause::Saved, radio));
+    let saved = |change: &Arc<TreeChange>, unit: NodeId| Held { change: change.clone(), saved_by: IdSet::of(unit.0) };
+    let changes = [
+        first.clone().into(),
+        saved(&first, second),
+        rival.into(),
+        last.into(),
+        of_team.clone().into(),
+        saved(&of_team, home),
+    ];
+    let departures = twice.into_iter().chain([converted.clone()]).map(|it| it.signed_with(&key)).chain([converted]);
+    let records = changes.into_iter().map(Record::Change).chain(departures.map(|it| Record::Departure(it.into())));
+
+    let all = merged_in_every_order(&tree, &Vec::from_iter(records));
+    assert_eq!((all.parent(crew), all.also_under(crew).count(), all.moves_of(crew).count()), (Some(third), 0, 3));
+    assert_eq!(all.change(first.id()).unwrap().saved_by, IdSet::of(second.0));
+    assert_eq!(Vec::from_iter(all.departures().iter().map(|it| it.signature.is_some())), [true; 3]);
+    assert_eq!(all.last_departures_of(crew).len(), 1);
+    assert!(all.may_contain(id("d1"), id("d1-s1-c2")), "the team's other crew has written no departure");
 }

@@ -7,9 +7,9 @@ use echelon_incident::layout::{self, Decode, Encode};
 use echelon_incident::{Amendment, Amounts, Catalogue, Incident, NodeId, ReadingKind, Topology, Worst};
 
 use super::Saver;
-use super::inherited::Inherited;
 use super::layouts::Stored;
 use super::maydays::OpenRow;
+use super::old::inherited::Inherited;
 use super::schema::{Logged, Meta, Questions, Row, Table, decode, get, put};
 use crate::replica::Replica;
 use crate::{Disk, DiskError, StartError, Write};

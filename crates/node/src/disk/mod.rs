@@ -12,7 +12,6 @@ mod conversion;
 mod criticals;
 mod history;
 mod inbox;
-mod inherited;
 mod layouts;
 mod lines;
 mod maydays;

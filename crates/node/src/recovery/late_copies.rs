@@ -47,9 +47,10 @@ impl Recovering<'_> {
         issuers.filter(|&issuer| self.route.interest.has_over(&self.incident.tree, issuer)).map(|it| it.0).collect()
     }
 
-    /// Whenever an advert may have come.
+    /// Whenever an advert may have come, or a link has died. A unit that has gone to another parent may never take its last advert
+    /// back. If it has not gone, its roll calls are partial as it is out of reach.
     pub(super) fn hear_of_late_copies(&mut self) {
-        let below = self.peers.values().filter(|peer| peer.is_attached()).filter_map(|peer| peer.advert());
+        let below = self.peers.values().filter(|peer| peer.is_alive && peer.is_attached()).filter_map(Peer::advert);
         let late = &mut self.progress.late_copies;
         late.below = IdSet::union(below.map(|advert| &advert.word.late_copies));
         late.told.insert_all(&late.below);

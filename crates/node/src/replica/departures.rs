@@ -46,7 +46,7 @@ impl Replica {
     }
 
     pub fn departures_by(&self, change: &TreeChange) -> impl Iterator<Item = ((NodeId, NodeId), Time)> {
-        let is_moved = |crew| change.takes_along(crew) || self.tree().contains(change.unit, crew);
+        let is_moved = |crew| self.tree().takes_along(change, crew) || self.tree().contains(change.unit, crew);
         let all = self.departures.iter().take_while(|_| change.is_move());
         all.filter(move |&(&(crew, _), _)| is_moved(crew)).map(|(&pair, &at)| (pair, at))
     }

@@ -83,22 +83,30 @@ impl Surroundings<'_> {
         if self.tree.is_superseded(change.id()) {
             return own.filter(|&it| it != Nearness::Far).map(|_| Nearness::Far);
         }
-        // A departure needs its crew's key. That comes with the crew's addition, which must not come without its retirement.
-        let is_needed = change.key().is_some() || self.tree.is_spent(change);
-        let retired = change.retirees().into_iter().flat_map(|retirees| retirees.units.iter().map(NodeId));
-        let units = retired.chain([change.unit]).take_while(|_| is_needed);
-        let departures = units.flat_map(|unit| self.tree.departures_of(unit));
+        // A departure needs its crew's key and place. Those come with additions, which must not come without their retirements.
+        let crews = match change.retirees() {
+            _ if self.tree.departures().is_empty() => return own,
+            Some(retirees) if self.tree.is_spent(change) => retirees.units.clone(),
+            None if self.tree.is_spent(change) => self.tree.units_of_tier(change.unit, Tier::Crew),
+            _ if change.key().is_some() => IdSet::of(change.unit.0),
+            _ => return own,
+        };
+        let departures = crews.iter().flat_map(|crew| self.tree.departures_of(NodeId(crew)));
         departures.filter_map(|departure| self.nearness_of_departure(departure)).chain(own).min()
     }
 
     /// `None` also for one that a neighbour could not check.
     pub fn nearness_of_departure(&self, departure: &Departure) -> Option<Nearness> {
-        self.distance_to(departure).filter(|_| departure.signature.is_some() && self.tree.is_placed(departure.crew))
+        self.distance_to(departure).filter(|_| self.tree.can_pass_on(departure))
     }
 
     fn distance_to(&self, departure: &Departure) -> Option<Nearness> {
         let (tree, Departure { crew, moved, left, radios, .. }) = (self.tree, departure);
-        let may_bind = !tree.is_over(departure);
+        // A device is not told who has saved a retirement, and both ends of its link must come to the same answer.
+        let may_bind = match self.side.is_device() {
+            true => !(tree.is_retired(*crew) && radios.minus(tree.retired()).is_empty()),
+            false => !tree.is_over(departure),
+        };
         let moves_any = |units: &IdSet| units.contains(crew.0) || (may_bind && units.contains(moved.unit.0));
         let leaves_chain = may_bind && left.meets(&self.chain);
         let names_ours = may_bind && self.side.served().any(|served| served.meets(radios));

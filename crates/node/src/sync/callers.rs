@@ -20,7 +20,8 @@ impl Replica {
     pub(super) fn moves_of_crew(&self, crew: NodeId) -> impl Iterator<Item = &Held> {
         let tree = self.tree();
         let changes = tree.lineage(crew).take_while(move |_| tree.is_crew(crew)).flat_map(|unit| tree.changes_of(unit));
-        let moves = changes.filter(move |change| change.is_move() && (change.unit == crew || change.takes_along(crew)));
+        let moves =
+            changes.filter(move |change| change.is_move() && (change.unit == crew || tree.takes_along(change, crew)));
         moves.filter_map(|change| tree.change(change.id()))
     }
 

@@ -5,7 +5,7 @@ mod departures;
 use std::sync::Arc;
 
 use echelon_crdt::{CommandId, IdSet, Time};
-use echelon_incident::{Held, NodeId, Topology, TreeChange, TreeChangeId};
+use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId};
 
 use super::Replicating;
 use super::spread::Way;
@@ -59,7 +59,7 @@ impl Replicating<'_> {
         for id in later.chain(others.filter(|held| moves_them(held))).map(|answer| answer.id()) {
             self.answer_source(Some(from), Key::TreeChange(id), id != change.id());
             self.answer_source(Some(from), Key::TreeSaved(id), true);
-            departures.extend(tree.departures().iter().filter(|it| it.moved == id && it.signature.is_some()));
+            departures.extend(tree.departures().iter().filter(|it| it.moved == id && tree.can_pass_on(it)));
         }
         departures.iter().for_each(|departure| self.answer_source(Some(from), Key::Departure(departure.key()), true));
         // An addition may first have come with no age, from its own relay's key.
@@ -108,16 +108,16 @@ impl Replicating<'_> {
         source: Source,
     ) {
         let (id, before) = (change.id(), self.replica.tree().clone());
-        let is_superseded = before.changes_of(id.unit).any(|held| held.supersedes(change));
-        if before.change(id).is_some() || (is_superseded && !change.is_of_register()) {
+        let later = before.changes_of(id.unit).find(|held| held.supersedes(change));
+        if before.change(id).is_some() || (later.is_some() && !change.is_of_register()) {
             return;
         }
         self.replica.tree_changed_at.extend(made_since.filter(|_| !self.is_device).map(|at| (id, at)));
         self.note_arrival_of(Key::TreeChange(id));
-        if is_superseded {
-            self.saver.mark(self.now, Row::TreeChange(id));
-            self.replica.set_tree(before.with_changes([change.clone()]));
-            self.changes.push_back(Change::TreeHistory);
+        self.saver.mark(self.now, Row::TreeChange(id));
+        if let Some(later) = later {
+            // It may show that a unit had left a parent which the later move still names.
+            self.reshape(later.clone(), before.with_changes([change.clone()]), None, left);
             return self.spread_tree_change(change, &before, source);
         }
         if let Some(retirees) = change.retirees() {
@@ -143,7 +143,6 @@ impl Replicating<'_> {
         let is_new = change.name().is_some()
             && self.progress.ready
             && self.progress.heard.lacking(self.replica).minus(&before.posts()).is_empty();
-        self.saver.mark(self.now, Row::TreeChange(id));
         let made_since = made_since.or(is_new.then_some(self.started_at));
         let (after, is_warrant) = (before.with_changes([change.clone()]), change.is_warrant(&before));
         is_warrant.then(|| self.prepare_for_warrant(&after));
@@ -154,6 +153,10 @@ impl Replicating<'_> {
             movers.iter().for_each(|device| self.list_if_brought_in_unknown(NodeId(device), Some(&before), source));
         }
         self.spread_tree_change(change, &before, source);
+        self.add_crews_unknown_to(change);
+        if is_warrant {
+            self.depart_by_warrant(change, &before);
+        }
         if change.awaited().contains(self.me.0) {
             self.saver.save_soon(self.now);
         }
@@ -181,13 +184,13 @@ impl Replicating<'_> {
             return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
         };
         let (tree, awaited) = (self.replica.tree(), change.awaited());
-        let may_say = match change.is_move() {
-            true => {
-                IdSet::union([awaited.iter().filter(|&unit| !tree.is_crew(NodeId(unit))).collect(), tree.devices()])
-            }
-            false => awaited,
+        let is_team = tree.tier(change.unit) == Tier::Strike;
+        let may_say = |&node: &u32| match tree.tier(NodeId(node)) {
+            Tier::Crew if change.is_move() => is_team && !awaited.contains(node),
+            Tier::Device if change.is_move() => true,
+            _ => awaited.contains(node),
         };
-        let new = Held { saved_by: nodes.intersection(&may_say).minus(&saved_by), change };
+        let new = Held { saved_by: nodes.minus(&saved_by).iter().filter(may_say).collect(), change };
         if new.saved_by.is_empty() {
             return;
         }
@@ -206,7 +209,7 @@ impl Replicating<'_> {
         });
     }
 
-    /// Takes the tree as it is `after` a change, or after more have saved that. To all else, the devices of a unit that has moved
+    /// Takes the tree as it is `after` a change, or after more is known of that. To all else, the devices of a unit that has moved
     /// are devices that have moved.
     fn reshape(&mut self, change: Arc<TreeChange>, after: Topology, made_since: Option<Time>, told: &Departures) {
         let before = self.replica.tree().clone();
@@ -271,7 +274,7 @@ impl Replicating<'_> {
             let is_our_turn = if change.unit == me {
                 saved_by.contains(parent.0)
             } else {
-                saved_by.contains(change.unit.0) && change.takes_along(me)
+                saved_by.contains(change.unit.0) && tree.takes_along(change, me)
             };
             due.extend((parent == me).then(|| change.id()));
             ours.extend(is_our_turn.then(|| change.id()));
@@ -290,6 +293,9 @@ impl Replicating<'_> {
             if is_move {
                 self.state.mayday_watch.moved_at = self.now;
                 nodes.insert_all(&self.radios_taken_along());
+            }
+            if let Some(held) = self.replica.tree().change(id).filter(|held| held.change.unit == me) {
+                nodes.insert_all(&self.replica.tree().crews_missed_by(&held.change));
             }
             self.merge_tree_saved(id, &nodes, &Departures::new(), None);
             if is_move && self.replica.tree().is_crew(me) {

@@ -380,7 +380,7 @@ impl<'a, C: Channel> Coder<'a, C> {
         self.channel.flag(&mut self.flags.exact, is_exact)
     }
 
-    /// Whether the values were saved by a release that did not record their names. `disk/inherited.rs` has more.
+    /// Whether the values were saved by a release that did not record their names. `disk/old/inherited.rs` has more.
     pub fn is_unnamed(&mut self, is_unnamed: bool) -> Coded<bool> {
         self.channel.flag(&mut self.flags.unnamed, is_unnamed)
     }

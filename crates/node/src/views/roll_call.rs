@@ -175,6 +175,7 @@ impl View<'_> {
         };
         let unmoved = asked.minus(&rung(Receipts::MOVED));
         let undecided = unmoved.minus(&rung(Receipts::OVERRULED)).minus(&inherited);
+        let undecided = IdSet::from_iter(undecided.iter().filter(|&it| self.may_yet_obey(id, entry, NodeId(it))));
         if entry.cancel.is_some() {
             let ended = rung(Receipts::ENDED).minus(&replica.amendments.contested());
             roll.pending = own_targets.minus(&ended).minus(&released);
@@ -223,6 +224,13 @@ impl View<'_> {
         let paid: IdSet =
             replica.amendments.successors_of(confirmed).intersection(late).iter().filter(is_paid).collect();
         late.minus(&IdSet::union([named, &replacing]).minus(&paid))
+    }
+
+    /// For one that has a reassignment, and has not said what became of it. It drops the order once its unit has left the issuer's.
+    fn may_yet_obey(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
+        let (tree, crew) = (&self.incident.tree, self.replica.crew_of(device));
+        let has_left = !tree.may_contain(id.issuer(), crew) && tree.has_ever_held(id.issuer(), crew);
+        !has_left || self.is_about_to_confirm(id, entry, device)
     }
 
     /// For one that has left a reassignment's target. Its card can overtake its receipt, and one whose disk fails moves before it can

@@ -1,6 +1,7 @@
 //! Units are added, moved and retired while the incident runs.
 
 mod conflicts;
+mod departures;
 mod former_issuers;
 mod hosted;
 mod lost_radios;

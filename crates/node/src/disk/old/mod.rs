@@ -1,5 +1,6 @@
-//! Converts what earlier releases saved in another form.
+//! Reads what earlier releases saved in another form.
 
+pub(super) mod inherited;
 mod moves;
 
 pub use moves::with_moves_converted;

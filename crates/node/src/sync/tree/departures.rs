@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use echelon_crdt::IdSet;
-use echelon_incident::{Cause, Departure, NodeId, TreeChangeId};
+use echelon_incident::{Cause, Departure, NodeId, Topology, TreeChange, TreeChangeId};
 
 use super::class_for;
 use crate::change::Change;
@@ -18,7 +18,7 @@ impl Replicating<'_> {
         if self.replica.tree().departure(departure.key()).is_some() {
             return self.answer_source(Some(from), Key::Departure(departure.key()), false);
         }
-        if departure.is_genuine(&self.replica.incident) {
+        if departure.is_genuine(self.replica.tree(), &self.incident.keys) {
             self.merge_departure(departure, left, Some(from));
         } else {
             self.counters.signatures_refused += 1;
@@ -29,8 +29,31 @@ impl Replicating<'_> {
     pub(super) fn depart(&mut self, moved: TreeChangeId) {
         let tree = self.replica.tree();
         let Some(held) = tree.change(moved) else { return };
-        let departure = tree.departure_by(self.me, &held.change, Cause::Saved);
-        let present = IdSet::union([self.replica.members(self.me), self.replica.leaving_in(self.me)]);
+        self.sign_with_radios(tree.departure_by(self.me, &held.change, Cause::Saved));
+    }
+
+    /// A void move takes a crew out of a unit at once, so a post does not wait for the crew to write this.
+    pub(super) fn depart_by_warrant(&mut self, warrant: &TreeChange, before: &Topology) {
+        let (after, me) = (self.replica.tree().clone(), self.me);
+        let ours = before.departures_by_warrant(warrant, &after).filter(|it| it.crew == me || after.is_post(me));
+        ours.for_each(|departure| self.sign_with_radios(departure));
+    }
+
+    /// For a move that is new here. One post may have put a crew in a team while the other moved that team. The team adds such crews
+    /// as it saves the move, but it may not have heard of one that was added.
+    pub(super) fn add_crews_unknown_to(&mut self, moved: &TreeChange) {
+        let tree = self.replica.tree();
+        let is_by_us = |&crew: &u32| {
+            tree.changes_of(NodeId(crew)).any(|it| it.by == self.me && it.parents().next() == Some(moved.unit))
+        };
+        if self.progress.ready && tree.is_post(self.me) && moved.by != self.me {
+            let crews = tree.crews_missed_by(moved).iter().filter(is_by_us).collect();
+            self.merge_tree_saved(moved.id(), &crews, &Departures::new(), None);
+        }
+    }
+
+    fn sign_with_radios(&mut self, departure: Departure) {
+        let present = IdSet::union([self.replica.members(departure.crew), self.replica.leaving_in(departure.crew)]);
         let radios = IdSet::union([self.replica.amendments.predecessors_of(&present), present]);
         self.sign_departure(Departure { radios, ..departure });
     }
@@ -69,7 +92,7 @@ impl Replicating<'_> {
     }
 
     fn sign_departure(&mut self, departure: Departure) {
-        let enrolled = self.replica.tree().spares_in(self.me).intersection(self.replica.amendments.enrolled());
+        let enrolled = self.replica.tree().spares_in(departure.crew).intersection(self.replica.amendments.enrolled());
         let departure = Departure { elsewhere: enrolled.minus(&departure.radios), ..departure };
         self.merge_departure(Arc::new(departure.signed_with(self.signing_key)), &Departures::new(), None);
         self.saver.save_soon(self.now);

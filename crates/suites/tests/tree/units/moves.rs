@@ -1,6 +1,7 @@
 //! A move on paper takes no one off the ground.
 
-use echelon_api::EntryType;
+use echelon_api::{EntryType, NewCommand};
+use echelon_crdt::fingerprint;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use super::{FAR, bring_in, names_in};
@@ -221,4 +222,23 @@ fn a_team_that_arrives_after_an_order_has_expired_is_not_its_target() {
     cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
     cluster.run_for(MINUTE);
     assert_eq!(["d2", "ic"].map(|node| cluster.at(node).roll_call(&id).targets), [2, 2]);
+}
+
+/// Bug 1581. The team's last advert to its old division says that its copies of receipts are late.
+#[test]
+fn a_team_that_leaves_its_division_with_a_backlog_keeps_no_roll_call_partial() {
+    let mut cluster = Cluster::changing("3x2x1x1", false, &[], 1);
+    cluster.run_for(20 * SECOND);
+    let text = |n| (0..60).map(|part| format!("{:016x}", fingerprint(&(n, part)))).collect();
+    let ids = Vec::from_iter((0..60).map(|n| cluster.at(STRIKE).issue(NewCommand { text: text(n), ..notice(CREW) })));
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.at("ic").roll_call(&ids[0]).partial.unwrap().behind.contains(&STRIKE.to_owned()));
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.relink(STRIKE, "d2");
+    cluster.settle(STRIKE);
+    cluster.run_for(2 * MINUTE);
+    for id in &ids {
+        let roll = cluster.at("ic").roll_call(id);
+        assert_eq!((roll.applied, roll.partial), (1, None));
+    }
 }

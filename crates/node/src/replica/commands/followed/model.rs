@@ -106,7 +106,7 @@ impl Search {
         for change in moves.iter().filter(|it| it.unit != crew && !tree.has_saved(it.unit, it.id())) {
             records.push(Record::Move(Held { change: change.clone(), saved_by: IdSet::of(change.unit.0) }));
         }
-        for change in moves.iter().filter(|it| it.unit == crew || it.takes_along(crew)) {
+        for change in moves.iter().filter(|it| it.unit == crew || tree.takes_along(it, crew)) {
             let tree = self.tree_of(&records);
             let has_radios = self.bug != Some(Bug::DepartureLeavesOutItsRadios);
             let radios = if has_radios { tree.units_of_tier(crew, Tier::Device) } else { IdSet::default() };

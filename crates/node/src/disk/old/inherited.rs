@@ -10,9 +10,9 @@ use echelon_crdt::{Card, Time, Track, TrackId};
 use echelon_incident::NodeId;
 use echelon_incident::layout::{self, Decode, Encode, decode_list, encode_list};
 
-use super::Saver;
-use super::layouts::Stored;
-use super::schema::{Row, Table};
+use crate::disk::Saver;
+use crate::disk::layouts::Stored;
+use crate::disk::schema::{Row, Table};
 use crate::replica::Replica;
 use crate::{Disk, DiskError};
 
@@ -30,7 +30,7 @@ pub struct Inherited {
 }
 
 /// What is known of the names of some capabilities.
-pub(super) enum Naming {
+pub(in crate::disk) enum Naming {
     Named,
     Unnamed,
     /// A neighbour has brought them, and a card does not say.
@@ -39,21 +39,21 @@ pub(super) enum Naming {
 
 impl Inherited {
     /// `replica` has just been read from an earlier release's disk.
-    pub(super) fn of_old_disk(replica: &Replica, me: NodeId) -> Self {
+    pub(in crate::disk) fn of_old_disk(replica: &Replica, me: NodeId) -> Self {
         let old_version = replica.cards().get(&me).map_or(0, |card| card.capabilities.version);
         Self { is_old_disk: true, old_version, ..Self::default() }
     }
 
-    pub(super) fn is_unnamed(&self, id: TrackId) -> bool {
+    pub(in crate::disk) fn is_unnamed(&self, id: TrackId) -> bool {
         self.is_old_disk != self.exceptions.contains(&id)
     }
 
     /// Returns whether that is news.
-    pub(super) fn note(&mut self, id: TrackId, is_unnamed: bool) -> bool {
+    pub(in crate::disk) fn note(&mut self, id: TrackId, is_unnamed: bool) -> bool {
         is_unnamed != self.is_old_disk && self.exceptions.len() < EXCEPTIONS_MAX && self.exceptions.insert(id)
     }
 
-    pub(super) fn naming_of(&self, card: &Card, is_own: bool) -> Naming {
+    pub(in crate::disk) fn naming_of(&self, card: &Card, is_own: bool) -> Naming {
         match card.capabilities.version {
             // Until a device sets its capabilities they are the roster's, whose places are those of the right catalogue.
             0 => Naming::Unnamed,
@@ -65,7 +65,7 @@ impl Inherited {
 
     /// Records 3 had each device's last rank and version at the upgrade. Of another device's later starts, only one with an age was
     /// known to be no earlier release's.
-    pub(super) fn of_records_3(mut bytes: &[u8], disk: &dyn Disk, me: NodeId) -> Result<Self, DiskError> {
+    pub(in crate::disk) fn of_records_3(mut bytes: &[u8], disk: &dyn Disk, me: NodeId) -> Result<Self, DiskError> {
         let mut list = || decode_list::<Stored, (NodeId, u64), BTreeMap<_, _>>(&mut bytes).unwrap_or_default();
         let (ranks, versions, mut exceptions) = (list(), list(), BTreeSet::new());
         Table::Tracks.scan(disk, &Table::Tracks.key(&[]), |(id, track): (TrackId, Track), _| {
@@ -99,7 +99,7 @@ impl Saver {
     }
 
     /// Before a batch. A device saves the capabilities that it sets before they count, so any that its disk lacks are a neighbour's.
-    pub(super) fn note_heard_capabilities(&mut self, replica: &Replica, me: NodeId) {
+    pub(in crate::disk) fn note_heard_capabilities(&mut self, replica: &Replica, me: NodeId) {
         if !self.is_dirty(Row::Card(me)) || self.accepted.as_ref().is_none_or(|accepted| accepted.has_linked) {
             return;
         }
