@@ -25,7 +25,7 @@ Both ends of a link must agree on whether it needs a message. The spared departu
 
 ## What failed
 `every_order::a_warning_and_a_retirement` left a radio pending for good in four orders of events. Its crew was moved out and then went home. A device was told who had saved a retirement only within its own team, so the sender took the radio to be still on the ground.
-The post no longer excused it, as to the post that departure was over. A device is now told this of everyone whom it can warn. By reading, the same gap would have held up a supervisor's warning to a division after any retirement there.
+The post no longer excused it, as to the post that departure was over. A device is now told this of its whole division, and of those who have left that ([3162](bugs/3162-leavers-receipt-awaits-a-retired-crew.md)). By reading, the same gap would have held up a supervisor's warning to a division after any retirement there.
 
 ## Messages of earlier releases
 Their rows name crews. A spared crew becomes the departures that were converted for it. The radios that such a message followed stay in it as a set, since an old disk has only a crew's last move, and so no departure from the team that it left first.

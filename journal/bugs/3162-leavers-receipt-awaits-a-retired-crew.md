@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3162: A message's receipt goes stale on a sender that has left the team
 
@@ -9,10 +9,13 @@ A model that looked for ways in which a message could stay pending, for [2313](2
 A radio warned its team, and joined another team of the division. A crew of the first team was then retired, and went home. The sender's receipt named that crew as `out_of_reach` from then on. Every radio had the message, and `ic` said so.
 
 ## Cause
-A device is told who has saved a retirement only for the radios that it can warn now (`Surroundings::share_of`). So it takes that crew to be still on the ground.
+A device was told who has saved a retirement only for the radios that it could warn from where it was (`Surroundings::share_of`). So it took that crew to be still on the ground.
 
 ## Fix
-None has been tried. To tell every device of the division would end it, and would cost air on each of their links at each retirement.
+It is told that for its whole division, and for the radios that have left that with their crews. That is as far as it gives receipts.
+
+## Cost
+Word of who has saved a retirement now crosses the link of each device in the division, as the retirement itself always did. It was not measured.
 
 ## Test
-`messages::moved_crews::open_3162_a_sender_that_has_left_the_team_awaits_no_crew_that_has_gone_home` is expected to fail.
+`messages::moved_crews::a_sender_that_has_left_the_team_awaits_no_crew_that_has_gone_home` failed without the fix.

@@ -142,13 +142,13 @@ impl Surroundings<'_> {
     }
 
     /// Of those who have saved a change, the ones that this side needs to know of. Any unit may have a retired radio on a roll call,
-    /// and a device awaits the maydays and receipts of those whom it can warn, even after their crews have left.
+    /// and a device's message may await anyone of its division, even after their crew has left that.
     pub fn share_of(&self, Held { change, saved_by }: &Held) -> IdSet {
         let tree = self.tree;
         let is_awaited = |place| {
-            let unit = Some(tree.team_of(place)).filter(|&it| !tree.is_hosted(it)).unwrap_or(tree.division_of(place));
-            let mut departures = tree.departures().iter().filter(|it| it.left.contains(unit.0));
-            change.changes_any(&tree.units_in(unit))
+            let units = tree.units_in(tree.division_of(place));
+            let mut departures = tree.departures().iter().filter(|it| it.left.meets(&units));
+            change.changes_any(&units)
                 || change.retirees().is_some_and(|retirees| departures.any(|it| it.radios.meets(&retirees.devices)))
         };
         if change.is_move() || !self.side.is_device() || self.side.places().any(is_awaited) {

@@ -253,24 +253,18 @@ fn it_follows_a_crew_through_random_moves_and_faults() {
     (0..8).for_each(follows_through_random_faults);
 }
 
-/// Returns a message that every radio of the team has.
-fn warn_and_leave_the_team(cluster: &mut Cluster) -> String {
-    let id = say(cluster, TEAM_MATE, STRIKE, "Spot fire");
+/// Bug 3162.
+#[test]
+fn a_sender_that_has_left_the_team_awaits_no_crew_that_has_gone_home() {
+    let mut cluster = Cluster::changing("1x2x2x1", false, &[], 1);
+    let id = say(&mut cluster, TEAM_MATE, STRIKE, "Spot fire");
     cluster.walk(TEAM_MATE, "d1-s2-c1");
     cluster.call(TEAM_MATE, place("d1-s2-c1")).unwrap();
     cluster.run_for(MINUTE);
-    assert!(read(cluster, TEAM_MATE, &id).is_delivered());
-    id
-}
-
-#[test]
-#[should_panic(expected = "bug 3162")]
-fn open_3162_a_sender_that_has_left_the_team_awaits_no_crew_that_has_gone_home() {
-    let mut cluster = Cluster::changing("1x2x2x1", false, &[], 1);
-    let id = warn_and_leave_the_team(&mut cluster);
+    assert!(read(&mut cluster, TEAM_MATE, &id).is_delivered());
     cluster.call("ic", retirement(CREW, false)).unwrap();
     cluster.run_for(MINUTE);
     [CREW, DEVICE].into_iter().for_each(|node| cluster.kill(node));
     cluster.run_for(3 * MINUTE);
-    assert!(read(&mut cluster, TEAM_MATE, &id).is_delivered(), "bug 3162");
+    assert!(read(&mut cluster, TEAM_MATE, &id).is_delivered());
 }
