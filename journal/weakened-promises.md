@@ -35,4 +35,4 @@ None of these was built.
 | A `worst` may be only a bound ([120](bugs/120-old-gust-in-a-new-range.md)) | An exact one takes 2 to 3 bits for each value, on a link that has 7 for each event, and memory for every peak of an outage, against promise 12 |
 | The record reads a wall clock | No decision, age or frame depends on it. Without it a line could not be dated across a restart |
 | A radio carries its team's maydays, with no ages or newer position | Otherwise such a mayday would reach no one. A captured radio may not speak for another, so each position would need the caller's signature of 64 B. No signature can vouch for how long the carrier has held it |
-| "Everyone" leaves out a newcomer whose link died before it had said so in full | It is an open bug, and [1700](bugs/1700-whole-before-a-newcomers-card.md#what-is-left) has the design |
+| "Everyone" leaves out a newcomer whose link died before it had said so in full | It is an open bug, and [1700](bugs/1700-whole-before-a-newcomers-card.md) has the design |

@@ -26,6 +26,7 @@ const FILES: &[(&str, &str)] = files![
     "device/orders.js",
     "device/page.css",
     "device/page.js",
+    "device/unsent.js",
     "dialog.js",
     "dom.js",
     "doubt.js",
@@ -75,6 +76,7 @@ const FILES: &[(&str, &str)] = files![
     "unit/sketch.js",
     "unit/sought.js",
     "unit/tree.js",
+    "unit/unable.js",
     "words.js",
 ];
 

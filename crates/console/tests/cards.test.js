@@ -65,10 +65,10 @@ test("a cancelled order does not ask for its answer again", async () => {
   const ortiz = await open("Ortiz");
   await ortiz.route("**/reply", (route) => route.abort());
   await button(card(ortiz, "Go west"), "Accepted").press("Enter");
-  await see(ortiz, "Try again");
+  await see(ortiz, "keeps trying");
   rig.run("cancel", id);
   await see(card(ortiz, "Go west"), "Cancelled");
-  await assertUnsaid(ortiz, /Try again/);
+  await assertUnsaid(ortiz, /keeps trying/);
 });
 
 test("each line of a device's record names its order", async () => {

@@ -85,7 +85,7 @@ test("a direction has no mean, and the silent may have a mayday", async () => {
   await see(ic, "2 devices out of contact may have one");
 });
 
-test("orders go to the highlighted device, and only their button sends them", async () => {
+test("orders from a device's card go to that device, and only their button sends them", async () => {
   const ic = await open("ic");
   const sent = /** @type {{target: string, to: string}[]} */ ([]);
   await ic.route("**/v1/commands", (route) => {
@@ -94,7 +94,7 @@ test("orders go to the highlighted device, and only their button sends them", as
   });
   await find(ic, "Baker");
   await button(ic, "Evacuate Baker").waitFor();
-  await button(ic, "Other order").click();
+  await button(ic, "Other order to Baker").click();
   await ic.getByLabel("Kind").selectOption("reassign");
   await ic.getByLabel("Crew to join").fill("Engine 7");
   for (const field of ["Crew to join", "Kind"]) await ic.getByLabel(field).press("Enter");

@@ -177,7 +177,8 @@ test("a reload keeps the roll call on show, and whom Evacuate is for", async () 
     await find(page, target);
     await button(page, `Evacuate ${target}…`).waitFor();
     await page.reload();
-    assert.equal(await button(page, /^Evacuate.*…$/).innerText(), `Evacuate ${target}…`);
+    await button(page, `Evacuate ${target}…`).waitFor();
+    assert.equal(await button(page.getByRole("banner"), /^Evacuate.*…$/).innerText(), "Evacuate Valley…");
     await see(page.getByRole("listbox", { name: "No answer" }), "Baker");
   }
 });

@@ -51,6 +51,6 @@ test("the question before an order to a shared name counts all its bearers", asy
   await see(ic, "3 of 3 present");
   await ic.getByRole("searchbox").fill("Ortiz");
   await ic.getByRole("treeitem", { name: "Ortiz" }).first().click();
-  await button(ic.getByRole("banner"), "Evacuate Ortiz").click();
+  await button(ic.getByRole("region", { name: "Chosen device" }), "Evacuate Ortiz").click();
   await button(ic, "Send evacuation to 2").waitFor();
 });

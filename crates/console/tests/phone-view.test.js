@@ -104,13 +104,13 @@ test("an answer whose reply was lost is no longer called unsaved once it shows a
   json("order", "evacuate", "Ortiz", "Lost reply", "--wait");
   const page = await open("Ortiz");
   const card = page.locator("article", { hasText: "Lost reply" });
-  await page.route("**/reply", (route) => route.abort(), { times: 1 });
+  await page.route("**/reply", (route) => route.abort());
   await button(card, "Unable").press("Enter");
-  await see(card, "may not have been saved");
-  await page.route("**/reply", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await see(card, "has not confirmed this answer");
+  await page.route("**/reply", (route) => route.fetch().then(() => route.abort()));
   await button(card, "Accepted").press("Enter");
-  await card.getByRole("button", { name: /^Accepted$/, pressed: true }).waitFor();
-  await assertUnsaid(page, /may not have been saved/);
+  await card.getByRole("button", { name: /^Accepted/, pressed: true }).waitFor();
+  await assertUnsaid(page, /has not confirmed/);
 });
 
 test("a revoked radio offers no answers", async () => {

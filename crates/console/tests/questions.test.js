@@ -98,9 +98,9 @@ test("a list is counted while an area is drawn, with few calls", async () => {
   await report();
   const ic = await open("ic");
   await draw(ic, TRIANGLE);
-  await (await askWithOthers(ic, "Ortiz")).fill("Bravo");
+  await (await askWithOthers(ic, "Valley")).fill("Bravo");
   await button(ic, /^Include$/).click();
-  await see(ic.getByRole("dialog"), "It goes to 3 devices");
+  await see(ic.getByRole("dialog"), "It goes to 5 devices");
   let previews = 0;
   ic.on("request", (request) => {
     previews += Number(request.url().endsWith("/preview"));

@@ -174,7 +174,7 @@ test("a notice in the words of a clearing clears nothing", async () => {
   const [, start, , number] = id.split(".");
   const ic = await open("ic");
   await find(ic, "Baker");
-  await button(ic, "Other order").click();
+  await button(ic, "Other order to Baker").click();
   await sendNotice(ic, `Mayday ${start}.${number} is cleared. Is that right?`);
   await until(() => rig.run("inbox", "--node", "Baker").includes("Is that right?"));
   await ic.reload();
@@ -182,12 +182,15 @@ test("a notice in the words of a clearing clears nothing", async () => {
   assert.equal(json("maydays", "Baker", "--node", "Baker").total, 1);
 });
 
-test("a mayday's new words go at one press, though its first try was saved", async () => {
+test("a mayday whose reply was lost is raised once, and new words go as another", async () => {
   const ortiz = await open("Ortiz");
   await ortiz.route("**/v1/events", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  const retried = ortiz.waitForResponse("**/v1/events");
   await button(ortiz, /MAYDAY/).tap();
   await button(ortiz, "Send mayday").tap();
-  await see(ortiz, "may not have been saved");
+  await retried;
+  assert.equal(json("maydays", "Ortiz", "--node", "Ortiz").total, 1);
+  await button(ortiz, /MAYDAY/).tap();
   await ortiz.getByLabel("What is wrong").fill("Leg broken");
   await button(ortiz, "Send mayday").tap();
   await ortiz.getByRole("dialog").waitFor({ state: "detached" });
@@ -204,13 +207,17 @@ for (const [story, standing, reloads] of /** @type {const} */ ([
     if (standing) rig.run("reply", id, "unable", "--node", "Ortiz");
     const ortiz = await open("Ortiz");
     const card = ortiz.locator("article", { hasText: `Answer${story}.` });
+    // Only the first try of the acceptance ever arrives, and that comes last.
+    await ortiz.route("**/reply", (it) =>
+      it.request().postDataJSON().reply === "accepted" ? it.abort() : it.continue(),
+    );
     const held = await holdNext(ortiz, "**/reply");
     await button(card, "Accepted").click({ trial: true });
     // By key, which nothing that moves the cards can turn away.
     await button(card, "Accepted").press("Enter");
     const route = await held.route;
     await route.abort();
-    await see(card, "may not have been saved");
+    await see(card, "has not confirmed this answer");
     if (reloads) await ortiz.reload();
     await button(card, "Unable").click({ trial: true });
     await Promise.all([ortiz.waitForResponse("**/reply"), button(card, "Unable").press("Enter")]);

@@ -16,6 +16,7 @@ import { number } from "./words.js";
  * @property {string} title
  * @property {string} [words]
  * @property {boolean} [isGrave]
+ * @property {boolean} [needsWords] Whether its title could mislead without its words, which then get a line of their own.
  * @property {boolean} [isAside] Whether it was meant for others, and so comes after all else.
  * @property {boolean} [mayRecur] Whether it is new again each time that it comes back, as a warning is.
  *
@@ -26,6 +27,17 @@ const READ_KEPT = 2000;
 
 /** @param {Story} story */
 export const headline = (story) => ({ "data-news": JSON.stringify(story) });
+
+/**
+ * The end of one evacuation, while another stands. It must not read as the end of that one.
+ * @param {import("./types.js").Command} order
+ */
+export const endBesideLive = ({ state, issuer, text }) => ({
+  title: `Other order ${state}`,
+  words: text || `From ${issuer}`,
+  isGrave: false,
+  needsWords: true,
+});
 
 /**
  * Whether the first line of a heading is on the screen, with nothing over it.
@@ -79,6 +91,15 @@ export class News {
   markRead(stories) {
     if (stories.length === 0) return;
     for (const { key, mayRecur } of stories) (mayRecur ? this.#readForNow : this.#read).add(key);
+    this.#keep();
+  }
+
+  /** @param {Story[]} stories Those that are over, and are new again if they come back. */
+  forget(stories) {
+    if (stories.filter(({ key }) => this.#read.delete(key)).length > 0) this.#keep();
+  }
+
+  #keep() {
     inBrowser.keep(this.#slot, [...this.#read].slice(-READ_KEPT).join("\n"));
     redraw();
   }
@@ -138,7 +159,7 @@ export class News {
 
   /** @param {Item} item */
   #row(item) {
-    const { key, title, words, isGrave } = item;
+    const { key, title, words, isGrave, needsWords } = item;
     const show = () => {
       document.querySelector("dialog")?.close();
       this.markRead([item]);
@@ -146,8 +167,13 @@ export class News {
     };
     return h(
       "div.story",
-      { key, class: isGrave && "grave" },
-      h("p", {}, h("b", {}, "New: ", quoted(title)), words && [" · ", quoted(words)]),
+      { key, class: isGrave ? "grave" : needsWords && "two-lines" },
+      h(
+        "p",
+        {},
+        h("b", {}, !needsWords && "New: ", quoted(title)),
+        words && [needsWords ? h("br") : " · ", quoted(words)],
+      ),
       button("small", "Show", show),
     );
   }

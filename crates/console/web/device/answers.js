@@ -1,42 +1,59 @@
 // Saves a person's answers to orders, so that the last one given is the one that stands.
 
-import { commandPath, explain, isConflict, newKey, post } from "../api.js";
-import { inBrowser } from "../storage.js";
+import { commandPath, explain, get, Refusal } from "../api.js";
+import { Unsent } from "./unsent.js";
 
-/** @typedef {{reply: string, text?: string}} Answer */
+/** @import { Status, Tallies, Tally } from "../types.js" */
+/** @import { Write } from "./unsent.js" */
+
+/** @param {string} id */
+const replyPath = (id) => `${commandPath(id)}/reply`;
 
 /**
- * An answer that the node never confirmed may still be on its way, even after a reload, and would undo a later one.
- * So its key is kept, and is used up before the next answer goes.
- * @param {string} id
- * @param {Answer} answer
+ * An acceptance that has waited must not cover up what was said meanwhile in another way, as on a handset.
+ * @param {Write} write
  */
-async function save(id, answer) {
-  const path = `${commandPath(id)}/reply`;
-  const slot = `echelon unconfirmed ${path}`;
-  const unconfirmed = inBrowser.recall(slot);
-  if (unconfirmed) await post(path, answer, unconfirmed).catch((error) => isConflict(error) || Promise.reject(error));
-  const key = newKey();
-  inBrowser.keep(slot, key);
-  await post(path, answer, key);
-  if (inBrowser.recall(slot) === key) inBrowser.keep(slot, null);
+async function unlessOvertaken({ path, fields, answerVersion, at }) {
+  if (fields.reply !== "accepted") return fields;
+  /** @type {[Tallies, import("../types.js").Maydays, Status]} */
+  const [{ tallies }, { maydays }, { node }] = await Promise.all([
+    get("/v1/tallies", { stale: "ok" }),
+    get("/v1/maydays"),
+    get("/v1/status"),
+  ]);
+  const order = tallies.find(({ id }) => replyPath(id) === path);
+  const hasCalled = maydays.some(({ device, age_ms }) => device === node && (age_ms ?? 0) < Date.now() - at);
+  if (!hasCalled && (!order || order.answer_version === answerVersion)) return fields;
+  const message = "your answer waited, and this radio has said something else since. Tap again if it still holds.";
+  throw new Refusal({ code: "overtaken", message });
 }
 
 export class Answers {
-  /** @type {Map<string, Answer>} By order, the last answer given, until the node has dealt with it. */
-  #unsaved = new Map();
-  /** @type {Map<string, {why: string, answer?: string}>} By order, why its last answer may not have been saved. */
+  /** @type {Map<string, {why: string, answer?: string}>} By path, why the last answer was not saved. */
   #problems = new Map();
-  #onSaved;
+  /** @type {Unsent} */
+  #unsent;
 
-  /** @param {() => void} onSaved */
-  constructor(onSaved) {
-    this.#onSaved = onSaved;
+  /**
+   * @param {Status} status
+   * @param {() => void} onSaved
+   */
+  constructor(status, onSaved) {
+    this.#unsent = new Unsent("answers", status, unlessOvertaken, ({ path, fields }, refusal) => {
+      if (refusal && !this.#unsent.all.some((later) => later.path === path))
+        this.#problems.set(path, { why: explain(refusal), answer: fields.reply });
+      onSaved();
+    });
+  }
+
+  /** @param {string} id */
+  #waiting(id) {
+    return this.#unsent.all.find(({ path }) => path === replyPath(id));
   }
 
   /** @param {string} id */
   unsaved(id) {
-    return this.#unsaved.get(id)?.reply;
+    return this.#waiting(id)?.fields.reply;
   }
 
   /**
@@ -45,7 +62,9 @@ export class Answers {
    * @param {string | undefined} standing
    */
   problem(id, standing) {
-    const problem = this.#problems.get(id);
+    const { trouble, fields } = this.#waiting(id) ?? {};
+    const why = `Your radio has not confirmed this answer: ${trouble}. This page keeps trying.`;
+    const problem = this.#problems.get(replyPath(id)) ?? (trouble ? { why, answer: fields?.reply } : undefined);
     return standing && problem?.answer === standing ? undefined : problem?.why;
   }
 
@@ -54,26 +73,16 @@ export class Answers {
    * @param {string} why
    */
   refuse(id, why) {
-    this.#problems.set(id, { why });
+    this.#problems.set(replyPath(id), { why });
   }
 
   /**
-   * It is sent even if it seems to stand already, as what is on show may be behind. One at a time is out for each
-   * order, so that none overtakes another.
-   * @param {string} id
-   * @param {Answer} answer
+   * It is sent even if it seems to stand already, as what is on show may be behind.
+   * @param {Tally} order
+   * @param {{reply: string, text?: string}} fields
    */
-  async give(id, answer) {
-    const isSending = this.#unsaved.has(id);
-    this.#unsaved.set(id, answer);
-    if (isSending) return;
-    for (let sent; sent !== this.#unsaved.get(id); ) {
-      const latest = this.#unsaved.get(id) ?? answer;
-      this.#problems.delete(id);
-      await save(id, latest).catch((error) => this.#problems.set(id, { why: explain(error), answer: latest.reply }));
-      sent = latest;
-    }
-    this.#unsaved.delete(id);
-    this.#onSaved();
+  give({ id, answer_version: answerVersion }, fields) {
+    this.#problems.delete(replyPath(id));
+    return this.#unsent.send({ path: replyPath(id), fields, answerVersion });
   }
 }

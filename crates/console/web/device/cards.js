@@ -4,7 +4,7 @@ import { commandPath } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted, warning } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
-import { headline } from "../news.js";
+import { endBesideLive, headline } from "../news.js";
 import { wasAimed } from "../taps.js";
 import { addressee, ago, reasonForClearing } from "../words.js";
 import { outsideNote } from "./area.js";
@@ -32,9 +32,9 @@ export const version = ({ id, state, unmoved }) => `${id} ${state} ${unmoved}`;
 /**
  * @param {Order} order
  * @param {RepeatReason | undefined} reason Why the inbox has it as a repeat.
- * @param {{status: Status, at: Moment, answers: Answers, fix?: Feature}} setting
+ * @param {{status: Status, at: Moment, answers: Answers, fix?: Feature, isEvacuating: boolean}} setting
  */
-export function orderCard(order, reason, { status, at, answers, fix }) {
+export function orderCard(order, reason, { status, at, answers, fix, isEvacuating }) {
   const { id, kind, state, issuer, target, clears, note, unmoved, why } = order;
   const title = clears
     ? CLEARED
@@ -52,12 +52,14 @@ export function orderCard(order, reason, { status, at, answers, fix }) {
   const isGrave = kind === "evacuate" && !former;
   // An order that has its answer has been read, if only on another screen.
   const isNews = isStanding ? !given || unmoved : state !== "expired" || kind === "evacuate";
+  const isBesideLive = kind === "evacuate" && !isStanding && isEvacuating;
+  const story = isBesideLive ? endBesideLive(order) : { title: lead + title, words: text, isGrave };
   return h(
     "article.card.order",
     { key: id, class: former ? "former" : isStanding ? kind : "ended" },
     h(
       "h2",
-      isNews ? headline({ key: version(order), title: lead + title, words: text, isGrave }) : {},
+      isNews ? headline({ key: version(order), ...story }) : {},
       isStanding ? h("span", { role: isGrave && "alert" }, lead, title) : [lead, h("s", {}, title)],
     ),
     former &&
@@ -68,6 +70,7 @@ export function orderCard(order, reason, { status, at, answers, fix }) {
         "If you are still where they are, or this differs from your crew's orders, ask your crew boss now.",
       ),
     text && h("p.words", { key: "words" }, quoted(text)),
+    isBesideLive && h("p.repeat", { key: "live" }, "Another evacuation still stands. Follow that one."),
     channel && h("p.repeat", { key: "channel" }, "Turn your radio to channel ", quoted(channel), "."),
     repeat && h("p.repeat", { key: "repeat" }, repeat),
     isStanding && reason !== "order_unknown" && unorderedNote(order),
@@ -121,10 +124,11 @@ function askWhy(id) {
  * @param {string} label
  * @param {string | undefined} given
  */
-function answerButton(answers, { id, why }, reply, label, given) {
+function answerButton(answers, order, reply, label, given) {
+  const { id, why } = order;
   const give = (/** @type {MouseEvent} */ click) =>
     wasAimed(click)
-      ? answers.give(id, { reply, text: reply === given ? why : undefined })
+      ? answers.give(order, { reply, text: reply === given ? why : undefined })
       : answers.refuse(id, "The orders moved just as you tapped, so that answer was not saved. Tap again.");
   const mark = given === reply && h("span", { "aria-hidden": true }, "✓ ");
   return button("", [mark, label, answers.unsaved(id) === reply && "…"], give, {

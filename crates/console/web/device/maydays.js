@@ -1,7 +1,7 @@
 // The holder's own maydays, and those of the strike team. They have a pane of their own, so that they push no order away.
 
 import { Alarm } from "../alarm.js";
-import { AlreadySaved } from "../api.js";
+import { explain, isConflict } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote, doubtsOf } from "../doubt.js";
@@ -20,13 +20,31 @@ import {
 } from "../maydays.js";
 import { headline } from "../news.js";
 import { ago, count, HOUR_MS, lastSeen } from "../words.js";
+import { Unsent } from "./unsent.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Mayday, Maydays } from "../types.js" */
 
 export const CLEARED = "A mayday of yours was cleared";
 
+const LATE_MS = 30_000;
+/** A longer text has no room for more words. */
+const SHORT_TEXT_BYTES = 900;
+
+/**
+ * The radio dates a mayday by its arrival, so one that has waited says so.
+ * @param {import("./unsent.js").Write} write
+ */
+function withLateness({ fields, at }) {
+  const waited = Date.now() - at;
+  if (waited < LATE_MS || new Blob([fields.text ?? ""]).size > SHORT_TEXT_BYTES) return fields;
+  return { ...fields, text: `(Called ${ago(waited)}) ${fields.text}`.trim() };
+}
+
 export class TeamMaydays {
+  #unsent;
+  /** Why a mayday that had waited was refused. */
+  #refusal = "";
   #alarm = new Alarm();
   #ended = new EndedMaydays();
   /** @type {Feed<Maydays>} */
@@ -38,6 +56,42 @@ export class TeamMaydays {
   /** @param {Contact} contact */
   constructor(contact) {
     this.contact = contact;
+    this.#unsent = new Unsent("maydays", contact.status, withLateness, ({ trouble }, refusal) => {
+      // A conflict shows that an earlier try was saved, without the words on its lateness.
+      this.#refusal = trouble && refusal && !isConflict(refusal) ? explain(refusal) : "";
+    });
+  }
+
+  ask() {
+    ask({
+      body: () => [
+        // The heading takes the focus, so that no keyboard comes up over the button.
+        h("h2", { id: "question", tabindex: -1, autofocus: true }, "Send a mayday?"),
+        h("p", {}, "It goes to your team-mates and every unit above, and stays up until it is cleared."),
+        textField("What is wrong (optional)"),
+      ],
+      yes: () => "Send mayday",
+      isGrave: true,
+      isUrgent: true,
+      // It carries no position, as an old fix would look new. Units show the last one, with its age.
+      act: async (_, field) => {
+        const fields = { class: "critical", kind: "mayday", text: field("text") };
+        const refusal = await this.#unsent.send({ path: "/v1/events", fields });
+        if (refusal) throw refusal;
+      },
+    });
+  }
+
+  #waiting() {
+    const trouble = this.#unsent.all.find((it) => it.trouble)?.trouble;
+    if (!trouble && !this.#refusal) return null;
+    const state = trouble ? `Your radio has not confirmed it: ${trouble}. This page keeps trying.` : this.#refusal;
+    return h(
+      "section.own-mayday",
+      { key: "unsent", tabindex: 0, "aria-label": "Unsent mayday" },
+      h("b", { role: "alert" }, "▲ Your mayday may not be sent"),
+      h("p", {}, "Call it in by voice. ", state),
+    );
   }
 
   /** @param {Maydays | undefined} last */
@@ -65,6 +119,7 @@ export class TeamMaydays {
     const cleared = list?.cleared?.find(({ id, learned_ms }) => learned_ms < HOUR_MS && !hasNotice(id));
     return [
       others.length > 0 && this.#others(others),
+      this.#waiting(),
       own.length > 0 && this.#own(byCaller(own)),
       own.length === 0 &&
         cleared &&
@@ -154,26 +209,6 @@ export class TeamMaydays {
       !contact.isLost && h("p", {}, passage),
     );
   }
-}
-
-export function sendMayday() {
-  ask({
-    body: () => [
-      // The heading takes the focus, so that no keyboard comes up over the button.
-      h("h2", { id: "question", tabindex: -1, autofocus: true }, "Send a mayday?"),
-      h("p", {}, "It goes to your team-mates and every unit above, and stays up until it is cleared."),
-      textField("What is wrong (optional)"),
-    ],
-    yes: () => "Send mayday",
-    isGrave: true,
-    isUrgent: true,
-    // It carries no position, as an old fix would look new. Units show the last one, with its age.
-    act: (writer, field) => {
-      const send = () => writer.post("/v1/events", { class: "critical", kind: "mayday", text: field("text") });
-      // New words are worth a second call, and no one in trouble should be asked about that.
-      return send().catch((error) => (error instanceof AlreadySaved ? send() : Promise.reject(error)));
-    },
-  });
 }
 
 /** @param {Mayday[]} open */

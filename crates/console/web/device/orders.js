@@ -46,7 +46,7 @@ export class Orders {
   #reasons = new Map();
   /** @type {Feature | undefined} The radio's own, while it has an order to an area. */
   #fix;
-  #answers = new Answers(() => this.#feed.refresh());
+  #answers;
   #feed = new Feed(
     () => this.#read(),
     () => 2000,
@@ -56,6 +56,7 @@ export class Orders {
   constructor(contact) {
     this.contact = contact;
     this.device = contact.status.node;
+    this.#answers = new Answers(contact.status, () => this.#feed.refresh());
     // The inbox says at once when there is news. It needs no timer, so it works in a hidden tab.
     new Feed(
       async () => {
@@ -157,10 +158,11 @@ export class Orders {
     const words = isUnsure ? "No standing order is known here, but there may be one." : "No standing orders";
     const isNone = doubted.length === 0 && !list.standing && !orders.some(({ state }) => state === "standing");
     const none = isNone && h("p.empty", { key: "none" }, words);
-    const setting = { status: this.contact.status, at: this.#feed.at, answers: this.#answers, fix: this.#fix };
+    const sure = orders.filter((order) => rank(order) === 0).length;
+    const { status } = this.contact;
+    const setting = { status, at: this.#feed.at, answers: this.#answers, fix: this.#fix, isEvacuating: sure > 0 };
     const cards = orders.map((order) => orderCard(order, this.#entries.get(order.id)?.reason, setting));
     // An evacuation that is sure comes before one that is in doubt.
-    const sure = orders.filter((order) => rank(order) === 0).length;
     const notes = [doubtsOf(list), unlistedNote(list, "Ask your crew boss for them.")];
     return [none, ...cards.slice(0, sure), ...doubted, ...notes, ...cards.slice(sure)];
   }

@@ -7,7 +7,7 @@ import { button, h, quoted } from "../dom.js";
 import { News } from "../news.js";
 import { askToSignOut } from "../sign-in.js";
 import { Mates } from "./mates.js";
-import { sendMayday, TeamMaydays } from "./maydays.js";
+import { TeamMaydays } from "./maydays.js";
 import { MessageCards } from "./messages.js";
 import { Orders } from "./orders.js";
 
@@ -63,7 +63,7 @@ export function devicePage(contact) {
     const calls = maydays.view((id) => orders.tellsOfClearing(id));
     const call = revoked
       ? h("p.problem", {}, "This radio can't send a mayday. Call it in by voice.")
-      : button("danger mayday-button", "▲ MAYDAY", sendMayday);
+      : button("danger mayday-button", "▲ MAYDAY", () => maydays.ask());
     // All that is outside a question is dead while it is open, so the button moves into it, and keeps its place on the screen.
     const isLent = !revoked && mayInterrupt();
     return [

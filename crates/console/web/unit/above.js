@@ -1,4 +1,4 @@
-// What the units above have ordered, and how evacuations have ended. The reader did not do it, and must not have to look for it.
+// What other units have ordered, and how evacuations have ended. The reader did not do it, and must not have to look for it.
 
 import { commandPath, get } from "../api.js";
 import { formerUnit, superiors } from "../chain.js";
@@ -20,10 +20,10 @@ const MISSES_MAX = 60;
 /**
  * What a unit must be told of an order as it is now, if anything.
  * @param {Tally} order
- * @param {boolean} isFromAbove
+ * @param {"above" | "here" | "elsewhere"} from Where its issuer is.
  * @returns {Story | undefined}
  */
-export function storyOf(order, isFromAbove) {
+export function storyOf(order, from) {
   const { id, kind, state, issuer, to, text, clears, pending, left } = order;
   const story = { key: `${id} ${state}`, words: text, isGrave: kind === "evacuate" };
   const name = {
@@ -34,17 +34,17 @@ export function storyOf(order, isFromAbove) {
   if (kind === "evacuate" && state === "expired" && pending + left > 0) {
     return { ...story, title: `Expired with ${count(pending + left, "device")} missing it: ${name}` };
   }
-  if (!isFromAbove || clears) return undefined;
-  if (state === "standing") return { ...story, title: `${name}, from ${issuer}` };
+  if (clears || (from !== "above" && kind !== "evacuate")) return undefined;
+  if (state === "standing") return from === "here" ? undefined : { ...story, title: `${name}, from ${issuer}` };
   if (state === "cancelled") return { ...story, title: `Cancelled: ${name}` };
-  return kind === "evacuate" ? { ...story, title: `Expired: ${name}` } : undefined;
+  return kind === "evacuate" && from === "above" ? { ...story, title: `Expired: ${name}` } : undefined;
 }
 
 /** @param {Desk} desk */
 export function evacuationsFromAbove(desk) {
   const more = desk.fromAbove.length - BANNERS_MAX;
   const banner = (/** @type {Tally} */ order, /** @type {number} */ place) => {
-    const story = storyOf(order, true);
+    const story = storyOf(order, "above");
     return h(
       "div.banner.grave",
       { key: order.id, role: "alert" },

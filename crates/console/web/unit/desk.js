@@ -8,7 +8,7 @@ import { EndedMaydays, storyOfEnding } from "../ended-maydays.js";
 import { Feed, Moment } from "../feed.js";
 import { Lapsed } from "../lapsed.js";
 import { byCaller, callerPosition, MAYDAYS_AT_ONCE, readMaydays } from "../maydays.js";
-import { News } from "../news.js";
+import { endBesideLive, News } from "../news.js";
 import { inTab } from "../storage.js";
 import { BANNERS_MAX, FormerEvacuations, storyOf } from "./above.js";
 import { tellOfUnlisted } from "./maydays.js";
@@ -17,6 +17,7 @@ import { nameOf, Picture } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { Reports } from "./reports.js";
 import { identify, needsSightings } from "./sought.js";
+import { Unable } from "./unable.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Story } from "../news.js" */
@@ -57,7 +58,16 @@ export class Desk {
   /** @type {Set<string>} The units whose rows the tree has drawn from a search. */
   found = new Set();
 
-  #alarms = { maydays: new Alarm(), orders: new Alarm() };
+  #alarms = { maydays: new Alarm(), orders: new Alarm(), unable: new Alarm() };
+  /** @type {Tally[]} */
+  #allOrders = [];
+  #unable = new Unable(
+    () => this.#allOrders,
+    (withdrawn) => {
+      this.news.forget(withdrawn);
+      this.#alarms.unable.check(this.#unable.stories.filter((it) => this.news.isUnread(it)).map(({ key }) => key));
+    },
+  );
   #endedMaydays = new EndedMaydays();
   #maydaysWanted = MAYDAYS_AT_ONCE;
   /** @type {(Story & {id: string})[]} What this unit must be told of orders. */
@@ -137,6 +147,7 @@ export class Desk {
     const unlisted = this.#endedMaydays.all.filter(({ isCleared }) => !isCleared);
     return [
       ...unlisted.map((ending) => ({ ...storyOfEnding(ending), open: () => tellOfUnlisted(ending) })),
+      ...this.#unable.stories.map(({ id, ...story }) => ({ ...story, open: () => this.showOrder(id, "unable") })),
       ...orders.map(({ id, ...story }) => ({ ...story, open: () => this.showOrder(id) })),
       ...this.reports.unread,
     ];
@@ -161,11 +172,6 @@ export class Desk {
 
   get device() {
     return this.deviceKey && nameOf(this.deviceKey);
-  }
-
-  /** Whom the next order goes to: the device that is highlighted, or else the unit. */
-  get target() {
-    return this.device ?? this.unit;
   }
 
   /**
@@ -257,9 +263,13 @@ export class Desk {
     this.#rollCall.refresh();
   }
 
-  /** @param {string | undefined} id Without one, the list of orders is shown. */
-  showOrder(id) {
-    this.openOrder(id);
+  /**
+   * @param {string | undefined} id Without one, the list of orders is shown.
+   * @param {Part} [part] By default those who are missing it, or if there are none, any who are unable.
+   */
+  showOrder(id, part) {
+    const { pending, unable = 0 } = this.#allOrders.find((order) => order.id === id) ?? {};
+    this.openOrder(id, part ?? (pending === 0 && unable > 0 ? "unable" : "pending"));
     this.showTab("orders");
   }
 
@@ -309,10 +319,15 @@ export class Desk {
     const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
     this.#stories = all.tallies.flatMap((order) => {
-      const story = storyOf(order, above.includes(order.issuer));
-      return story ? { ...story, id: order.id } : [];
+      const { id, kind, state, issuer } = order;
+      const from = above.includes(issuer) ? "above" : issuer === own.node ? "here" : "elsewhere";
+      const story = storyOf(order, from);
+      const isBesideLive = kind === "evacuate" && state === "cancelled" && this.fromAbove.length > 0;
+      return story ? { ...story, ...(isBesideLive && endBesideLive(order)), id } : [];
     });
-    this.#alarms.orders.check(this.#stories.map(({ key }) => key));
+    this.#alarms.orders.check(this.#stories.filter((story) => this.news.isUnread(story)).map(({ key }) => key));
+    this.#allOrders = all.tallies;
+    this.#unable.feed.refresh();
     const isNarrowed = all.total > all.tallies.length && this.unit !== this.me;
     return (isNarrowed && (await unlessRefused(read(this.unit)))) || all;
   }

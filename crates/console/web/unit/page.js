@@ -74,19 +74,19 @@ export function unitPage(contact) {
 }
 
 /**
- * If the chosen one has left, only the reader may widen whom the next order goes to.
+ * They are for the chosen unit, whichever device the reader looks at. If it has left, only the reader may widen that.
  * @param {Desk} desk
  */
 function actions(desk) {
-  const { target } = desk;
+  const { unit: target, me: wider } = desk;
   if (desk.lacks(target)) {
-    const wider = desk.lacks(desk.unit) ? desk.me : desk.unit;
     return [
       h("p", { role: "status" }, desk.absence(target)),
       button("", ["Choose ", quoted(whom(wider))], () => desk.choose(wider), { key: "widen" }),
     ];
   }
   return [
+    desk.device && desk.lacks(desk.device) && h("p", { role: "status" }, desk.absence(desk.device)),
     button("danger", ["Evacuate ", quoted(whom(target)), "…"], () => compose(desk, target, "evacuate")),
     button("", ["Other order to ", quoted(whom(target)), "…"], () => compose(desk, target, "notice")),
   ];
@@ -160,7 +160,8 @@ function deviceCard(desk) {
       h(
         "footer",
         {},
-        button("small", "Send an order…", () => compose(desk, device.name, "notice")),
+        button("small danger", ["Evacuate ", quoted(device.name), "…"], () => compose(desk, device.name, "evacuate")),
+        button("small", ["Other order to ", quoted(device.name), "…"], () => compose(desk, device.name, "notice")),
         recordButton(desk.contact.status, device.name, { device: device.name }),
         button("small", "Close", () => desk.highlight(undefined)),
       ),

@@ -126,7 +126,7 @@ export function rollCall(desk, picture) {
         {},
         back,
         recordButton(desk.contact.status, "this order", { id: call.id }),
-        mayCancel && button("small", "Cancel order…", () => askToCancel(call, text, tally?.clears)),
+        mayCancel && button("small", "Cancel order…", () => askToCancel(desk, call, text, tally?.clears)),
       ),
       h("h2", {}, title(call)),
       text && h("p.words", { key: "words", tabindex: 0 }, quoted(text)),
@@ -237,6 +237,8 @@ function whyEmpty(call, part, isSure) {
   if (!isSure || call.targets === 0 || isUnsettled) return NO_ONE_KNOWN;
   if (part !== "pending") return words.none;
   if (untold > 0) return `No one else, but ${count(untold, "retired or revoked radio")} never confirmed it.`;
+  const unable = call.state === "standing" ? call.unable.length : 0;
+  if (unable > 0 && call.left.length === 0) return `⚠ All have it, but ${number(unable)} answered “unable”.`;
   if (call.left.length === 0) return words.none;
   if (call.kind === "reassign") return "No one else, but some have not moved.";
   return lists.left?.length ? "No one else, but those who moved away never got it." : NO_ONE_KNOWN;
@@ -268,11 +270,12 @@ function figure(call, untold, isSure) {
 }
 
 /**
+ * @param {Desk} desk
  * @param {RollCall} call
  * @param {string} text
  * @param {string | null | undefined} clearedMayday
  */
-function askToCancel(call, text, clearedMayday) {
+function askToCancel(desk, call, text, clearedMayday) {
   ask({
     body: () => [
       heading("Cancel this order?"),
@@ -287,6 +290,9 @@ function askToCancel(call, text, clearedMayday) {
     ],
     yes: () => "Cancel the order",
     isGrave: true,
-    act: (writer) => writer.post(`${commandPath(call.id)}/cancel`),
+    act: async (writer) => {
+      await writer.post(`${commandPath(call.id)}/cancel`);
+      desk.news.markRead([{ key: `${call.id} cancelled`, title: "" }]);
+    },
   });
 }
