@@ -1,33 +1,30 @@
 """A feed to taky, a TAK server, as one of its users sees it."""
 
 import os
-import socket
 import subprocess
 import tomllib
 import zipfile
 from unittest.mock import patch
 
-from interop.gateway import GatewayCase
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, pkcs12
+
 from interop.handset import attributes
 from interop.rig import CREW, DEVICE, eventually
+from interop.taky_server import TakyCase
 
 
-def is_open(port: int) -> bool:
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
-
-
-class ServerTest(GatewayCase):
-    def takyctl(self, *words: str) -> None:
-        subprocess.run(["takyctl", *words], cwd=self.home, check=True, capture_output=True)
-
-    def set_up_server(self, *options: str) -> None:
-        here = ["--host", "localhost", "--bind-ip", "127.0.0.1", "--public-ip", "127.0.0.1"]
-        self.takyctl("setup", *here, *options, "agency")
-
-    def serve(self, port: int) -> None:
-        self.running["taky"] = subprocess.Popen(["taky", "-l", "error"], cwd=self.home / "agency")
-        eventually(lambda: is_open(port))
+class ServerTest(TakyCase):
+    def serve_with_tls(self, *options: str) -> None:
+        self.start("ic")
+        self.set_up_server(*options)
+        subprocess.run(["takyctl", "build_client", "echelon"], cwd=self.home / "agency", check=True)
+        with zipfile.ZipFile(self.home / "agency/echelon.zip") as package:
+            [name] = [name for name in package.namelist() if name.endswith(".p12") and "/server-" not in name]
+            (self.home / "feed.p12").write_bytes(package.read(name))
+        settings = self.home / "agency/taky.conf"
+        settings.write_text(settings.read_text().replace("log_cot\n", f"log_cot = {self.home}\n"))
+        self.serve(8089)
 
     def test_its_users_see_positions_maydays_and_orders_and_again_after_its_restart(self) -> None:
         self.start_all()
@@ -74,15 +71,7 @@ class ServerTest(GatewayCase):
         user.expect("b-a-o-can")
 
     def test_it_proves_itself_with_the_servers_own_package_and_checks_the_server(self) -> None:
-        self.start("ic")
-        self.set_up_server()
-        subprocess.run(["takyctl", "build_client", "echelon"], cwd=self.home / "agency", check=True)
-        with zipfile.ZipFile(self.home / "agency/echelon.zip") as package:
-            [name] = [name for name in package.namelist() if name.endswith(".p12") and "/server-" not in name]
-            (self.home / "feed.p12").write_bytes(package.read(name))
-        settings = self.home / "agency/taky.conf"
-        settings.write_text(settings.read_text().replace("log_cot\n", f"log_cot = {self.home}\n"))
-        self.serve(8089)
+        self.serve_with_tls()
         feed = ["tak", "--server", "ssl://localhost:8089", "--server-cert", "feed.p12"]
 
         self.run_verb("tak-cert", "other", "--host", "localhost", "--certs", "stranger")
@@ -90,6 +79,37 @@ class ServerTest(GatewayCase):
         self.assertIn("UnknownIssuer", self.logged("misled", "can't feed the TAK Server")["error"])
         self.stop("misled")
         self.start("feed", *feed)
+        eventually(lambda: any("Echelon ic" in log.read_text() for log in self.home.glob("*.cot")))
+
+    def test_a_server_whose_certificate_lacks_its_address_is_checked_by_the_given_name(self) -> None:
+        self.serve_with_tls("--host", "takserver")
+        feed = ["tak", "--server", "ssl://localhost:8089", "--server-cert", "feed.p12"]
+        self.run_verb("tak-cert", "other", "--host", "takserver", "--certs", "stranger")
+        for more, cause in [
+            ([], "--server-name"),
+            (["--server-name", "another"], "not valid for name"),
+            (["--server-name", "takserver", "--server-ca", "stranger/authority.pem"], "UnknownIssuer"),
+        ]:
+            self.start("misled", *feed, *more)
+            self.assertIn(cause, self.logged("misled", "can't feed the TAK Server")["error"])
+            self.stop("misled")
+        self.start("feed", *feed, "--server-name", "takserver")
+        eventually(lambda: any("Echelon ic" in log.read_text() for log in self.home.glob("*.cot")))
+
+    def test_the_authority_can_come_from_a_trust_store(self) -> None:
+        self.serve_with_tls()
+        self.run_verb("tak-cert", "other", "--host", "localhost", "--certs", "stranger")
+        for store, source in [("own.p12", "agency/ssl/ca.crt"), ("other.p12", "stranger/authority.pem")]:
+            authority = x509.load_pem_x509_certificate((self.home / source).read_bytes())
+            lock = BestAvailableEncryption(b"atakatak")
+            data = pkcs12.serialize_key_and_certificates(None, None, None, [authority], lock)
+            (self.home / store).write_bytes(data)
+        feed = ["tak", "--server", "ssl://localhost:8089", "--server-cert", "feed.p12", "--server-ca"]
+        self.assertIn("neither a PEM file nor", self.attempt(*feed, "agency/taky.conf").stderr)
+        self.start("misled", *feed, "other.p12")
+        self.assertIn("UnknownIssuer", self.logged("misled", "can't feed the TAK Server")["error"])
+        self.stop("misled")
+        self.start("feed", *feed, "own.p12")
         eventually(lambda: any("Echelon ic" in log.read_text() for log in self.home.glob("*.cot")))
 
     def test_a_feed_that_cannot_work_is_refused(self) -> None:

@@ -65,9 +65,12 @@ pub struct TakArgs {
     /// The .p12 that the server's keeper has issued for this feed. ECHELON_TAK_PASSWORD has its password, if that is not atakatak
     #[arg(long, value_name = "FILE", requires = "server")]
     server_cert: Option<PathBuf>,
-    /// The PEM file of the server's authority [default: the one in --server-cert]
+    /// The server's authority, as a PEM file or a .p12 trust store [default: the one in --server-cert]
     #[arg(long, value_name = "FILE", requires = "server")]
     server_ca: Option<PathBuf>,
+    /// The name in the server's certificate, which is often takserver [default: the host in --server]
+    #[arg(long, value_name = "NAME", requires = "server")]
+    server_name: Option<String>,
     /// Put only this unit's devices on the map. Maydays are shown from everywhere
     #[arg(long, env = "ECHELON_TAK_UNIT")]
     unit: Option<String>,
@@ -77,12 +80,13 @@ pub struct TakArgs {
     log: LogArgs,
 }
 
-pub fn serve(TakArgs { listen, tls, server, server_cert, server_ca, unit, gateway, log }: TakArgs) -> Result<()> {
+pub fn serve(args: TakArgs) -> Result<()> {
+    let TakArgs { listen, tls, server, server_cert, server_ca, server_name, unit, gateway, log } = args;
     let _log = log.start();
     let listen = listen.unwrap_or((Ipv4Addr::LOCALHOST, if tls { TLS_PORT } else { TCP_PORT }).into());
     let certificates = (tls || !echelon_tak::is_local(listen)).then(|| gateway.certificates()).transpose()?;
     let password = std::env::var("ECHELON_TAK_PASSWORD").unwrap_or_else(|_| "atakatak".to_owned());
-    let access = ServerAccess { identity: server_cert, password, authority: server_ca };
+    let access = ServerAccess { identity: server_cert, password, authority: server_ca, name: server_name };
     let agency = server.map(|url| Agency::new(url, access)).transpose()?;
     let is_anothers = agency.is_some() && gateway.certs.is_none() && gateway.target.is_apart_from_folder();
     let folder =

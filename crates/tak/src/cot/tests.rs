@@ -242,7 +242,8 @@ fn an_alert_at_an_old_fix_shows_its_age() {
         (Some(RIDGE), None, "u1 (The age of this position is unknown)-Alert"),
         (None, Some(5), "u1 (No position is known)-Alert"),
     ] {
-        let (alert, _) = Element::read(&write::alert(&mayday, at, age_s.map(Duration::from_secs), Timestamp::now()));
+        let (alert, _) =
+            Element::read(&write::alert(&mayday, write::ALERT, at, age_s.map(Duration::from_secs), Timestamp::now()));
         assert_eq!(alert.find("contact").unwrap().get("callsign"), Some(label));
     }
 }

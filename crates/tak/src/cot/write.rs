@@ -14,6 +14,11 @@ const SHAPE: &str = "u-d-f";
 /// Opacity, red, green and blue.
 const RED: u32 = 0xff_ff_00_00;
 const FAINT_RED: u32 = 0x40_ff_00_00;
+const CLEAR: u32 = 0;
+/// The type of an emergency, as ATAK gives it.
+pub const ALERT: &str = "911 Alert";
+/// A TAK Server repeats the first copy of each of ATAK's own types until it is cancelled, and so pins it to its first point.
+pub const FED_ALERT: &str = "Mayday";
 /// A marker is stale once its fix is this old: the time after which a silent device is no longer present.
 const FRESH: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -118,7 +123,7 @@ fn doubt(age: Option<Duration>) -> Option<String> {
 
 /// It lasts a day, so that it stays on the map of a handset that loses the gateway. An alert never goes grey, so the
 /// age of an old fix is in its label.
-pub fn alert(mayday: &Mayday, at: Option<Position>, age: Option<Duration>, now: Timestamp) -> String {
+pub fn alert(mayday: &Mayday, kind: &str, at: Option<Position>, age: Option<Duration>, now: Timestamp) -> String {
     let (label, remarks) = match if at.is_some() { doubt(age) } else { Some("No position is known".into()) } {
         Some(doubt) => (format!("{} ({doubt})", mayday.device), format!("{}\n{doubt}", mayday.text)),
         None => (mayday.device.clone(), mayday.text.clone()),
@@ -126,7 +131,7 @@ pub fn alert(mayday: &Mayday, at: Option<Position>, age: Option<Duration>, now: 
     let detail = vec![
         link(&device_uid(&mayday.device)),
         Element::new("contact").set("callsign", format!("{label}-Alert")),
-        Element::new("emergency").set("type", "911 Alert").text(&mayday.device),
+        Element::new("emergency").set("type", kind).text(&mayday.device),
         Element::new("remarks").text(remarks),
     ];
     event(&alert_uid(mayday), "b-a-o-tbl", lasting(now, DAY), at, detail)
@@ -154,23 +159,33 @@ fn in_one_line(area: &Area) -> Vec<[f64; 2]> {
     line
 }
 
-/// A closed shape, as an app draws one by hand.
 pub fn area(order: &str, area: &Area, label: &str, text: &str, now: Timestamp) -> String {
+    shape(order, area, [RED, FAINT_RED], label, text, lasting(now, DAY))
+}
+
+/// A server may ignore a deletion, and hand out its last copy of a shape until that is stale. This copy can't be seen, and is
+/// soon stale.
+pub fn blank_area(order: &str, area: &Area, now: Timestamp) -> String {
+    shape(order, area, [CLEAR; 2], "Removed", "", lasting(now, FRESH))
+}
+
+/// A closed shape, as an app draws one by hand.
+fn shape(order: &str, area: &Area, [line, fill]: [u32; 2], label: &str, text: &str, times: [Timestamp; 3]) -> String {
     let outline = area.coordinates.first().map_or(&[][..], Vec::as_slice);
     let corners =
         in_one_line(area).into_iter().map(|[lon, lat]| Element::new("link").set("point", format!("{lat},{lon}")));
     let value = |name, value: i32| Element::new(name).set("value", value);
     let style = [
-        value("strokeColor", RED.cast_signed()),
+        value("strokeColor", line.cast_signed()),
         value("strokeWeight", 4),
-        value("fillColor", FAINT_RED.cast_signed()),
+        value("fillColor", fill.cast_signed()),
         Element::new("contact").set("callsign", label),
-        Element::new("labels_on").set("value", "true"),
+        Element::new("labels_on").set("value", line != CLEAR),
         Element::new("remarks").text(text),
     ];
     let mean = |axis: usize| outline.iter().skip(1).map(|point| point[axis] / (outline.len() - 1) as f64).sum();
     let middle = Position { lat: mean(1), lon: mean(0) };
-    event(&area_uid(order), SHAPE, lasting(now, DAY), Some(middle), corners.chain(style).collect())
+    event(&area_uid(order), SHAPE, times, Some(middle), corners.chain(style).collect())
 }
 
 pub fn erase_area(order: &str, now: Timestamp) -> String {

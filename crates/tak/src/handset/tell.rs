@@ -5,16 +5,16 @@ use std::io;
 use std::ops::Bound;
 use std::time::Duration;
 
-use echelon_api::{Command, Position};
+use echelon_api::{Command, Mayday, Position};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::Handset;
 use super::chat::{self, Heard};
-use super::doubts::Voiced;
+use super::doubts::{Chat, Voiced};
 use super::post::{Letter, Owed};
 use crate::cot::write::{self, Contact};
-use crate::feeds::{End, Order, Reach};
+use crate::feeds::{Board, Book, End, Order, Reach};
 use crate::moment::Moment;
 use crate::server::Gateway;
 use crate::words;
@@ -72,7 +72,7 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
             () = std::future::ready(()), if told.pass.is_some() => told.some_markers(),
             _ = markers_due.tick() => {
                 told.begin_pass(0);
-                [vec![write::contact(&gateway.contact(), handset.now())], chat::contacts(gateway, handset), told.standing_areas()].concat()
+                [vec![write::contact(&gateway.contact(), handset.now())], chat::contacts(gateway, handset), told.again()].concat()
             }
             _ = markers.changed() => {
                 told.begin_pass(told.generation);
@@ -89,6 +89,13 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
         timeout(STALL_MAX, output.flush()).await??;
         told.sent.extend(told.sending.drain(..).map(|id| (id, Moment::now())));
     }
+}
+
+/// What stands comes last, where a chat's reader looks first.
+fn in_turn<'a>(orders: impl Iterator<Item = &'a Order>) -> Vec<&'a Order> {
+    let mut orders = Vec::from_iter(orders);
+    orders.sort_by_key(|order| (order.stands(), !order.is_former));
+    orders
 }
 
 /// One walk through the markers in the order of their names.
@@ -116,6 +123,8 @@ struct Told<'a> {
     sending: Vec<String>,
     sent: Vec<(String, Moment)>,
     reach: Option<Reach>,
+    /// The last chat about that.
+    reach_chat: Option<Chat>,
     /// Of the markers, when the last pass began.
     generation: u64,
     pass: Option<Pass>,
@@ -137,6 +146,7 @@ impl<'a> Told<'a> {
             sending,
             sent,
             reach,
+            reach_chat: None,
             heard: Heard::default(),
             generation: 0,
             pass: None,
@@ -199,14 +209,17 @@ impl<'a> Told<'a> {
             Some(told) => told != reach,
             None => is_cut_off || self.owed().ends.contains(OUTAGE),
         };
-        if is_news {
-            self.track(OUTAGE, is_cut_off);
+        if !is_news {
+            return Vec::new();
         }
-        Vec::from_iter(is_news.then(|| self.note(&words::reach(&reach))))
+        self.track(OUTAGE, is_cut_off);
+        let (subject, text) = (rand::random::<u128>().to_string(), words::reach(&reach));
+        let chat = self.chat(&subject, &text);
+        self.reach_chat = Some((subject, text));
+        vec![chat]
     }
 
-    /// They are direct chats, so they wait until the handset has named itself. What stands comes last, where a chat's
-    /// reader looks first.
+    /// They are direct chats, so they wait until the handset has named itself.
     fn orders(&mut self) -> Vec<String> {
         let book = self.gateway.feeds.orders.borrow();
         if self.handset.uid().is_none() || !book.is_open {
@@ -222,18 +235,22 @@ impl<'a> Told<'a> {
                 .collect()
         });
         let is_news = |order: &&Order| told.get(&order.command.id) != Some(&state(order).1);
-        let mut news: Vec<_> = book.orders.iter().filter(is_news).collect();
-        news.sort_by_key(|order| (order.stands(), !order.is_former));
         let mut chats = Vec::new();
-        for order in news {
-            let (id, subject) = (&order.command.id, order.subject());
-            chats.push(self.chat(&subject, &words::order(order, &book, self.gateway.is_device())));
-            chats.extend(self.area(order));
+        for order in in_turn(book.orders.iter().filter(is_news)) {
+            let id = &order.command.id;
+            let left_on_server = order.command.area.as_ref().filter(|_| self.gateway.has_onlookers && !order.stands());
+            chats.extend(left_on_server.map(|area| write::blank_area(id, area, self.handset.now())));
+            chats.extend(self.order(order, &book));
             self.track(id, order.stands());
             self.shown.insert(id.clone());
         }
         self.shown.retain(|id| self.orders.as_ref().is_some_and(|known| known.contains_key(id)));
         chats
+    }
+
+    fn order(&self, order: &Order, book: &Book) -> Vec<String> {
+        let chat = self.chat(&order.subject(), &words::order(order, book, self.gateway.is_device()));
+        [chat].into_iter().chain(self.area(order)).collect()
     }
 
     fn area(&self, order: &Order) -> Option<String> {
@@ -242,11 +259,50 @@ impl<'a> Told<'a> {
         Some(if order.stands() { write::area(id, area, &label, text, now) } else { write::erase_area(id, now) })
     }
 
-    /// Again, as a holder can delete a shape or drag it by accident.
+    /// A handset gets the standing areas again, as its holder can delete or drag one by accident. A server's users come and go
+    /// unseen, so it gets all that they may have missed. Each chat keeps its subject, and an app that has it adds nothing.
+    fn again(&mut self) -> Vec<String> {
+        if !self.gateway.has_onlookers {
+            return self.standing_areas();
+        }
+        self.doubts = Voiced::default();
+        let reach = Vec::from_iter(self.reach_chat.iter().map(|(subject, text)| self.chat(subject, text)));
+        let events = [self.ended_maydays(), self.shown_orders()].concat();
+        [events, reach, self.doubts()].concat()
+    }
+
     fn standing_areas(&self) -> Vec<String> {
         let book = self.gateway.feeds.orders.borrow();
         let shown = book.orders.iter().filter(|order| order.stands() && self.shown.contains(&order.command.id));
         shown.filter_map(|order| self.area(order)).collect()
+    }
+
+    /// All that stand, and the last that have ended.
+    fn shown_orders(&self) -> Vec<String> {
+        let book = self.gateway.feeds.orders.borrow();
+        let shown = book.orders.iter().filter(|order| self.shown.contains(&order.command.id));
+        let (standing, ended): (Vec<_>, Vec<_>) = shown.partition(|order| order.stands());
+        let last = ended.into_iter().rev().take(ENDED_SHOWN).rev();
+        in_turn(last.chain(standing)).into_iter().flat_map(|order| self.order(order, &book)).collect()
+    }
+
+    /// The last that have ended.
+    fn ended_maydays(&self) -> Vec<String> {
+        let board = self.gateway.feeds.maydays.borrow();
+        let last = board.ended.iter().filter(|_| board.is_loaded).take(ENDED_SHOWN);
+        let event = |(mayday, end): &(Mayday, End)| match end {
+            End::Cleared => Some(write::cancel(mayday, self.handset.now())),
+            End::OutOfView => self.mayday_end(&board, mayday, *end),
+        };
+        last.filter_map(event).collect()
+    }
+
+    fn mayday_end(&self, board: &Board, mayday: &Mayday, end: End) -> Option<String> {
+        let device = self.gateway.node_name();
+        let has_another = board.open.iter().any(|open| open.mayday.device == device);
+        let text = words::mayday_end(mayday, end, mayday.device == device, has_another)?;
+        let spell = board.reopened.get(&mayday.id).map(|spell| format!(" {spell}")).unwrap_or_default();
+        Some(self.chat(&format!("{} {end:?}{spell}", mayday.id), &text))
     }
 
     /// They are direct chats too.
@@ -269,10 +325,11 @@ impl<'a> Told<'a> {
             return Vec::new();
         }
         let (mut events, mut raised, device) = (Vec::new(), HashMap::new(), self.gateway.node_name());
+        let kind = if self.gateway.has_onlookers { write::FED_ALERT } else { write::ALERT };
         for open in &board.open {
             let ((at, age), id) = (open.whereabouts(), &open.mayday.id);
             if sends_all || self.raised.get(id) != Some(&at) {
-                events.push(write::alert(&open.mayday, at, age, now));
+                events.push(write::alert(&open.mayday, kind, at, age, now));
             }
             if !self.raised.contains_key(id) {
                 self.track(id, true);
@@ -287,10 +344,7 @@ impl<'a> Told<'a> {
         for (mayday, end) in board.ended.iter().filter(|(mayday, end)| told.get(&mayday.id) != Some(end)) {
             events.extend((*end == End::Cleared).then(|| write::cancel(mayday, now)));
             if self.raised.contains_key(&mayday.id) || owed.contains(&mayday.id) {
-                let has_another = board.open.iter().any(|open| open.mayday.device == device);
-                let text = words::mayday_end(mayday, *end, mayday.device == device, has_another);
-                let spell = board.reopened.get(&mayday.id).map(|spell| format!(" {spell}")).unwrap_or_default();
-                events.extend(text.map(|text| self.chat(&format!("{} {end:?}{spell}", mayday.id), &text)));
+                events.extend(self.mayday_end(&board, mayday, *end));
                 self.track(&mayday.id, false);
             }
         }
