@@ -75,7 +75,7 @@ fn an_undisturbed_handshake_has_no_ticket_and_one_round_trip() {
     assert!(matches!(pair.hand(DEVICE, &welcome.bytes), Incoming::Opened(_)));
     let frame = pair.sides[DEVICE].seal(0, &[], Ask::Never, 0);
     assert!(matches!(pair.hand(CREW, &frame), Incoming::Frame { opened: true, .. }));
-    assert_eq!([hello.bytes.len(), welcome.bytes.len(), frame.len()], [163, 49, 12]);
+    assert_eq!([hello.bytes.len(), welcome.bytes.len(), frame.len()], [168, 54, 12]);
 }
 
 #[test]

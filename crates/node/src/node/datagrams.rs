@@ -97,7 +97,8 @@ impl Node {
     }
 
     fn open_exchange(&mut self, id: NodeId) {
-        if let Ok(last) = self.router().open_exchange(id) {
+        let Some(theirs) = self.endpoint.session(id).map(|session| session.greeting()) else { return };
+        if let Ok(last) = self.router().open_exchange(id, theirs) {
             self.replicator().begin_session(id, last.as_deref());
             self.router().review_liveness(id);
             self.note_address(id);

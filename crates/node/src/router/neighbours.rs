@@ -2,7 +2,7 @@
 
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
-use echelon_link::Directory;
+use echelon_link::{Directory, Greeting};
 use rand::Rng;
 
 use super::Routing;
@@ -119,7 +119,7 @@ impl Routing<'_> {
     }
 
     /// For a new session, unless it is refused. Returns the last one's exchange, if there was one.
-    pub fn open_exchange(&mut self, id: NodeId) -> Result<Option<Box<Exchange>>, Refused> {
+    pub fn open_exchange(&mut self, id: NodeId, theirs: Greeting) -> Result<Option<Box<Exchange>>, Refused> {
         let tree = &self.incident.tree;
         // A device has links to crews alone, and dials them itself.
         if (tree.is_device(id) && !tree.is_crew(self.me)) || (self.is_device && !self.peers.contains_key(&id)) {
@@ -127,7 +127,6 @@ impl Routing<'_> {
             self.endpoint.forget(id);
             return Err(Refused);
         }
-        let theirs = self.endpoint.session(id).ok_or(Refused)?.greeting();
         self.counters.sessions_opened += 1;
         self.peers.keep_held_back(id, tree, self.now);
         let interest = Interest::of_bystander(id, self.replica.unit_of(id));

@@ -81,7 +81,7 @@ impl Unit {
     fn hears(&mut self, path: &[&str]) {
         let path: Vec<NodeId> = path.iter().map(|name| self.id(name)).collect();
         let sender = *path.last().unwrap();
-        assert!(self.router().open_exchange(sender).is_ok());
+        assert!(self.router().open_exchange(sender, Default::default()).is_ok());
         self.peers.get_mut(&sender).unwrap().is_alive = true;
         self.router().receive_advert(sender, 1, Advert { path, ..Advert::default() });
     }
@@ -161,7 +161,7 @@ fn a_superior_that_comes_into_reach_behind_a_live_link_is_a_change() {
 fn each_neighbour_is_told_the_sum_of_the_periods_on_the_far_side() {
     let mut unit = Unit::settled();
     let (ic, d1, crew) = (unit.id("ic"), unit.id("d1"), unit.id("d1-s1-c1"));
-    assert!(unit.router().open_exchange(crew).is_ok());
+    assert!(unit.router().open_exchange(crew, Default::default()).is_ok());
     unit.peers.get_mut(&crew).unwrap().is_alive = true;
     let from_above = Advert { path: vec![ic, d1], ..Advert::default() };
     let from_below = Advert { attachment: Some(Default::default()), ..Advert::default() };
