@@ -146,6 +146,16 @@ impl Replicating<'_> {
         self.state.hearsay.keep(self.now, self.replica.standing().filter(|id| !bound_before.contains(id)));
     }
 
+    /// A device that moves within its strike team has current copies, but may have missed its new crew's move out of that team.
+    /// An evacuation must not wait behind a notice for that.
+    pub(super) fn doubt_notices_after_move(&mut self, bound_before: &[CommandId]) {
+        let new = Vec::from_iter(self.replica.standing_over(self.me).filter(|id| !bound_before.contains(id)));
+        let is_notice = |entry: &Entry| !entry.is_evacuation() && !entry.is_reassignment();
+        if new.iter().all(|id| is_notice(&self.replica.commands()[id])) {
+            self.state.hearsay.keep(self.now, new.into_iter());
+        }
+    }
+
     /// A copy that stands by for a dead unit is on its way still.
     fn doubt_strays(&mut self) {
         let (replica, interest, now) = (&self.replica, &self.route.interest, self.now);
@@ -260,9 +270,16 @@ impl Replicating<'_> {
         }
         let (mut standing, mut ends) = (IdSet::default(), Vec::new());
         let mut unknown = numbers.clone();
+        // A radio that has missed its new crew's move would take the old chain's order. It shows an evacuation all the same.
+        let side = self.peers.get(&from).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.interest);
+        let is_misled = |id, entry: &Entry| {
+            let is_to_unit = !entry.is_evacuation() && self.incident.tree.is_unit(entry.header.target);
+            is_to_unit && side.is_some_and(|side| side.is_device() && !side.wants_body(self.replica, id, entry))
+        };
         for (&id, entry) in self.replica.commands().range(stream.commands()) {
             match signed_part(entry).or(entry.expired.then_some(Part::Header)) {
                 _ if !numbers.contains(id.number) || self.replica.is_only_said_expired(id) => {}
+                Some(Part::Body) if is_misled(id, entry) => {}
                 Some(Part::Body) => _ = standing.insert(id.number),
                 end => ends.extend(end.map(|part| Key::Command(id, part))),
             }

@@ -253,6 +253,7 @@ impl Replicating<'_> {
                 self.arrive(from);
                 self.doubt_after_move(bound_before);
             }
+            Change::OwnMove { ref bound_before, .. } => self.doubt_notices_after_move(bound_before),
             Change::Upstream(id) => self.turn_to(id),
             Change::Side(id) => {
                 self.introduce_gaps(id);

@@ -101,8 +101,7 @@ fn the_ends_of_a_spare_link_do_not_both_answer_a_change_with_another() {
 
 /// It holds the notice from its time in that crew's old team, and has yet to hear of the move.
 #[test]
-#[should_panic(expected = "bug 2099")]
-fn open_2099_a_newcomer_to_a_moved_crew_takes_no_notice_of_its_old_chain() {
+fn a_newcomer_to_a_moved_crew_takes_no_notice_of_its_old_chain() {
     let (mut cluster, newcomer) = (Cluster::changing("2x1x2x1", false, &[], 1), "d1-s1-c2-u1");
     let id = cluster.at("d1").issue(notice(CREW));
     cluster.run_for(30 * SECOND);
