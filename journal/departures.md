@@ -52,7 +52,7 @@ Three kinds of radio are recorded as followed by a node that holds the roll call
 ## The search
 
 `replica/commands/followed/model.rs` takes every history of up to three moves of a crew and its team, by a post that hears of departures and by one that does not. For each it takes 13 kinds of order, each point at which the issuer was cut off,
-and each set of the records that a node can hold, reached in every order. It found two things.
+and each set of the records that a node can hold, reached in every order. That is 20,002 sets. It found two things.
 
 - A crew that joins a team in the middle of that team's move is under the old division on paper, and leaves it with no departure. It was never there, so the search leaves that history out.
 - A crew that moves from a division into a team which has already left that division is under both for a moment, by two chains. That division's order to that team then follows it. The error is on the safe side, and the departure can't tell it from a crew that was there.

@@ -253,8 +253,15 @@ fn one_that_is_outside_does_not_keep_its_moved_crew_in_the_old_division() {
     stay(&mut cluster, DEVICE, FAR, 10 * SECOND);
     cluster.relink(STRIKE, "d2");
     stay(&mut cluster, DEVICE, FAR, MINUTE);
+    assert!(units_at(&mut cluster, "ic").units.iter().all(|unit| unit.also_under.is_empty()));
+    let roll_call = cluster.at("ic").roll_call(&id);
+    assert_eq!((cluster.at(DEVICE).inbox(), outside(&roll_call).contains(&DEVICE.into())), (vec![], true));
+
+    // The area is as dangerous as before, so the radio goes on judging the order.
     stay(&mut cluster, DEVICE, INSIDE, 10 * SECOND);
-    assert_eq!((cluster.at(DEVICE).inbox(), cluster.at("ic").roll_call(&id).left), (vec![], vec![DEVICE.to_owned()]));
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Applied]);
+    let roll_call = cluster.at("ic").roll_call(&id);
+    assert!(outside(&roll_call).is_empty() && roll_call.left.is_empty() && roll_call.pending.is_empty());
 }
 
 /// Bug 2386.

@@ -189,8 +189,9 @@ impl Search {
             let is_sent = Interest::of_device(radio, self.id(CREW)).wants_body(&replica, *id, entry);
             require(!binds || is_sent, "an order goes to each radio that it binds")?;
             let is_awaited = replica.bound_by(*id, entry).contains(radio.0);
-            let is_stale = tree.lacks_a_move_in(NodeId::IC);
-            require(!binds || is_awaited || is_stale, "a roll call awaits each radio that is bound")?;
+            // A team's move may say that the crew had left that team, before the crew's own records have come.
+            let had_left = tree.crews_not_brought_into(id.issuer()).any(|crew| crew == self.id(CREW));
+            require(!binds || is_awaited || had_left, "a roll call awaits each radio that is bound")?;
             let is_missed = !is_awaited && !replica.gone_without_departure(*id, entry).contains(radio.0);
             require(!(*was_listed && is_missed), "no move ends the wait for a listed radio")?;
             require(!is_all || binds || !is_owed, "no move unbinds a radio")?;
