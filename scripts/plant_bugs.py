@@ -77,7 +77,7 @@ def failing_tests(bug: str, jobs: int, suite: str = "") -> set[str]:
     output = cargo(
         bug,
         *("test", f"-j{jobs}", "-p", "echelon-suites", "--no-fail-fast", *(f"--test={it}" for it in AREAS)),
-        *("--", f"--test-threads={jobs}", suite),
+        *("--", "--include-ignored", f"--test-threads={jobs}", suite),
         verdict="test result:",
     )
     return set(re.findall(r"^test (\S+) \.\.\. FAILED", output, re.MULTILINE))

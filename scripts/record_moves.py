@@ -93,7 +93,10 @@ def play(incident: Incident) -> dict[str, Any]:
     time.sleep(40)
 
     radios = ["a1", "a2", "b1", "spared", "c1", "e1", "f1"]
-    return answers(incident, radios, ["ic", "ic2", "d1", "b1"]) | {"evacuations": evacuations, "message": message}
+    return answers(incident, radios, ["ic", "ic2", "d1", "b1"]) | {
+        "evacuations": evacuations,
+        "message": message,
+    }
 
 
 if __name__ == "__main__":

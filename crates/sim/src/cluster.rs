@@ -56,7 +56,7 @@ impl Cluster {
             .with_posts_kbps(settings.posts_kbps)
             .with_uplink_kbps(settings.uplink_kbps.clone());
         let cap_kib = settings.telemetry_cap_kib;
-        let world = World::new(tree, chart, settings, cap_kib, seed).expect("bad settings");
+        let world = World::new(tree, chart, settings, cap_kib, seed, seed).expect("bad settings");
         let mut cluster = Self { world, graph, faults: BTreeMap::new(), outcomes: BTreeMap::new(), serial: 0 };
         cluster.refresh_links();
         cluster

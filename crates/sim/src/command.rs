@@ -44,6 +44,9 @@ pub struct Args {
     /// Each node's cap on telemetry [default: the nodes' own, lowered for a load that might not fit in memory]
     #[arg(long, value_name = "KIB", conflicts_with_all = ["swarm", "swarm_scenario"])]
     pub telemetry_cap_kib: Option<u32>,
+    /// Start on the disks in this file, which is made first if there is none. It serves any seed of the same shape and settings
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["swarm", "swarm_scenario"])]
+    pub disks: Option<PathBuf>,
     /// The result is the same with any number [default: as many as there is work for, up to one for each core]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -69,8 +72,14 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => {
             let (history, telemetry_cap_kib) = (run_args.history.clone(), args.telemetry_cap_kib);
-            let options =
-                Options { history, telemetry_cap_kib, threads: args.threads, show_progress: true, retrees: false };
+            let options = Options {
+                history,
+                telemetry_cap_kib,
+                disks: args.disks.clone(),
+                threads: args.threads,
+                show_progress: true,
+                retrees: false,
+            };
             let report = run(&run_args.prepare(report_file)?, &options)?;
             publish_report(report_file, &report)?;
             report.ok

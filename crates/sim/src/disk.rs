@@ -104,6 +104,14 @@ impl Pages {
         self.iter(&[]).map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
     }
 
+    pub(crate) fn into_filed(self) -> impl Iterator<Item = (Box<[u8]>, Page)> {
+        self.0.into_iter().map(|(key, page)| (key.into_boxed_slice(), page))
+    }
+
+    pub(crate) fn from_filed<'a>(pages: impl Iterator<Item = (&'a [u8], Page)>) -> Self {
+        Self(pages.map(|(key, page)| (key.into(), page)).collect())
+    }
+
     fn apply(&mut self, batch: &[Write], twins: &mut Twins) {
         for write in batch {
             match write {

@@ -11,6 +11,7 @@ mod nets;
 mod play;
 mod read_errors;
 mod running;
+mod saved_disks;
 mod seating;
 mod shard;
 mod solo;
@@ -38,6 +39,8 @@ pub enum Error {
     /// The node panicked, or broke its contract with its driver.
     #[error("node {node} failed at {:.6} s of virtual time: {message}", *at as f64 / 1e6)]
     Node { node: String, at: Micros, message: String },
+    #[error("can't use the saved disks {}: {cause}", path.display())]
+    SavedDisks { path: std::path::PathBuf, cause: String },
     #[error("can't start the simulator's threads: {0}")]
     Threads(#[from] rayon::ThreadPoolBuildError),
 }

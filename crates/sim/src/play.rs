@@ -2,13 +2,14 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use echelon_incident::{NodeId, Settings, Tree};
 use echelon_scenario::{
     Action, Conductor, Micros, NetReading, Phase, ProgressView, Recording, Report, Scenario, Usage,
 };
 
+use crate::saved_disks::{FOUNDING_SEED, SavedDisks, start_up_of};
 use crate::world::World;
 use crate::{Error, address};
 
@@ -28,6 +29,8 @@ pub struct Options {
     pub telemetry_cap_kib: Option<u32>,
     /// By default as many as the incident can keep busy, up to one for each core.
     pub threads: Option<NonZeroUsize>,
+    /// The nodes start on the disks in this file, which is made first if there is none.
+    pub disks: Option<PathBuf>,
     /// On standard error.
     pub show_progress: bool,
     /// For a test: at random moments, each node rebuilds all that it has worked out from its tree.
@@ -49,7 +52,25 @@ fn run_traced(scenario: &Scenario, options: &Options, trace: Option<&mut Default
     let tree = scenario.tree();
     let useful = (tree.node_count() / NODES_PER_THREAD).max(1) as usize;
     let threads = options.threads.map_or(useful.min(cores()), NonZeroUsize::get);
-    rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| play(scenario, tree, options, trace))
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| {
+        let Some(path) = &options.disks else { return play(scenario, tree, options, Disks::Empty, trace) };
+        if !path.exists() {
+            let options = Options { history: None, ..options.clone() };
+            let report = play(&start_up_of(scenario), tree.clone(), &options, Disks::SavedTo(path), None)?;
+            if !report.ok {
+                return Ok(report);
+            }
+        }
+        play(scenario, tree, options, Disks::From(path), trace)
+    })
+}
+
+#[derive(Clone, Copy)]
+enum Disks<'a> {
+    Empty,
+    /// They begin empty, and are written there if every promise holds.
+    SavedTo(&'a Path),
+    From(&'a Path),
 }
 
 pub(crate) fn cores() -> usize {
@@ -60,19 +81,26 @@ fn play(
     scenario: &Scenario,
     tree: Tree,
     options: &Options,
+    disks: Disks<'_>,
     mut trace: Option<&mut DefaultHasher>,
 ) -> Result<Report, Error> {
     let settings = scenario.settings();
     let [telemetry_cap_kib, upper_cap_kib] =
         options.telemetry_cap_kib.map_or_else(|| default_caps_kib(scenario, &tree, &settings), |cap| [cap; 2]);
-    let mut world =
-        World::new(tree, scenario.chart(), Settings { telemetry_cap_kib, ..settings }, upper_cap_kib, scenario.seed)?;
+    let key_seed = if matches!(disks, Disks::From(_)) { FOUNDING_SEED } else { scenario.seed };
+    let settings = Settings { telemetry_cap_kib, ..settings };
+    let mut world = World::new(tree, scenario.chart(), settings, upper_cap_kib, key_seed, scenario.seed)?;
     let air_seed = scenario.seed ^ u64::from(scenario.redraw) << 32;
     world.seed_links(air_seed);
     scenario.net.iter().for_each(|nets| world.add_nets(nets.clone(), air_seed));
     world.provision.retrees = options.retrees;
     world.captured = trace.is_some().then(Vec::new);
     let mut conductor = Conductor::new(scenario, Recording { telemetry_cap_kib, history: options.history.as_deref() })?;
+    if let Disks::From(path) = disks {
+        let saved = SavedDisks::read(path)?;
+        saved.put_into(&mut world, path)?;
+        conductor.take_as_equipped(&saved.capabilities);
+    }
     let mut meter = AirMeter::default();
     let (mut view, mut shown) = (options.show_progress.then(ProgressView::default), None);
     while !conductor.is_done() {
@@ -109,9 +137,15 @@ fn play(
             view.show(conductor.progress());
         }
     }
+    let to_save = match disks {
+        Disks::SavedTo(path) => Some((SavedDisks::of(&world, conductor.capabilities()), path)),
+        _ => None,
+    };
     // The judge needs the room.
     world.dismantle();
-    Ok(conductor.finish()?)
+    let report = conductor.finish()?;
+    to_save.filter(|_| report.ok).map(|(saved, path)| saved.write(path)).transpose()?;
+    Ok(report)
 }
 
 /// A cap matters only if a node could reach it, so it is lowered only if the load could overrun the budget. The second

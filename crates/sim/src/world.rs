@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use crate::Error;
 use crate::air::{Air, Packet};
-use crate::disk::Pages;
+use crate::disk::{Pages, SharedDisk};
 use crate::nets::{NetAir, NetFrame};
 use crate::seating::{Seat, Seating};
 use crate::shard::Shard;
@@ -60,15 +60,16 @@ pub(crate) struct World {
 
 impl World {
     /// Every node that exists at first starts at time 0, on an empty disk and with no links. `tree` is the one that `init` makes.
-    /// Divisions and posts have `upper_cap_kib` as their cap on telemetry.
+    /// Divisions and posts have `upper_cap_kib` as their cap on telemetry. The incident's keys come from `key_seed`.
     pub(crate) fn new(
         tree: Tree,
         chart: Chart,
         settings: Settings,
         upper_cap_kib: u32,
+        key_seed: u64,
         seed: u64,
     ) -> Result<Self, Error> {
-        let authority = Authority::from_seed(generator(seed, "authority", 0).random());
+        let authority = Authority::from_seed(generator(key_seed, "authority", 0).random());
         let seating = Seating::new(&chart);
         let (mut incident, mut ids) = (Incident::new(tree, settings, &authority)?, Ids::new(&chart));
         if let Some(deputy) = chart.deputy() {
@@ -96,7 +97,7 @@ impl World {
             captured: None,
         };
         let first = chart.nodes().filter(|&node| chart.exists(node));
-        first.for_each(|node| world.schedule(0, node, Event::Start(StartDisk::Empty)));
+        first.for_each(|node| world.schedule(0, node, Event::Start(StartDisk::Kept)));
         Ok(world)
     }
 
@@ -245,6 +246,11 @@ impl World {
     /// Frees the shards side by side: one thread would take a minute over a large incident.
     pub(crate) fn dismantle(self) {
         self.shards.into_par_iter().for_each(drop);
+    }
+
+    pub(crate) fn set_disk(&mut self, node: NodeId, pages: Pages) {
+        let Seat { shard, place } = self.seating.seat(node);
+        self.shards[shard as usize].stations[place as usize].disk = SharedDisk::new(pages);
     }
 
     pub(crate) fn disk(&self, node: NodeId) -> Pages {

@@ -1,6 +1,8 @@
 //! The parts of a run: start-up, load, the heal and its quiet, and the check.
 
-use echelon_api::{NodeState, Reply, Request};
+use std::collections::BTreeMap;
+
+use echelon_api::{Capabilities, NodeState, Reply, Request};
 use echelon_checker::history::Entry;
 use echelon_incident::NodeId;
 
@@ -77,6 +79,25 @@ impl Conductor {
     pub(super) fn equip(&mut self, due: Micros, device: NodeId) {
         let capabilities = self.traffic().capabilities(device);
         self.write(due, device, Request::SetCapabilities(capabilities), None, Write::Equip);
+    }
+
+    /// By name, those that the load has given each device.
+    pub fn capabilities(&mut self) -> BTreeMap<String, Capabilities> {
+        let devices = self.own_devices().into_iter();
+        devices.map(|device| (self.name(device), self.traffic().capabilities(device))).collect()
+    }
+
+    /// For devices whose disks have these from an earlier run. The history has them as set now. Call it before `poll_action`.
+    pub fn take_as_equipped(&mut self, saved: &BTreeMap<String, Capabilities>) {
+        for device in self.own_devices() {
+            let node = self.name(device);
+            let Some(capabilities) = saved.get(&node).filter(|_| self.tree().exists(device)) else { continue };
+            let (id, request) = (self.next_id(), Request::SetCapabilities(capabilities.clone()));
+            self.record(self.now, Entry::Call { id, node, due_us: self.now, label: None, request });
+            let outcome = Outcome::Reply(Reply::Capabilities(capabilities.clone()));
+            self.record(self.now, Entry::Return { id, outcome });
+            self.contact(device).equipped = true;
+        }
     }
 
     pub(super) fn follow_equip(&mut self, at: Micros, device: NodeId, saved: bool) {

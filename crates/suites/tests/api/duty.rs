@@ -167,6 +167,7 @@ fn a_division_that_a_visitor_has_left_does_not_go_on_marking_it() {
 
 /// Every story of four steps. No disk is lost with a word that no one else has, as nothing could then tell of it.
 #[test]
+#[ignore = "slow"]
 fn no_story_of_ridges_and_lost_disks_marks_one_whose_last_word_was_on() {
     #[derive(Debug, Clone, Copy, PartialEq)]
     enum Step {

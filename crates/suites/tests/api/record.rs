@@ -93,6 +93,7 @@ fn a_devices_story_outlasts_the_sweep_of_its_order_and_the_release_of_its_crew()
 }
 
 #[test]
+#[ignore = "slow"]
 fn every_filter_gives_just_those_lines_of_the_whole_that_pass_it_whether_they_are_indexed_or_not() {
     let mut cluster = Cluster::ready("1x2x1x150", 1);
     cluster.kill("d1");

@@ -130,6 +130,7 @@ fn a_cut_stops_datagrams_but_not_injected_ones() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_seed_gives_the_same_history_on_any_number_of_threads() {
     // Large enough to be shared out among threads, and in half duplex, where the two ends of a link share state.
     let text = "shape = '2x5x5x9'\nduration_s = 5\nlink = { duplex = 'half', jitter_ms = 5 }\n\

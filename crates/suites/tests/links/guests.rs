@@ -174,6 +174,7 @@ fn an_expiry_follows_a_mover_that_was_off() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn hundreds_of_guests_of_one_team_all_get_their_new_teams_order() {
     let mut cluster = Cluster::ready("1x2x6x50", 8);
     cluster.at("ic").issue(reassignment(STRIKE, OTHER_TEAM));

@@ -11,6 +11,7 @@ use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
 
 #[test]
+#[ignore = "slow"]
 fn comparisons_go_on_after_long_orders_have_waited_out_an_outage() {
     for count in [220, 2_200] {
         let mut cluster = Cluster::ready("1x3x1x1", 1);
@@ -51,6 +52,7 @@ fn a_question_that_gets_no_verdict_is_asked_again() {
 
 /// Every other number of the stream is of a command that stands, so a sweep of the rest is as long as one can be.
 #[test]
+#[ignore = "slow"]
 fn an_issuer_sweeps_all_that_has_ended_however_many_commands_stand_in_between() {
     let mut cluster = Cluster::ready("1x3x1x1", 4);
     cluster.names().iter().filter(|&name| name != "d1").for_each(|node| cluster.kill(node));
@@ -100,6 +102,7 @@ fn a_node_says_what_it_holds_of_a_stream_whose_numbers_are_too_scattered_for_one
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_restarted_issuer_learns_the_age_of_an_order_that_follows_thousands_that_stand() {
     for count in [2_010, 4_050] {
         let mut cluster = Cluster::ready("1x1x1x1", 6);

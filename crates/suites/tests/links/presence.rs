@@ -112,6 +112,7 @@ fn a_crew_that_was_off_does_not_freshen_a_device_that_died_as_it_joined() {
 
 /// Moves have shuffled the division, and all its teams but one then reach it round their ring.
 #[test]
+#[ignore = "slow"]
 fn devices_on_a_long_detour_show_as_present_after_a_minute() {
     for seed in 1..=5 {
         let (mut cluster, mut random) = (Cluster::ready("1x40x1x2", seed), ChaCha8Rng::seed_from_u64(seed));

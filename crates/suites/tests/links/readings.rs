@@ -54,6 +54,7 @@ fn latitudes(cluster: &mut Cluster, node: &str) -> Vec<i32> {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_crowded_uplink_comes_to_rest_though_each_device_has_two_tracks() {
     let mut cluster = Cluster::ready("1x8x7x10", 1);
     let devices: Vec<String> = cluster.names().into_iter().filter(|name| name.contains("-u")).collect();
@@ -69,6 +70,7 @@ fn a_crowded_uplink_comes_to_rest_though_each_device_has_two_tracks() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_crowded_uplink_rounds_positions_and_makes_them_exact_once_quiet() {
     let mut cluster = Cluster::ready("1x8x7x10", 1);
     let devices: Vec<String> = cluster.names().into_iter().filter(|name| name.contains("-u")).collect();
@@ -223,6 +225,7 @@ fn a_range_has_the_worst_of_its_own_events() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_range_has_the_worst_of_its_own_events_on_a_crowded_link() {
     let mut cluster = Cluster::ready("1x3x4x50", 1);
     let worst = worst_after(&mut cluster, "ic", [10.0, 30.0, 10.0, 20.0, 10.0], |_| {});

@@ -93,6 +93,7 @@ fn a_spare_link_that_was_found_dead_stays_down_until_it_is_heard() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_spare_link_that_dies_as_its_watch_ends_stays_down() {
     for seed in 0..100 {
         let mut cluster = Cluster::ready("1x2x1x1", seed);

@@ -247,6 +247,7 @@ fn play_random_history(random: &mut Random) -> Cluster {
 }
 
 #[test]
+#[ignore = "slow"]
 fn after_any_history_all_lists_agree_and_none_has_a_mayday_that_is_said_to_be_cleared() {
     for_each_seed(10, |random| {
         let mut cluster = play_random_history(random);

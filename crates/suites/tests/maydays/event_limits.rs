@@ -72,6 +72,7 @@ fn a_radio_refuses_a_mayday_only_while_thousands_are_open_and_all_of_those_are_l
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_captured_device_s_open_maydays_stop_at_a_limit_whichever_crews_it_gives_them_to() {
     let mut cluster = Cluster::ready("1x1x2x2", 1);
     let units = [CREW, SECOND_CREW, STRIKE, "d1", "ic"];
@@ -117,6 +118,7 @@ fn a_radio_past_its_critical_events_refuses_them_and_still_calls_a_mayday() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_radio_past_its_clearings_leaves_them_to_a_unit() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     for _ in 0..OWN_CLEARED_MAX {
@@ -132,6 +134,7 @@ fn a_radio_past_its_clearings_leaves_them_to_a_unit() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_captured_device_s_events_starts_and_clearings_stop_filling_the_disks_above_it() {
     let mut cluster = Cluster::ready("1x1x2x2", 1);
     let units = [CREW, SECOND_CREW, STRIKE, "d1", "ic"];

@@ -176,6 +176,7 @@ fn a_disk_that_cannot_be_read_opens_no_cleared_mayday_and_holds_up_no_clearing()
 }
 
 #[test]
+#[ignore = "slow"]
 fn cleared_maydays_and_their_notices_leave_memory() {
     let mut cluster = Cluster::ready("1x1x1x2", 3);
     for _ in 0..5 {

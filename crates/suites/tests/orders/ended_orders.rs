@@ -149,6 +149,7 @@ fn a_copy_that_no_unit_vouches_for_holds_up_no_later_order() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn no_swept_order_enters_the_inbox_of_a_radio_that_was_off() {
     for seed in 0..10 {
         let mut cluster = Cluster::ready("1x1x2x1", seed);

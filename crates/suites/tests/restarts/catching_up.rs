@@ -53,6 +53,7 @@ fn cut_around(cluster: &mut Cluster, node: &str) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_outage_during_the_start_does_not_make_a_node_ready_early() {
     expect_whole_after(|cluster, node, span| {
         cut_around(cluster, node);
@@ -62,6 +63,7 @@ fn an_outage_during_the_start_does_not_make_a_node_ready_early() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_pause_during_the_start_does_not_make_a_node_ready_early() {
     expect_whole_after(|cluster, node, span| {
         cluster.pause(node);

@@ -78,6 +78,7 @@ fn picture(cluster: &mut Cluster, node: &str) -> [Option<BTreeSet<String>>; 3] {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_first_current_reply_is_the_final_one() {
     for_each_seed(20, |random| {
         let mut cluster = Cluster::ready(&SHAPE.map(|count| count.to_string()).join("x"), random.random());
@@ -118,6 +119,7 @@ fn the_first_current_reply_is_the_final_one() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_first_current_roll_call_of_a_new_order_has_the_final_targets() {
     for_each_seed(20, |random| {
         let mut cluster = Cluster::ready(&SHAPE.map(|count| count.to_string()).join("x"), random.random());

@@ -114,6 +114,7 @@ fn a_start_that_has_ended_unheard_is_put_after_any_number_of_lost_ones() {
 
 /// A caller on an empty disk reports from behind paused crews, and then falls silent. Three draws in eight showed the fault.
 #[test]
+#[ignore = "slow"]
 fn a_mayday_that_was_held_up_does_not_pin_its_caller_to_an_earlier_place() {
     let scenario: Scenario = include_str!("../../../../scenarios/once-failed/1103038.toml").parse().unwrap();
     for seed in 1..=8 {

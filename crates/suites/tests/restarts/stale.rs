@@ -173,6 +173,7 @@ fn a_node_on_a_detour_that_fell_silent_just_before_the_start_is_not_heard() {
 
 /// The upstream has no reason to send the later card, until it has been given the earlier.
 #[test]
+#[ignore = "slow"]
 fn a_current_roster_lacks_the_visitors_that_its_parent_knows_to_have_gone_on() {
     for seed in 1..=10 {
         let mut cluster = Cluster::ready("3x1x1x30", seed);

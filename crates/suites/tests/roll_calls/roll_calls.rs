@@ -512,21 +512,25 @@ fn leavers_after_a_day_behind_a_ridge(ridge: &str, issuer: &str, visited: &str) 
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_stay_is_named_however_long_its_device_is_out_of_reach() {
     assert_eq!(leavers_after_a_day_behind_a_ridge(DEVICE, "ic", "d1-s2-c1"), [DEVICE]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_stay_is_named_however_long_the_issuer_is_out_of_reach() {
     assert_eq!(leavers_after_a_day_behind_a_ridge("d1-s2", "d1-s2", "d1-s2-c1"), [DEVICE]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_stay_in_another_division_is_named_however_long_the_issuer_is_out_of_reach() {
     assert_eq!(leavers_after_a_day_behind_a_ridge("d2", "d2", "d2-s1-c1"), [DEVICE]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_card_drops_the_old_stays_that_were_heard_of_in_any_division_and_start() {
     let mut cluster = Cluster::ready("2x1x2x1", 1);
     let key = [b"C", &cluster.id(DEVICE).0.to_be_bytes()[..]].concat();

@@ -172,6 +172,7 @@ fn a_mayday_that_is_listed_by_a_move_that_all_others_have_lost_ends_with_its_cle
 
 /// The team-mate asks every ten seconds. In one run of twenty, a relay once lost a confirmation meanwhile, and passed no question on again.
 #[test]
+#[ignore = "slow"]
 fn no_relay_stops_asking_after_a_caller_for_want_of_one_confirmation() {
     for seed in 1..=60 {
         let (mut cluster, _) = after_a_lost_move_with(seed, "d3-s1-c1");

@@ -82,6 +82,7 @@ fn a_retry_after_a_lost_disk_is_the_same_order_only_with_the_same_names() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn five_hundred_scattered_names_are_one_order() {
     let mut cluster = Cluster::ready("2x10x5x10", 1);
     let names = cluster.names();

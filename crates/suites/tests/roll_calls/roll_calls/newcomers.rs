@@ -108,6 +108,7 @@ fn move_into_a_cancelled_order_on_nets(shape: &str, cancel_share: f64, duration_
 }
 
 #[test]
+#[ignore = "slow"]
 fn radios_that_join_the_target_of_a_cancelled_order_on_a_net_confirm_that_in_a_minute() {
     for seed in 1..=6 {
         let report = move_into_a_cancelled_order_on_nets("2x1x3x5", 0.0, 130, seed);
@@ -118,6 +119,7 @@ fn radios_that_join_the_target_of_a_cancelled_order_on_a_net_confirm_that_in_a_m
 }
 
 #[test]
+#[ignore = "slow"]
 fn radios_that_move_to_another_division_on_nets_are_current_in_a_minute() {
     for (shape, cancel_share, duration_s) in [("2x2x3x5", 0.3, 200), ("2x1x3x5", 0.0, 130)] {
         (1..=20).into_par_iter().for_each(|seed| {

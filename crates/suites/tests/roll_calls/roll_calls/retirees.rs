@@ -59,11 +59,13 @@ fn assert_true_roll_calls(text: &str) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_cut_off_retired_radio_stays_in_the_roll_call_of_a_post_that_swaps_disks() {
     assert_true_roll_calls(include_str!("../../../../../journal/bugs/2623-2620200.toml"));
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_cut_off_deputys_cancellation_names_the_outsiders_that_ic_has_retired() {
     assert_true_roll_calls(include_str!("../../../../../journal/bugs/2624-2620358.toml"));
 }

@@ -34,6 +34,7 @@ fn assert_cancellations_follow(change: Request, emptied: &[&str]) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn it_follows_the_leaver_of_a_retired_unit_through_emptied_relays() {
     for emptied in [&[][..], &[NEW_CREW], &[NEW_CREW, "d2-s1", "d2"]] {
         for unit in &NODES[..2] {
@@ -45,6 +46,7 @@ fn it_follows_the_leaver_of_a_retired_unit_through_emptied_relays() {
 
 /// The rest of bug 1390. A radio misses each run of the changes in turn.
 #[test]
+#[ignore = "slow"]
 fn nodes_at_rest_agree_on_the_history_of_a_team_that_has_gone_home() {
     for (device, first, end) in [DEVICE, "d2-s1-c1-u1", "d3-s1-c1-u1"]
         .into_iter()

@@ -37,6 +37,7 @@ fn the_checker_accepts_a_retirement_that_is_lost_after_its_unit_has_gone() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_checker_accepts_a_mayday_that_is_reopened_beside_its_stolen_notice() {
     for seed in [94_001_974].into_iter().chain(1..=10) {
         let text =

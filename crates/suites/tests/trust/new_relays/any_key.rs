@@ -75,6 +75,7 @@ fn a_theft_that_is_learned_after_a_replacement_voids_what_the_thief_signs_and_no
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_relay_that_has_cleared_a_seasons_maydays_is_called_stolen_and_they_stay_cleared() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     for _ in 0..28 {

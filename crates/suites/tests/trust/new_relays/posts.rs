@@ -175,6 +175,7 @@ fn enrolments_that_have_left_memory_are_kept_or_voided_like_any_others() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_long_list_of_deeds_comes_in_pages_that_have_each_once_with_its_age_at_the_first() {
     let mut cluster = Cluster::changing("1x40x5x1", false, &[], 1);
     cluster.kill("d1");
