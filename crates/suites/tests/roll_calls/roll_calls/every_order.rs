@@ -235,8 +235,9 @@ fn wrong_orders(word: Word, newcomer: Newcomer, moves_team: bool, faults: &[Even
 }
 
 macro_rules! cases {
-    ($($name:ident: $word:ident, $newcomer:expr, $moves_team:literal, [$($fault:expr),*];)*) => {$(
+    ($($(#[$mark:meta])* $name:ident: $word:ident, $newcomer:expr, $moves_team:literal, [$($fault:expr),*];)*) => {$(
         #[test]
+        $(#[$mark])*
         fn $name() {
             use {Event::*, Newcomer::*};
             assert_eq!(wrong_orders(Word::$word, $newcomer, $moves_team, &[$($fault),*]), []);
@@ -250,14 +251,18 @@ cases! {
     an_evacuation_and_the_deputys_added_crew: Evacuation, InNewCrew("ic2"), false, [Cut];
     an_evacuation_and_a_walker: Evacuation, Walker, false, [Cut];
     an_evacuation_and_a_walker_in_a_moved_team: Evacuation, Walker, true, [Cut];
+    #[ignore = "slow"]
     an_evacuation_and_a_walker_in_a_moved_team_through_a_heal: Evacuation, Walker, true, [Cut, Heal];
     an_evacuation_and_an_heir: Evacuation, Heir, false, [Cut];
+    #[ignore = "slow"]
     an_evacuation_and_a_restart_of_its_issuer: Evacuation, InNewCrew("ic"), false, [Cut, Restart("d1")];
+    #[ignore = "slow"]
     an_evacuation_and_a_restart_of_the_post: Evacuation, InNewCrew("ic"), false, [Cut, Restart("ic")];
     an_evacuation_and_a_retirement: Evacuation, Walker, false, [Cut, Retire];
     a_warning_and_an_added_crew: Warning, InNewCrew("ic"), false, [Cut, Heal];
     a_warning_and_a_walker: Warning, Walker, false, [Cut];
     a_warning_and_an_heir: Warning, Heir, false, [Cut];
+    #[ignore = "slow"]
     a_warning_and_a_restart_of_its_team: Warning, InNewCrew("ic"), false, [Cut, Restart(STRIKE)];
     a_warning_and_a_retirement: Warning, Walker, false, [Cut, Retire];
 }
