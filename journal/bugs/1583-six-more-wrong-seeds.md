@@ -37,6 +37,9 @@ We put 1742604, 1742766, 1743546 and 1742919 there by their symptoms, and becaus
 In [1742682](1583-1742682.toml) and 94001334, a cut-off post retired a team, and lost its disk after the team was switched off. No copy was left, so every node rightly listed the team. The checker takes whatever is switched off for retired.
 The bench now does what a person would: if the post still lists the unit 55 s after the heal, it retires that as gone. The checker calls this wrong if any disk that showed the retirement is left, so a retirement that a node drops is still caught.
 
+In [2381455](1583-2381455.toml) and [2381548](1583-2381548.toml), the old chain's evacuation of an area was still listed in a moved unit long after its move, or was taken there. An order now follows the radios of a
+[departure](../departures.md) and no others, and both pass. We did not trace them, and the second had already stopped failing. The first failed until then, and is a test in `open_seeds`.
+
 ## Still open
 
 | seeds | what happened | cause |
@@ -44,7 +47,6 @@ The bench now does what a person would: if the post still lists the unit 55 s af
 | 1744184, 1747035, 1748538 | A radio gave the doubt `maybe_unseen` with no restart | Not traced. The first two are on links of 9.6 kbps, where a closer date may take over the 5 s that a radio waits. In the last two, its crew had started under 2 s before the order |
 | 1744184 | A roll call named a radio that was no target, on an overloaded link | Not traced. It looks like [1580](1580-roll-call-names-an-unheard-leaver.md) |
 | 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
-| [2381455](1583-2381455.toml), [2381548](1583-2381548.toml) | Long after a unit's move, the old chain's evacuation of an area was still listed there, or was taken by a radio | Not traced. The order may have followed a radio that had not confirmed it, which the checker allows only in part |
 | 1750347 | At the check, a division had a radio in doubt for its notice, and `ic` did not name it | Not traced |
 
 ## Two radios with one name

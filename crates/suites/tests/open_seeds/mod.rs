@@ -43,3 +43,16 @@ fn an_old_chains_evacuation_neither_follows_a_later_joiner_nor_stays_listed_for_
         assert!(!report.has_wrong(), "bug 3004: {report}");
     }
 }
+
+#[test]
+fn a_moved_crew_and_its_new_team_do_not_go_on_listing_an_old_order_to_an_area() {
+    let scenario = include_str!("../../../../journal/bugs/1583-2381455.toml").parse().unwrap();
+    let report = run(&scenario, &Options::default()).unwrap();
+    assert!(!report.has_wrong(), "bug 1583: {report}");
+}
+
+#[test]
+#[should_panic(expected = "which doesn't bind it")]
+fn open_3100_a_division_lists_no_order_of_a_team_that_was_moved_to_it_and_retired() {
+    assert_never_shows("which doesn't bind it", include_str!("../../../../journal/bugs/3100-310000077.toml"));
+}
