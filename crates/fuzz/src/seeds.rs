@@ -65,7 +65,7 @@ fn tree_changes() -> Vec<Vec<u8>> {
     ];
     let frames = acts.map(|act| {
         let change = Arc::new(TreeChange { unit, by, act, seen: Vec::new(), signature: [0; 64].into() });
-        encode(&Item::TreeChange { change, age: None, left: Vec::new() })
+        encode(&Item::TreeChange { change, age: None })
     });
     (0..3)
         .flat_map(|node| frames.iter().map(move |frame| [&[node, 0, 0, frame.len() as u8], &frame[..]].concat()))

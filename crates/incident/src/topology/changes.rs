@@ -150,14 +150,6 @@ impl Topology {
         gone.into_iter().filter_map(|crew| Some((crew, last(crew)?))).collect()
     }
 
-    /// Whether a unit has had a move that is in neither this tree nor an earlier one, and came between them.
-    pub fn skips_a_move_since(&self, before: &Self, unit: NodeId) -> bool {
-        let moves = |tree| Self::changes_of(tree, unit).filter(|change| change.is_move());
-        let is_known =
-            |version: &Version| moves(before).any(|it| it.version() == *version || it.seen.contains(version));
-        moves(self).any(|change| !change.seen.iter().all(is_known))
-    }
-
     pub(super) fn last_move_of(&self, unit: NodeId) -> Option<Version> {
         self.changes_of(unit).filter(|change| change.is_move()).map(|change| change.version()).max()
     }

@@ -1,7 +1,7 @@
 //! Turns a queued key into its item, from the record as it is at this moment.
 
 use echelon_crdt::{Card, CommandId, EventId, IdSet, IssuedAt, Receipts, Sample, Time};
-use echelon_incident::{NodeId, TreeChangeId};
+use echelon_incident::NodeId;
 
 use super::behind_cards::crews_of_owed_cards;
 use crate::DiskError;
@@ -11,7 +11,7 @@ use crate::peer::{Class, Key, Part};
 use crate::replica::{Call, Replica};
 use crate::sync::{Custody, Hearsay, bare, dates_item, mayday_ages_item};
 use crate::telemetry::{Recent, encode_marked};
-use crate::wire::{Age, Background, Dating, Item, Left, Signed, Stay, Whereabouts};
+use crate::wire::{Age, Background, Dating, Item, Signed, Stay, Whereabouts};
 
 /// The rest go in a later frame.
 const RECEIPT_RUNS_MAX: usize = 40;
@@ -141,7 +141,6 @@ impl Records<'_> {
             Key::TreeChange(id) => Item::TreeChange {
                 change: replica.tree().change(id)?.change.clone(),
                 age: age(replica.tree_changed_at.get(&id).copied()),
-                left: self.left_by(id, exchange),
             },
             Key::TreeSaved(id) => {
                 let held = replica.tree().change(id)?;
@@ -149,16 +148,9 @@ impl Records<'_> {
                     true => held.saved_by.iter().filter(|&node| replica.speaks_for(NodeId(node))).collect(),
                     false => exchange.interest.surroundings(replica.tree()).share_of(held),
                 };
-                Item::TreeSaved {
-                    id,
-                    nodes: Some(nodes).filter(|nodes| !nodes.is_empty())?,
-                    left: self.left_by(id, exchange),
-                }
+                Item::TreeSaved { id, nodes: Some(nodes).filter(|nodes| !nodes.is_empty())? }
             }
-            Key::Departure(key) => {
-                let departure = replica.tree().departure(key)?;
-                Item::Departure(departure.clone(), self.left_by(departure.moved, exchange))
-            }
+            Key::Departure(key) => Item::Departure(replica.tree().departure(key)?.clone()),
             Key::Dates(stream, is_question) => dates_item(replica, now, stream.command(0), is_question, exchange),
             Key::LaterDates(first) => dates_item(replica, now, first, false, exchange),
             Key::Gap(stream) => exchange.gap_item(replica, stream)?,
@@ -231,12 +223,6 @@ impl Records<'_> {
         };
         let slack = Age::at_least(age.span() - least.min(age.span()));
         Some(Item::Command { id, header: entry.header.clone(), dated, age, slack, signed })
-    }
-
-    fn left_by(&self, id: TreeChangeId, to: &Exchange) -> Left {
-        let held = self.replica.tree().change(id).filter(|_| !to.interest.is_device());
-        let all = held.into_iter().flat_map(|held| self.replica.departures_by(&held.change));
-        all.map(|(pair, at)| (pair, Age::at_most(self.now - at))).collect()
     }
 
     fn is_to_area(&self, id: CommandId) -> bool {

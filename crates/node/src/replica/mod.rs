@@ -5,7 +5,6 @@ mod borders;
 mod check;
 mod commands;
 mod contest;
-mod departures;
 mod interest;
 mod issuer_notes;
 pub mod limits;
@@ -33,7 +32,6 @@ use amendments::Amendments;
 pub use amendments::NAME_WAIT;
 use borders::Borders;
 pub use check::{Breach, Checked, Invariant};
-pub use departures::{AGES_KEPT_FOR, Departures};
 use echelon_crdt::{
     Card, CommandId, CommandLog, Gaps, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps,
     Time, Track, TrackId, Values,
@@ -86,7 +84,6 @@ pub struct Replica {
     me: NodeId,
     /// On a unit, the earliest that each change can have been made, where this start knows.
     pub tree_changed_at: BTreeMap<TreeChangeId, Time>,
-    pub departures: Departures,
     /// When each departure that was not on the disk first came here.
     pub departures_came_at: BTreeMap<DepartureId, Time>,
     taken_along: commands::TakenAlong,
@@ -158,7 +155,6 @@ impl Replica {
             incident,
             me,
             tree_changed_at: BTreeMap::new(),
-            departures: Departures::new(),
             departures_came_at: BTreeMap::new(),
             taken_along: Default::default(),
             amendments: Amendments::default(),

@@ -73,7 +73,7 @@ impl Replicating<'_> {
         let saved = self.replica.moves_of_crew(me).filter(|held| self.replica.tree().has_saved(me, held.change.id()));
         for (id, named) in Vec::from_iter(saved.map(|held| (held.change.id(), held.saved_by.clone()))) {
             let callers = IdSet::from_iter(self.replica.maydays.callers().map(|caller| caller.0)).minus(&named);
-            self.merge_tree_saved(id, &callers.intersection(&self.radios_taken_along()), &Default::default(), None);
+            self.merge_tree_saved(id, &callers.intersection(&self.radios_taken_along()), None);
         }
     }
 

@@ -6,10 +6,10 @@ use echelon_incident::{AmendmentId, NodeId};
 use super::{Replicating, bare};
 use crate::coding::Malformed;
 use crate::peer::{Key, Peer};
-use crate::replica::{Call, Departures, LastMove, Published, Watermark, is_mayday};
+use crate::replica::{Call, LastMove, Published, Watermark, is_mayday};
 use crate::signing::{self, Statement};
 use crate::telemetry::{Received, Update, decode_marked, decode_samples};
-use crate::wire::{Age, Dating, Item, Left, Message, Signed, Stay};
+use crate::wire::{Age, Dating, Item, Message, Signed, Stay};
 
 /// Where an item came from, and the earliest and latest that it can have been encoded.
 #[derive(Clone, Copy)]
@@ -74,18 +74,13 @@ impl Replicating<'_> {
             }
 
             Item::Amendment(amendment) => self.receive_amendment(&amendment, peer),
-            Item::TreeChange { change, age, left } => {
+            Item::TreeChange { change, age } => {
                 // A captured device must not make a unit pass for new.
                 let age = age.filter(|_| self.incident.tree.is_unit(peer));
-                self.receive_tree_change(
-                    &change,
-                    age.map(|age| built_at - age.span()),
-                    &self.dated(origin, left),
-                    peer,
-                );
+                self.receive_tree_change(&change, age.map(|age| built_at - age.span()), peer);
             }
-            Item::TreeSaved { id, nodes, left } => self.merge_tree_saved(id, &nodes, &self.dated(origin, left), source),
-            Item::Departure(departure, left) => self.receive_departure(departure, &self.dated(origin, left), peer),
+            Item::TreeSaved { id, nodes } => self.merge_tree_saved(id, &nodes, source),
+            Item::Departure(departure) => self.receive_departure(departure, peer),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
             Item::Watermark { units, age } => {
                 self.replica.watermarks.insert(peer, Watermark { units, at: built_at - age.span() });
@@ -173,11 +168,6 @@ impl Replicating<'_> {
             }
         }
         Ok(())
-    }
-
-    fn dated(&self, origin: Origin, left: Left) -> Departures {
-        let believed = left.into_iter().filter(|_| self.incident.tree.is_unit(origin.peer));
-        believed.map(|(pair, age)| (pair, origin.built_by - age.span())).collect()
     }
 
     /// Only a unit hears enough of a device's tracks to tell that a position is newer than they are.

@@ -4,7 +4,7 @@ mod departures;
 
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, IdSet, Time};
+use echelon_crdt::{CommandId, IdSet, SECOND, Time};
 use echelon_incident::{Held, NodeId, Tier, Topology, TreeChange, TreeChangeId};
 
 use super::Replicating;
@@ -12,7 +12,10 @@ use super::spread::Way;
 use crate::change::{Change, Reshaping};
 use crate::disk::Row;
 use crate::peer::{Class, Cue, Key, Source};
-use crate::replica::{AGES_KEPT_FOR, Departures, Nearness};
+use crate::replica::Nearness;
+
+/// Few nodes that have run for longer have yet to hear of a change.
+const AGES_KEPT_FOR: Time = 24 * 3_600 * SECOND;
 
 /// No card waits behind the changes of other divisions.
 pub(super) fn class_for(nearness: Option<Nearness>) -> Class {
@@ -29,13 +32,7 @@ fn units_behind(tree: &Topology, change: &TreeChange) -> IdSet {
 }
 
 impl Replicating<'_> {
-    pub(super) fn receive_tree_change(
-        &mut self,
-        change: &Arc<TreeChange>,
-        made_since: Option<Time>,
-        left: &Departures,
-        from: NodeId,
-    ) {
+    pub(super) fn receive_tree_change(&mut self, change: &Arc<TreeChange>, made_since: Option<Time>, from: NodeId) {
         let tree = &self.incident.tree;
         if tree.change(change.id()).is_none() && !change.is_genuine(self.incident) {
             self.counters.signatures_refused += 1;
@@ -75,7 +72,7 @@ impl Replicating<'_> {
                 is_fresh,
             })));
         }
-        self.join_tree_change(change, made_since, left, Some(from));
+        self.merge_tree_change(change, made_since, Some(from));
     }
 
     /// Of a spare link, it is the end of the lower tier, or else of the higher id.
@@ -97,16 +94,6 @@ impl Replicating<'_> {
 
     /// Its signature has been checked.
     pub(crate) fn merge_tree_change(&mut self, change: &Arc<TreeChange>, made_since: Option<Time>, source: Source) {
-        self.join_tree_change(change, made_since, &Departures::new(), source);
-    }
-
-    fn join_tree_change(
-        &mut self,
-        change: &Arc<TreeChange>,
-        made_since: Option<Time>,
-        left: &Departures,
-        source: Source,
-    ) {
         let (id, before) = (change.id(), self.replica.tree().clone());
         let later = before.changes_of(id.unit).find(|held| held.supersedes(change));
         if before.change(id).is_some() || (later.is_some() && !change.is_of_register()) {
@@ -117,7 +104,7 @@ impl Replicating<'_> {
         self.saver.mark(self.now, Row::TreeChange(id));
         if let Some(later) = later {
             // It may show that a unit had left a parent which the later move still names.
-            self.reshape(later.clone(), before.with_changes([change.clone()]), None, left);
+            self.reshape(later.clone(), before.with_changes([change.clone()]), None);
             return self.spread_tree_change(change, &before, source);
         }
         if let Some(retirees) = change.retirees() {
@@ -146,7 +133,7 @@ impl Replicating<'_> {
         let made_since = made_since.or(is_new.then_some(self.started_at));
         let (after, is_warrant) = (before.with_changes([change.clone()]), change.is_warrant(&before));
         is_warrant.then(|| self.prepare_for_warrant(&after));
-        self.reshape(change.clone(), after, made_since, left);
+        self.reshape(change.clone(), after, made_since);
         is_warrant.then(|| self.follow_warrant(change, &before));
         if change.is_move() && !self.is_device {
             let movers = self.replica.members(change.unit);
@@ -178,7 +165,7 @@ impl Replicating<'_> {
         });
     }
 
-    pub(super) fn merge_tree_saved(&mut self, id: TreeChangeId, nodes: &IdSet, left: &Departures, source: Source) {
+    pub(super) fn merge_tree_saved(&mut self, id: TreeChangeId, nodes: &IdSet, source: Source) {
         let Some(Held { change, saved_by }) = self.replica.tree().change(id).cloned() else {
             let exchange = source.and_then(|id| self.peers.exchange_mut(id));
             return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
@@ -195,7 +182,7 @@ impl Replicating<'_> {
             return;
         }
         self.saver.mark(self.now, Row::TreeChange(id));
-        self.reshape(new.change.clone(), self.replica.tree().with_changes([new.clone()]), None, left);
+        self.reshape(new.change.clone(), self.replica.tree().with_changes([new.clone()]), None);
         self.each_onward(source, |replica, _, way, exchange| {
             let is_needed = || !exchange.interest.surroundings(replica.tree()).share_of(&new).is_empty();
             let goes = way == Way::Up || (way == Way::Down && is_needed());
@@ -211,7 +198,7 @@ impl Replicating<'_> {
 
     /// Takes the tree as it is `after` a change, or after more is known of that. To all else, the devices of a unit that has moved
     /// are devices that have moved.
-    fn reshape(&mut self, change: Arc<TreeChange>, after: Topology, made_since: Option<Time>, told: &Departures) {
+    fn reshape(&mut self, change: Arc<TreeChange>, after: Topology, made_since: Option<Time>) {
         let before = self.replica.tree().clone();
         let is_new = before.change(change.id()).is_none();
         if !is_new && !change.is_move() {
@@ -232,10 +219,6 @@ impl Replicating<'_> {
             self.replica.retree(after)
         } else {
             self.replica.set_tree(after)
-        }
-        if !self.is_device {
-            let has_heard = |crew| self.progress.heard.has(crew);
-            self.replica.note_departures(&before, told, has_heard, self.now);
         }
         self.note_late_units(outside, made_since);
         if self.is_device && movers.contains(self.me.0) {
@@ -258,7 +241,6 @@ impl Replicating<'_> {
         self.replica.tree_changed_at.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
         let tree = self.replica.tree().clone();
         self.replica.departures_came_at.retain(|id, _| tree.departures_of(id.crew).iter().any(|it| it.id() == *id));
-        self.replica.departures.retain(|_, at| self.now - *at < AGES_KEPT_FOR);
     }
 
     /// After a batch, and at every tick. Says that this node has saved its retirement, or a move of its own, its team's or a new child's.
@@ -297,7 +279,7 @@ impl Replicating<'_> {
             if let Some(held) = self.replica.tree().change(id).filter(|held| held.change.unit == me) {
                 nodes.insert_all(&self.replica.tree().crews_missed_by(&held.change));
             }
-            self.merge_tree_saved(id, &nodes, &Departures::new(), None);
+            self.merge_tree_saved(id, &nodes, None);
             if is_move && self.replica.tree().is_crew(me) {
                 self.depart(id);
             }

@@ -41,9 +41,6 @@ impl Age {
     }
 }
 
-/// With a move: some of its crews, each with a unit that it has been out of for at least so long.
-pub type Left = Vec<((NodeId, NodeId), Age)>;
-
 /// When a device came to its crew.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stay {
@@ -438,13 +435,11 @@ pub enum Item {
     TreeChange {
         change: Arc<TreeChange>,
         age: Option<Age>,
-        left: Left,
     },
     /// These have saved a move or a retirement of their own.
     TreeSaved {
         id: TreeChangeId,
         nodes: IdSet,
-        left: Left,
     },
     /// A copy that rides on the last of the records that it vouches for. It follows as a message too.
     Verdict(Verdict),
@@ -468,7 +463,7 @@ pub enum Item {
     /// A device asks where the rest of its crew are.
     AskForMates,
     Mates(super::MateFixes),
-    Departure(Arc<echelon_incident::Departure>, Left),
+    Departure(Arc<echelon_incident::Departure>),
     /// The crew that a device names in this version of its advert. After a move it leads every frame, until one is acknowledged.
     Crew {
         version: u32,

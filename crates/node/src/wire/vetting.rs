@@ -103,7 +103,7 @@ impl Item {
             Self::Amendment(amendment) => amendment.is_well_formed(incident),
             Self::TreeChange { change, .. } => change.is_well_formed(tree),
             Self::TreeSaved { nodes, .. } => tree.are_nodes(nodes),
-            Self::Departure(departure, _) => departure.is_well_formed(tree),
+            Self::Departure(departure) => departure.is_well_formed(tree),
             Self::Sweep { stream, .. } | Self::Dates { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
             Self::Card { device, card, .. } => {
@@ -143,7 +143,7 @@ impl Item {
             Self::Sweep { .. } | Self::Amendment(_) | Self::TreeChange { .. } | Self::HeldBack | Self::Verdict(_) => {
                 true
             }
-            Self::Departure(..) => true,
+            Self::Departure(_) => true,
             // Of its team-mates' maydays it is believed only in what a unit signed.
             Self::Mayday { .. } | Self::Clearing { .. } => true,
             Self::MaydayAges { first, ages, .. } => ages.is_empty() || first.device() == sender,

@@ -40,7 +40,7 @@ fn bring(cluster: &mut Cluster, items: &[Item]) -> bool {
 
 fn item_of(deed: &Deed) -> Item {
     match deed.clone() {
-        Deed::Tree(change) => Item::TreeChange { change, age: None, left: Default::default() },
+        Deed::Tree(change) => Item::TreeChange { change, age: None },
         Deed::Roster(amendment) => Item::Amendment(amendment),
         Deed::Other(_) => unreachable!("these tests make none"),
     }

@@ -9,17 +9,16 @@ use super::class_for;
 use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Source};
-use crate::replica::Departures;
 use crate::sync::Replicating;
 use crate::sync::spread::Way;
 
 impl Replicating<'_> {
-    pub(in crate::sync) fn receive_departure(&mut self, departure: Arc<Departure>, left: &Departures, from: NodeId) {
+    pub(in crate::sync) fn receive_departure(&mut self, departure: Arc<Departure>, from: NodeId) {
         if self.replica.tree().departure(departure.key()).is_some() {
             return self.answer_source(Some(from), Key::Departure(departure.key()), false);
         }
         if departure.is_genuine(self.replica.tree(), &self.incident.keys) {
-            self.merge_departure(departure, left, Some(from));
+            self.merge_departure(departure, Some(from));
         } else {
             self.counters.signatures_refused += 1;
         }
@@ -48,7 +47,7 @@ impl Replicating<'_> {
         };
         if self.progress.ready && tree.is_post(self.me) && moved.by != self.me {
             let crews = tree.crews_missed_by(moved).iter().filter(is_by_us).collect();
-            self.merge_tree_saved(moved.id(), &crews, &Departures::new(), None);
+            self.merge_tree_saved(moved.id(), &crews, None);
         }
     }
 
@@ -86,7 +85,7 @@ impl Replicating<'_> {
             let radios: IdSet = replica.on_roster(&unheard).iter().filter(may_be_earlier).collect();
             if !radios.is_empty() && first.cause != Cause::Converted {
                 let addition = Departure { radios, elsewhere: IdSet::default(), ..Departure::clone(first) };
-                self.merge_departure(Arc::new(addition.signed_with(self.signing_key)), &Departures::new(), None);
+                self.merge_departure(Arc::new(addition.signed_with(self.signing_key)), None);
             }
         }
     }
@@ -94,11 +93,11 @@ impl Replicating<'_> {
     fn sign_departure(&mut self, departure: Departure) {
         let enrolled = self.replica.tree().spares_in(departure.crew).intersection(self.replica.amendments.enrolled());
         let departure = Departure { elsewhere: enrolled.minus(&departure.radios), ..departure };
-        self.merge_departure(Arc::new(departure.signed_with(self.signing_key)), &Departures::new(), None);
+        self.merge_departure(Arc::new(departure.signed_with(self.signing_key)), None);
         self.saver.save_soon(self.now);
     }
 
-    fn merge_departure(&mut self, departure: Arc<Departure>, left: &Departures, source: Source) {
+    fn merge_departure(&mut self, departure: Arc<Departure>, source: Source) {
         let (before, key) = (self.replica.tree().clone(), departure.key());
         let after = before.with_departures([departure.clone()]);
         // It may take the place of one that this node has converted from its old disk.
@@ -108,7 +107,7 @@ impl Replicating<'_> {
         self.saver.mark(self.now, Row::Departure(key));
         self.replica.departures_came_at.entry(departure.id()).or_insert(self.now);
         match before.change(departure.moved).filter(|held| held.change.is_move()) {
-            Some(held) => self.reshape(held.change.clone(), after, None, left),
+            Some(held) => self.reshape(held.change.clone(), after, None),
             None => self.replica.set_tree(after),
         }
         self.each_onward(source, |replica, _, way, exchange| {

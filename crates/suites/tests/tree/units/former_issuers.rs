@@ -84,7 +84,7 @@ fn answers_a_move_with_a_move(division: &str, neighbour: &str) -> bool {
         let act = tree.act_to_move(cluster.id(unit), cluster.id(parent));
         let change = std::sync::Arc::new(TreeChange::sign(&tree, cluster.id(unit), act, &post, &[]));
         tree = tree.with_changes([change.clone()]);
-        Item::TreeChange { change, age: Some(Default::default()), left: Vec::new() }
+        Item::TreeChange { change, age: Some(Default::default()) }
     });
     let mut sender = Captured::take(&mut cluster, neighbour);
     sender.link(&mut cluster, division);

@@ -17,7 +17,7 @@ fn no_division_is_current_while_a_teams_move_has_overtaken_that_of_its_crew() {
         let act = tree.act_to_move(cluster.id(unit), cluster.id(parent));
         let change = std::sync::Arc::new(TreeChange::sign(&tree, cluster.id(unit), act, &post, &[]));
         tree = tree.with_changes([change.clone()]);
-        Item::TreeChange { change, age: Some(Default::default()), left: Vec::new() }
+        Item::TreeChange { change, age: Some(Default::default()) }
     });
     let mut carrier = Captured::take(&mut cluster, "d3-s1-c1-u1");
     for news in [of_team, of_crew] {
