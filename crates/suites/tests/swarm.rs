@@ -57,6 +57,11 @@ fn the_first_seeds_show_no_fault_with_messages_shifts_and_retirements_as_gone() 
 }
 
 #[test]
+fn the_first_seeds_show_no_fault_when_crews_are_moved_away_from_an_issuer() {
+    assert_no_fault(1..=60, echelon_sim::swarm::departure_text);
+}
+
+#[test]
 fn rebuilding_from_the_tree_at_random_changes_no_reply_and_no_packet() {
     (1..=24).into_par_iter().for_each(|seed| {
         let scenario = scenario_text_with(seed, &[]).parse().unwrap();

@@ -191,7 +191,7 @@ fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mu
         let bound = if truth.tree.is_unit(node) {
             under(truth, scope, order.target).and(&under(truth, order.target, order.issuer))
         } else {
-            truth.surely_bound(order, node).and(&truth.placements.surely_in(node, order.target))
+            truth.surely_bound_by_place(order, node).and(&truth.placements.surely_in(node, order.target))
         };
         let stayed = bound.covers(order.sent, at);
         let path = truth.path(node, order.issuer);

@@ -142,8 +142,13 @@ impl<'a> Case<'a> {
         }
         if shown.is_delivered() && self.goes_to_devices() {
             let lacks_it = |&device: &NodeId| {
-                self.surely_in(device, self.to).and(&truth.known_to_its_crew(device)).covers(sent, read.at)
-                    && !self.may_have_saved(device, read)
+                let there = self.surely_in(device, self.to).and(&truth.known_to_its_crew(device));
+                // A message follows a crew that is moved.
+                let is_followed = || {
+                    let serves = truth.goes_with_its_crew(device).and(&truth.chains().life(device, Certainty::Surely));
+                    there.covers(sent, self.call.done) && serves.covers(sent, read.at)
+                };
+                (there.covers(sent, read.at) || is_followed()) && !self.may_have_saved(device, read)
             };
             let lacking = truth.placements.visitors(&self.to).iter().copied().find(lacks_it);
             findings.check(Promise::TrueAcknowledgments, lacking.is_none(), || {

@@ -1,7 +1,8 @@
 //! When a command binds a device. That is while the device is in the command's reach, and the target is under the issuer.
 //!
 //! An evacuation binds for longer, as a change on paper takes no one off the ground. It binds a moved unit by both of its
-//! chains until that has saved the move, and a retired radio until that has saved its retirement.
+//! chains until that has saved the move, and a retired radio until that has saved its retirement. It then [follows](super::following)
+//! the radios of a moved crew.
 
 use echelon_api::CommandKind;
 use echelon_incident::NodeId;
@@ -14,7 +15,6 @@ use super::orders::Order;
 use crate::facts::{Call, Fate};
 use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
-use crate::time::AGE_ERROR_MAX;
 
 impl Truth<'_> {
     /// The parts of an order that can ever be for this device, or crew.
@@ -34,6 +34,12 @@ impl Truth<'_> {
         if !order.list.is_empty() {
             return self.by_any_part(order, device, Self::surely_bound);
         }
+        let followed = self.surely_followed(order, device).within(0, self.may_know_retired(device));
+        self.surely_bound_by_place(order, device).or(&followed)
+    }
+
+    /// The same without the time for which an evacuation follows a moved crew. `order` has no list.
+    pub fn surely_bound_by_place(&self, order: &Order, device: NodeId) -> Spans {
         let life = self.chains().life(device, Certainty::Surely);
         if order.issue.command.kind != CommandKind::Evacuate {
             return self.bound(order, device, Certainty::Surely, &|_| Vec::new()).and(&life);
@@ -105,47 +111,14 @@ impl Truth<'_> {
     }
 
     /// Whether the issuer need not have heard that a move was saved, and its first roll call awaited that unit or a crew of it.
-    fn was_unaware(&self, order: &Order, moved @ &Transfer { unit, .. }: &Transfer) -> bool {
+    pub(super) fn was_unaware(&self, order: &Order, moved @ &Transfer { unit, .. }: &Transfer) -> bool {
         let first = self.facts.commands.rolls.get(&(order.id, order.issuer)).and_then(|rolls| rolls.first());
         let awaited = self.facts.setup.unseen(first.and_then(|roll| roll.partial.as_ref()));
         order.sent <= self.heard_by(unit, order.issuer, self.saved_by_all(moved))
             && awaited.into_iter().any(|it| self.units_above(it).contains(&unit))
     }
 
-    /// From when an evacuation may bind a radio wherever it is, or else [`NEVER`]. It does so if a move on paper took the
-    /// radio out of its reach, and the radio may not have been known to have it. The moved unit may not know that it had left.
-    pub fn may_follow_from(&self, order: &Order, device: NodeId) -> Micros {
-        let placement = self.placements.of(device);
-        if order.issue.command.kind != CommandKind::Evacuate || placement.is_fixed {
-            return NEVER;
-        }
-        let bound = self.maybe_bound(order, device);
-        let mut entries = self.facts.inboxes[device.0 as usize].appearances.iter();
-        let taken = entries.find(|entry| entry.id == order.id && !entry.was_unsaved);
-        let confirmed = taken.map_or(NEVER, |entry| self.heard_by(device, order.issuer, entry.seen));
-        let took_it_out = |moved: &&Transfer| {
-            let (made, saved) = (moved.call.sent, self.saved_for(moved, device));
-            let there = self.placements.maybe_in(device, moved.unit).and(&bound);
-            let is_kept_by = |above| {
-                self.tree.tier(above) >= self.tree.tier(moved.unit)
-                    || self.chains().under(moved.unit, above, Certainty::Surely).covers(made, self.facts.now)
-            };
-            let by_all = self.saved_by_all(moved);
-            let is_too_close_to_tell =
-                || order.sent <= by_all.saturating_add(AGE_ERROR_MAX) && self.was_unaware(order, moved);
-            made < confirmed
-                && !(order.list.is_empty()
-                    && is_kept_by(self.reach(order))
-                    && is_kept_by(self.tree.scope(order.issuer)))
-                && (order.sent <= by_all || is_too_close_to_tell())
-                && there.iter().any(|(came, left)| came <= saved && made <= self.heard_by(device, moved.unit, left))
-                && self.tree.tier(order.issuer) < self.tree.tier(moved.unit)
-        };
-        let moves = placement.units.iter().flat_map(|&unit| self.chains().transfers(unit));
-        moves.filter(took_it_out).map(|moved| moved.call.sent).min().unwrap_or(NEVER)
-    }
-
-    fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {
+    pub(super) fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {
         let inside = match self.tree.is_device(device) {
             true => self.placements.inside(device, self.reach(order), certainty, paper),
             false => self.chains().chain(device, self.reach(order), certainty, paper),
@@ -162,7 +135,8 @@ impl Truth<'_> {
             return self.parts_for(order, device).any(|part| self.ends_bound(&part, device));
         }
         let has_strayed = self.tree.is_unit(order.target) && !self.tree.commands(order.issuer, order.target);
-        self.placements.ends_in(device, self.reach(order)) && !has_strayed
+        (self.placements.ends_in(device, self.reach(order)) && !has_strayed)
+            || (self.tree.exists(device) && self.surely_followed(order, device).contains(self.facts.now))
     }
 
     /// By when a node surely had a post's change for good. Or else [`NEVER`].

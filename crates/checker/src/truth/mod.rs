@@ -4,6 +4,7 @@ pub mod areas;
 pub mod backlog;
 mod binding;
 pub mod chains;
+mod following;
 mod hearsay;
 pub mod latest;
 pub mod members;

@@ -9,6 +9,7 @@ mod currency;
 mod deadlines;
 mod deputy;
 mod files;
+mod following;
 mod maydays;
 mod measures;
 mod messages;

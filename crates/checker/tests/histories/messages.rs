@@ -5,8 +5,8 @@ use echelon_checker::Promise::{Converged, Critical, Saved, TrueAcknowledgments, 
 use echelon_checker::history::{Disk, Micros, Outcome};
 
 use crate::History;
-use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, read, s, write};
-use crate::reshaping::with_retired;
+use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, read, s, write};
+use crate::reshaping::{moving, with_retired};
 
 const SENDER: &str = "d2-s2-c1-u1";
 const MATE: &str = "d2-s2-c2-u1";
@@ -92,6 +92,17 @@ fn no_one_is_pending_only_if_each_mate_whom_its_crew_had_heard_has_it() {
     lacked_by(MATE, s(71)).breaks(&[TrueAcknowledgments], "which d2-s2-c2-u1 lacked");
     lacked_by(MOVER, s(71)).passes();
     lacked_by(MOVER, s(131)).breaks(&[TrueAcknowledgments], "which d2-s1-c1-u2 lacked");
+}
+
+#[test]
+fn a_mate_whose_crew_is_moved_after_the_message_must_have_it_too() {
+    let is_wrong = |moved_at| {
+        let plot = Plot { changes: vec![(moved_at, moving("d2-s2-c2", "d1-s2"))], ..Plot::default() };
+        let (history, message) = said_in(History::of(plot), s(80), SENDER, "d2-s2");
+        let history = history.listing(SENDER, s(90), &[&delivered(&message)]).listing(MATE, s(91), &[]);
+        history.report().to_string().contains("which d2-s2-c2-u1 lacked")
+    };
+    assert_eq!([s(85), s(75)].map(is_wrong), [true, false]);
 }
 
 #[test]

@@ -123,9 +123,12 @@ fn a_crew_stays_pending_on_the_old_chain_until_it_can_have_heard_of_its_teams_mo
         let mut history = with_moved_team();
         let others = ["d1-s1", "d1-s2", "d2-s1", "d2-s2", "d1-s1-c2", "d1-s1-c2-u1", "d1-s1-c2-u2", MOVER];
         history.cut_both_ways(&["d1-s1-c1", HIDDEN, "d1-s1-c1-u2"], &others, s(200)..cut_until);
-        alter!(history, "d1", s(201).., RollCall(roll) => give_up_on(roll, "old", HIDDEN));
+        // An order from before the team's move would follow the crew in either case.
+        let order = echelon_api::InboxEntry { issuer: "d1".into(), ..entry(EntryType::Applied, "later") };
+        let command = history.issue(s(210), &order, "d1", 3600);
+        history.add([crate::roll_calls::roll_call(s(211), "d1", &command, [&[], &[], &[HIDDEN]])]);
         let examples = &history.report().promises[&Promise::TrueAcknowledgments].examples;
-        examples.iter().any(|it| it.contains("did not await d1-s1-c1-u1"))
+        examples.iter().any(|it| it.starts_with("d1 at 211.") && it.contains(&format!("wrongly had {HIDDEN}")))
     };
     assert_eq!([CHECK + s(60), s(200) + 1].map(is_caught), [true, false]);
 }

@@ -60,12 +60,13 @@ impl Replay<'_> {
         }
     }
 
-    /// Whether the command can have seemed to bind a device in `from..=to`. One that it had not bound may still take it as its
+    /// Whether the command can have seemed to bind a device in `from..=to`, or to follow it. One that it had not bound may still take it as its
     /// unit is moved, and that receipt is true.
     pub(super) fn may_be_named(&self, device: NodeId, from: Micros, to: Micros) -> bool {
         let (truth, order) = (self.truth, self.order);
         let took_it_then = |entry: &&Appearance| truth.may_take(order, device).touches(entry.earliest, entry.seen);
         truth.seemed_bound(order, device).touches(from, to)
+            || truth.may_be_awaited_from(order, device) <= to
             || (self.is_in(RollList::Applied, device)
                 && self.deeds.taken.get(&(order.id, device)).is_some_and(took_it_then))
     }

@@ -1,0 +1,115 @@
+//! When an evacuation follows a radio whose crew has been moved out of its reach.
+//!
+//! It must, if it was issued before the crew saved the move. It may if it was issued later, but only while its issuer need not have heard
+//! from the crew, and clocks can't prove that it was later.
+
+use echelon_api::CommandKind;
+use echelon_incident::NodeId;
+
+use super::Truth;
+use super::chains::Transfer;
+use super::network::Certainty;
+use super::orders::Order;
+use crate::history::{Micros, RollList};
+use crate::spans::{NEVER, Spans};
+use crate::time::AGE_ERROR_MAX;
+
+impl Truth<'_> {
+    /// No unit's move takes a radio out of an evacuation that has bound it. So that binds it for as long as it stays with a crew which
+    /// knows of it. A radio that has lost its disk since is not held to this, as it may have confirmed the order before.
+    pub(super) fn surely_followed(&self, order: &Order, device: NodeId) -> Spans {
+        if order.issue.command.kind != CommandKind::Evacuate || self.tree.is_unit(device) {
+            return Spans::default();
+        }
+        let placement = self.placements.of(device);
+        if placement.is_fixed {
+            return Spans::default();
+        }
+        let old_chain =
+            |moved: &Transfer| vec![(moved.from, Spans::of(moved.call.sent, self.unsaved_until(moved, device)))];
+        let bound = self.bound(order, device, Certainty::Surely, &old_chain);
+        let bound = bound.and(&self.chains().life(device, Certainty::Surely)).within(order.done, NEVER);
+        let follow = |(came, left): (Micros, Micros)| {
+            let from = bound.within(came, left).first()?;
+            let losses = self.facts.faults.of(device).losses.iter().map(|loss| loss.killed).filter(|&at| at >= from);
+            Some((from, losses.fold(order.stands_until().min(left), u64::min)))
+        };
+        self.goes_with_its_crew(device).iter().filter_map(follow).collect()
+    }
+
+    /// When a radio's crew would surely take it along in a move. That knows of those who are enrolled in it, and of those that it has heard.
+    pub fn goes_with_its_crew(&self, device: NodeId) -> Spans {
+        let placement = self.placements.of(device);
+        let stays =
+            if placement.moves.is_empty() { placement.swaps.complement() } else { self.known_to_its_crew(device) };
+        let while_it_serves = |(came, left)| {
+            let retirements = placement.crews_at(came).iter().filter_map(|&crew| self.chains().retirement(crew));
+            (came, retirements.map(|call| call.sent).fold(left, u64::min))
+        };
+        stays.iter().map(while_it_serves).collect()
+    }
+
+    /// From when an evacuation may bind a radio wherever it is, or else [`NEVER`].
+    pub fn may_follow_from(&self, order: &Order, device: NodeId) -> Micros {
+        let unproved =
+            self.departures_with(order, device).into_iter().filter(|it| !self.is_proved_later(order, it, device));
+        unproved.map(|moved| moved.call.sent).min().unwrap_or(NEVER)
+    }
+
+    /// From when a roll call may await it for that. The proof that spares it takes time to come back.
+    pub fn may_be_awaited_from(&self, order: &Order, device: NodeId) -> Micros {
+        self.departures_with(order, device).iter().map(|moved| moved.call.sent).min().unwrap_or(NEVER)
+    }
+
+    /// The moves that may have taken a radio out of an evacuation's reach, unknown to its issuer, before that had its receipt. The
+    /// crew may not have known that the radio had left.
+    fn departures_with(&self, order: &Order, device: NodeId) -> Vec<&Transfer> {
+        let (placement, chains) = (self.placements.of(device), self.chains());
+        if order.issue.command.kind != CommandKind::Evacuate || placement.is_fixed {
+            return Vec::new();
+        }
+        let mut entries = self.facts.inboxes[device.0 as usize].appearances.iter();
+        let taken = entries.find(|entry| entry.id == order.id && !entry.was_unsaved);
+        let confirmed = taken.map_or(NEVER, |entry| self.heard_by(device, order.issuer, entry.seen));
+        let mut losses = self.facts.faults.of(order.issuer).losses.iter().map(|loss| loss.started);
+        let refilled = losses.rfind(|&at| at <= order.done).unwrap_or(0);
+        let took_it_out = |part: &Order, moved: &Transfer| {
+            let (made, saved) = (moved.call.sent, self.saved_for(moved, device));
+            let is_kept_by = |above| {
+                self.tree.tier(above) >= self.tree.tier(moved.unit)
+                    || chains.under(moved.unit, above, Certainty::Surely).covers(made, self.facts.now)
+            };
+            let took_it_along = |&crew: &NodeId| {
+                let there = self.placements.maybe_in(device, crew).and(&self.placements.maybe_in(device, moved.unit));
+                let there = there.and(&self.maybe_bound(part, device));
+                order.sent <= self.heard_by(crew, order.issuer, saved.max(refilled))
+                    && there.iter().any(|(came, left)| came <= saved && made <= self.heard_by(device, crew, left))
+            };
+            made < confirmed
+                && self.tree.tier(order.issuer) < self.tree.tier(moved.unit)
+                && !(is_kept_by(self.reach(part)) && is_kept_by(self.tree.scope(order.issuer)))
+                && placement.units.iter().filter(|&&unit| self.tree.is_crew(unit)).any(took_it_along)
+        };
+        let moves = placement.units.iter().flat_map(|&unit| chains.transfers(unit));
+        moves.filter(|moved| self.parts_for(order, device).any(|part| took_it_out(&part, moved))).collect()
+    }
+
+    /// Whether the radio's crew can tell by its own clock that it had saved a move before an order was issued. It can if it has run
+    /// ever since, and nothing on the way has blurred the order's age.
+    fn is_proved_later(&self, order: &Order, moved: &Transfer, device: NodeId) -> bool {
+        let (placement, saved) = (self.placements.of(device), self.saved_for(moved, device));
+        let is_steady = |&unit: &NodeId| {
+            let (faults, since) =
+                (self.facts.faults.of(unit), if self.tree.is_crew(unit) { saved } else { order.sent });
+            faults.running().minus(&faults.disk_full).covers(since, self.facts.now)
+        };
+        let first = self.facts.commands.rolls.get(&(order.id, order.issuer)).and_then(|rolls| rolls.first());
+        let was_awaited = first.is_some_and(|roll| roll.changes.contains(&(device, RollList::Pending, 1)));
+        // An issuer whose first roll call awaits neither the radio nor its crew had heard of the move, so no age is needed.
+        let margin = if was_awaited || self.was_unaware(order, moved) { AGE_ERROR_MAX } else { 0 };
+        order.sent > saved.saturating_add(margin)
+            && !self.degraded.touches(saved, NEVER)
+            && !placement.has_moved(moved.call.sent, NEVER)
+            && placement.units.iter().chain([&order.issuer]).all(is_steady)
+    }
+}
