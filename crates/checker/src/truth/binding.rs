@@ -45,8 +45,8 @@ impl Truth<'_> {
             return self.bound(order, device, Certainty::Surely, &|_| Vec::new()).and(&life);
         }
         let both_chains = |moved: &Transfer| {
-            // One that the unit never saves has lost to another.
-            let heard = if moved.saved == NEVER { NEVER } else { self.heard_of(moved.call, order.issuer) };
+            let heard =
+                if self.chains().may_have_lost(moved) { NEVER } else { self.heard_of(moved.call, order.issuer) };
             let old = Spans::of(moved.call.sent, self.unsaved_until(moved, device));
             vec![(moved.from, old), (moved.to, Spans::of(heard, moved.saved.saturating_add(1)))]
         };

@@ -100,6 +100,17 @@ impl<'a> Chains<'a> {
         self.transfers.get(&unit).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether a move may have lost to another. The unit then never saves it. If that saves the other's, and is then moved to the same
+    /// parent again, it only seems to.
+    pub fn may_have_lost(&self, moved: &Transfer) -> bool {
+        let all = || self.transfers(moved.unit).iter();
+        let is_overtaken = |again: &Transfer| {
+            all().any(|rival| rival.to != moved.to && (moved.call.sent..again.call.sent).contains(&rival.saved))
+        };
+        moved.saved == NEVER
+            || all().any(|again| (again.to, again.saved) == (moved.to, moved.saved) && is_overtaken(again))
+    }
+
     pub fn retirement(&self, node: NodeId) -> Option<Call> {
         self.retirements(node).next()
     }

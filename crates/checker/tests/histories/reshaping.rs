@@ -202,6 +202,22 @@ fn a_unit_ends_under_the_parent_of_the_move_that_wins() {
     }
 }
 
+/// Bug 3245. The crew is moved to `d1-s2` at 110 s, and back at 250 s.
+#[test]
+fn a_move_that_has_lost_binds_no_one_though_a_later_one_is_to_the_same_parent() {
+    let is_owed = |deputy_moves_at| {
+        let changes = vec![(s(110), moving("d2-s1-c2", "d1-s2")), (s(250), moving("d2-s1-c2", "d2-s1"))];
+        let mut history = History::of(Plot { ic_dead: Some(s(26)..s(95)), changes, ..Plot::default() });
+        history.add(tree_call(deputy_moves_at, "ic2", moving("d2-s1-c2", "d2-s1"), Vec::new()));
+        let order = echelon_api::InboxEntry { issuer: "ic2".into(), ..entry(EntryType::Applied, "x") };
+        history.issue(s(130), &order, "d2-s1", 100);
+        let examples = &history.report().promises[&Promise::Delivered].examples;
+        examples.iter().any(|it| it.contains("command x") && it.contains("inbox of d2-s1-c2-u1"))
+    };
+    // The second comes after the crew has saved its move, so it can't have lost to that.
+    assert_eq!([s(110) + 1, s(120)].map(is_owed), [false, true]);
+}
+
 #[test]
 fn a_move_may_lose_only_to_a_retirement_of_its_new_parent_that_had_not_seen_it() {
     let never_saved = |moved_at| {
