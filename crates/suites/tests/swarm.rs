@@ -149,3 +149,21 @@ fn a_message_that_is_saved_while_reads_of_the_disk_fail_is_still_sent() {
     let report = run(&scenario.parse().unwrap(), &Options::default()).unwrap();
     assert!(report.ok, "{:?}", report.promises);
 }
+
+/// Bug 3246.
+#[test]
+fn a_new_radio_has_a_current_list_of_maydays_though_the_old_one_was_last_in_a_crew_that_has_gone_home() {
+    let scenario = r#"
+        shape = "1x1x1x2"
+        duration_s = 60
+        load = { moves_per_h = 0, commands_per_min = 0, critical_share = 0 }
+        step = [
+            { at_s = 1, do = "burst", kind = "mayday", nodes = "d1-s1-c1-u1" },
+            { at_s = 2, do = "add_unit", nodes = "ic", shape = "1x1x1" },
+            { at_s = 20, do = "move", nodes = "d1-s1-c1-u1", to = "d2-s1-c1" },
+            { at_s = 20.05, do = "retire", nodes = "d2" },
+            { at_s = 35, do = "replace", nodes = "d1-s1-c1-u1" },
+        ]
+    "#;
+    assert_no_fault(1..=4, |seed| format!("seed = {seed}\n{scenario}"));
+}

@@ -59,6 +59,11 @@ impl View<'_> {
         let is_team_unknown = query.unit.is_none() && !self.incident.tree.is_placed(self.replica.unit_of(self.me));
         let may_have_stayed =
             |device| self.replica.may_have_stayed_in(device).any(|unit| self.incident.tree.contains(scope, unit));
+        // A radio lists the maydays of those that it has replaced, wherever they were last.
+        let is_inherited = |device| {
+            self.replica.amendments.current_radio(device) == self.me
+                && self.incident.tree.contains(scope, self.replica.crew_of(self.me))
+        };
         // The caller's enrolment may have yet to come.
         let is_in_scope = |device| {
             let earlier = self.replica.dropped_crew(device).into_iter().chain(self.last_known_crew(device));
@@ -66,7 +71,7 @@ impl View<'_> {
             let heir = self.replica.amendments.current_radio(device);
             is_team_unknown
                 || [device, heir].contains(&scope)
-                || (heir == self.me && self.incident.tree.contains(scope, self.replica.crew_of(heir)))
+                || is_inherited(device)
                 || crews.any(|crew| self.replica.may_have_caller(scope, device, crew))
                 || may_have_stayed(device)
         };
@@ -93,7 +98,7 @@ impl View<'_> {
                     || self.replica.may_have_caller(scope, device, self.replica.crew_of(device))
                     || may_have_stayed(device)
             };
-            self.is_undecided(id) || (!is_by_roster && may_be_here(id.device()))
+            self.is_undecided(id) || (!is_by_roster && !is_inherited(id.device()) && may_be_here(id.device()))
         };
         let is_cut_short =
             |caller| self.replica.is_on_roster(caller) && self.replica.last_of_full_list(caller).is_some();
