@@ -9,7 +9,7 @@ The crew guessed meanwhile. Any radio of another crew that had a session and no 
 
 ## Options
 
-None but the last was built. The bytes are counted, not measured.
+None but the last was built. The bytes are counted, but for the last row's handshake: in a small incident a unit's welcome grew from 49 to 54 B.
 
 | option | bytes | why not |
 | --- | --- | --- |
@@ -30,6 +30,11 @@ A hello is sent again unchanged. So a radio that moves gives up any that is unan
 Thus any frame that a crew hears from a radio tells it which crew that radio was in when it sent the frame. On a net, one letter on the crew's own channel ends the wait that began with the radio's knock.
 
 A radio that names another crew than its card does may be about to become this crew's guest. Only its advert says so, and the crew waits for that. A radio whose hello agrees with its card now holds up nothing.
+
+## What the new draws showed
+
+Five tests failed in the two draws that we ran. Four rested on luck, and were changed: two counts of bytes, a summary that was read too soon, and a collision on a net of two crews.
+The fifth, `a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise`, once showed a radio as absent for about 6 s too long. We did not trace that. Its scenario then kept every promise in 12 seeds of 12, as it does at `431e3c65`.
 
 ## What we got wrong
 

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 1581: A stranded single resource, and roll calls that stay partial
 
@@ -11,7 +11,15 @@ A model testing from outside, on 80 to 93 real processes.
 - A radio that joined the target of a cancelled order got the cancellation 146 s later. That is [820](820-newcomer-waits-for-a-cancelled-orders-words.md).
 
 ## Cause
-The first is not traced.
+The first has the steps and the symptom of [1720](1720-child-stranded-by-a-new-address.md), which was traced and fixed some hours after this file was written. We no longer have the first run's record.
+We repeated it on real processes at `431e3c65`, with nets in the settings, no crew running, and emulated links that lost 30%. The device had all three orders in each of eight runs:
+
+| after the replacement | seconds, in two runs |
+| --- | --- |
+| the old relay is dead | 26 and 29 |
+| it runs on | 1 and 38 |
+| the device starts on an empty disk | 18 and 21 |
+| the device reaches only the new relay | 9 and 13 |
 
 The second: a unit's advert names the issuers whose copies of receipts are late on its uplink. A team that has just been moved is often late, as it sends all its copies again.
 If its old link ended before it took that advert back, the old division went on passing the name to `ic` until it forgot the team, 300 s later.
@@ -25,4 +33,4 @@ Seven simulated runs moved a team away and back, three of them under load, and n
 With two divisions the old link stays as a spare, and the advert is taken back. It takes three divisions, and a backlog on a link of the usual rate.
 
 ## Test
-For the second, `units::moves::a_team_that_leaves_its_division_with_a_backlog_keeps_no_roll_call_partial`.
+For the first, `season::new_addresses::a_dozer_beside_nets_finds_the_spare_of_a_burnt_relay`. For the second, `units::moves::a_team_that_leaves_its_division_with_a_backlog_keeps_no_roll_call_partial`.

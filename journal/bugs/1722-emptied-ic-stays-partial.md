@@ -22,6 +22,11 @@ So that commit may have fixed it, if the outside run changed the tree. In seeds 
 It may lack the word that the unit had saved its retirement. The checker does not judge a needless `partial`, which is why no swarm had shown these.
 
 The checker now requires whole roll calls at the check, and both seeds pass. [Bug 2116](2116-a-word-that-is-never-offered-again.md) was one cause of `partial` for good. A retired relay whose word is lost is named in a doubt since bug 2011.
+
+A later attempt used real processes, as the first sighting had: 32 nodes with a deputy, on emulated links that lost 30%. Each run had 40 random orders, cancellations, moves, cuts and lost disks, and a team that moved away and back, and then emptied `ic`.
+All its roll calls were whole 4 to 7 s later, in four runs at `431e3c65` and four since roll calls follow departures. Twenty more seeds of the scenario above left none `partial` either.
+The dead link's advert of [1581](1581-finds-on-real-processes.md) could also keep roll calls `partial` for 300 s, and has since been fixed.
+
 The first sighting is still not traced, so this stays open.
 
 ## Test

@@ -30,7 +30,7 @@ In the one that was left, the crew heard no one at all for 67 s. Every run still
 - A knock could say how many went before it in vain. The one knock that was heard in seed 1 was a radio's second, so that would have shown nothing.
 
 ## Cost
-No bytes. A crowded net's roll calls are partial from a newcomer's arrival until it has caught up and has had air to spare. One that never has any stays partial.
+No bytes. A crowded net's roll calls are partial from a newcomer's arrival until it has caught up and has had air to spare. One that never has any stays partial. We did not measure by how much that lengthens a wait.
 
 ## Test
 `no_whole_roll_call_lacks_a_newcomer_whose_knocks_all_collide`, in `net_movers`. It failed with the threshold of four, and the released program fails both of its scenarios.
