@@ -216,3 +216,32 @@ fn the_tree_and_the_departures_are_the_same_for_every_order_of_arrival() {
     assert_eq!(all.last_departures_of(crew).len(), 1);
     assert!(all.may_contain(id("d1"), id("d1-s1-c2")), "the team's other crew has written no departure");
 }
+
+#[test]
+#[should_panic(expected = "bug 3280")]
+fn open_3280_an_old_disks_last_move_takes_a_crew_out_of_its_first_division() {
+    let tree = Topology::from(Arc::new(Tree::from_shape("2x2x2x1".parse().unwrap())));
+    let [division, crew, second, third] = ["d1", "d1-s1-c1", "d2-s1", "d2-s2"].map(|name| tree.find(name).unwrap());
+    let away = moved(&tree, crew, second).unwrap();
+    let last = signed(&away, crew, away.act_to_move(crew, third));
+    // An earlier release kept only this move.
+    let stored = tree.with_changes([Held { change: last.clone(), saved_by: IdSet::of(third.0) }]);
+    let converted = stored.with_departures([stored.departure_by(crew, &last, Cause::Converted).into()]);
+    let to = Addressed { issuer: division, named: &IdSet::of(division.0) };
+    assert!(!converted.may_contain(division, crew));
+    assert_eq!(converted.followed_departures(to, |_| false).count(), 1, "bug 3280");
+}
+
+#[test]
+#[should_panic(expected = "bug 3282")]
+fn open_3282_an_evacuation_does_not_grow_with_every_move_of_a_crew() {
+    let mut tree = Topology::from(Arc::new(Tree::from_shape("2x2x2x1".parse().unwrap())));
+    let [division, crew, home, other] = ["d1", "d1-s1-c1", "d1-s1", "d2-s1"].map(|name| tree.find(name).unwrap());
+    let [early, late] = [(); 2].map(|()| {
+        for team in [other, home].repeat(40) {
+            tree = moved(&tree, crew, team).unwrap();
+        }
+        tree.departures_to_sign(Addressed { issuer: division, named: &IdSet::of(division.0) }).len()
+    });
+    assert!(late <= early, "bug 3282: it names {early} departures, and later {late}");
+}

@@ -247,3 +247,31 @@ fn a_moved_crew_lists_an_old_evacuation_only_while_that_follows_one_of_its_radio
     cluster.run_for(MINUTE);
     assert_eq!(listing(&mut cluster), [false; 3], "bug 3004");
 }
+
+#[test]
+#[should_panic(expected = "bug 3281")]
+fn open_3281_an_evacuation_follows_a_radio_that_its_emptied_crew_has_forgotten() {
+    let (mut cluster, walker) = (settled("2x2x2x1", true, 1), "d1-s2-c1-u1");
+    cluster.partition([&["ic", "d1"], &["ic2", "d2"]]);
+    cluster.call(walker, place(CREW)).unwrap();
+    cluster.walk(walker, CREW);
+    cluster.run_for(MINUTE);
+    cluster.kill(walker);
+    let id = cluster.at("ic").evacuate("d1");
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [walker]);
+    cluster.kill(CREW);
+    move_unit(&mut cluster, "ic2", CREW, "d2-s2");
+    cluster.partition([&[], &[CREW]]);
+    cluster.start(CREW, StartDisk::Empty);
+    cluster.expect("the move is saved", |cluster| {
+        units_at(cluster, "ic2").units.iter().all(|unit| unit.also_under.is_empty())
+    });
+    ["ic", "d1", STRIKE].iter().for_each(|relay| cluster.restart(relay, StartDisk::Kept));
+    cluster.run_for(10 * SECOND);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    cluster.start(walker, StartDisk::Kept);
+    cluster.run_for(2 * MINUTE);
+    assert!(!cluster.at(walker).entries_for(&id).is_empty(), "bug 3281");
+}
