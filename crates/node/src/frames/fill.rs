@@ -11,7 +11,7 @@ use super::compose::{Composer, Sent};
 use super::overtaking::evacuating_issuers;
 use super::records::Records;
 use super::turn::{Carries, Role, Turn};
-use crate::peer::{Class, Exchange, Key, Part, Peer};
+use crate::peer::{Class, Exchange, Key, Part, Peer, digest_of_open_maydays};
 use crate::presence::Audience;
 use crate::replica::Replica;
 use crate::wire::Item;
@@ -182,7 +182,13 @@ impl<'a> Framing<'a> {
     pub(super) fn compose(&mut self, id: NodeId, turn: Turn, room_bytes: usize) -> Option<Filled> {
         let now = self.now;
         let holds_back = self.holds_back_from(id);
-        let marks = holds_back.then_some(Item::HeldBack).into_iter().chain(self.untold_crew(id));
+        // A frame that only fills a gap may have no room for the digest. A store that can't be read may have more maydays.
+        let has_digest = holds_back && self.is_device && turn.fill_bytes.is_none() && self.saver.unread.is_none();
+        let digest = has_digest.then(|| digest_of_open_maydays(self.replica, self.me)).flatten();
+        let marks = holds_back
+            .then(|| digest.map_or(Item::HeldBack, Item::HeldBackUnless))
+            .into_iter()
+            .chain(self.untold_crew(id));
         let mark = Vec::from_iter(marks.flat_map(|item| postcard::to_stdvec(&item).expect("an item serialises")));
         turn.fill_bytes.is_none_or(|bytes| mark.len() <= bytes).then_some(())?;
         let records = self.records(self.peers.get(&id)?.is_upstream, room_bytes - mark.len());

@@ -7,6 +7,7 @@ use super::Node;
 use crate::change::Change;
 use crate::coding::Malformed;
 use crate::frames::Items;
+use crate::peer::says_held_back;
 use crate::sync::Origin;
 use crate::wire::{Item, Message};
 use echelon_link::Frame;
@@ -116,7 +117,7 @@ impl Node {
     fn receive_frame(&mut self, id: NodeId, Frame { number, built_at, sharp, payload }: Frame) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.wake();
-        let holds_back = matches!(postcard::from_bytes(payload.get(..1).unwrap_or_default()), Ok(Item::HeldBack));
+        let holds_back = says_held_back(&payload, &self.replica, id);
         self.changes.extend(self.peers.note_held_back(id, number, holds_back).then_some(Change::Presence));
         self.framer().settle_frames(id);
         self.router().review_liveness(id);

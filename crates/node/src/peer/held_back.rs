@@ -3,15 +3,35 @@
 //! A device is present again with its first frame, and news of that can overtake its maydays on any link. So every frame says
 //! whether the sender, or a neighbour beyond it, has such maydays still to deliver. No list passes for whole until they are in.
 
-use echelon_crdt::{IdSet, Time};
+use echelon_crdt::{IdSet, Time, fingerprint};
 use echelon_incident::{NodeId, Topology};
 
 use super::{Class, DEAD_AFTER, Exchange, Key, Peer, Peers, Sessions};
 use crate::period::Period;
 use crate::replica::Replica;
+use crate::wire::Item;
 
 /// A longer backlog is not looked through for each frame.
 const LOOKED_AT_MAX: usize = 32;
+
+/// The most bytes that either mark takes.
+const MARK_BYTES_MAX: usize = 5;
+
+/// `None` if the device has too many to look through for each frame.
+pub fn digest_of_open_maydays(replica: &Replica, device: NodeId) -> Option<[u8; 4]> {
+    let open = Vec::from_iter(replica.maydays.open_of(device).take(LOOKED_AT_MAX + 1));
+    (open.len() <= LOOKED_AT_MAX).then(|| (fingerprint(&open) as u32).to_le_bytes())
+}
+
+/// Whether a frame says that maydays are still to come. A device that turns to another crew can't tell which of its maydays that
+/// crew has, and mostly it has them all.
+pub fn says_held_back(payload: &[u8], replica: &Replica, from: NodeId) -> bool {
+    match postcard::from_bytes(&payload[..payload.len().min(MARK_BYTES_MAX)]) {
+        Ok(Item::HeldBack) => true,
+        Ok(Item::HeldBackUnless(digest)) => digest_of_open_maydays(replica, from) != Some(digest),
+        _ => false,
+    }
+}
 
 impl Exchange {
     fn owes_old_mayday(&self, replica: &Replica, now: Time) -> bool {

@@ -13,6 +13,7 @@ mod pieces;
 mod unplaced;
 
 pub use cue::Cue;
+pub use held_back::{digest_of_open_maydays, says_held_back};
 pub use key::{Class, Key, Part};
 pub use nets::{Net, Nets, share_net};
 pub use outbox::Outbox;

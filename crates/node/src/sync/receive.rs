@@ -155,7 +155,7 @@ impl Replicating<'_> {
                 }
             }
             // It has been noted with its frame.
-            Item::HeldBack => {}
+            Item::HeldBack | Item::HeldBackUnless(_) => {}
             // These are for other parts, or should have been expanded.
             Item::Advert { .. }
             | Item::Crew { .. }

@@ -469,6 +469,8 @@ pub enum Item {
         version: u32,
         crew: NodeId,
     },
+    /// A device sends it in place of `HeldBack`. Nothing is held back from a unit whose open maydays of that device have this digest.
+    HeldBackUnless([u8; 4]),
 }
 
 /// On disk and under its signature, a command's text is plain.

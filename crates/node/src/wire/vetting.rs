@@ -112,7 +112,7 @@ impl Item {
                     && card.has_capabilities_within(catalogue.capabilities.len())
                     && card.is_proved_as_needed(incident, *device)
             }
-            Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack | Self::Verdict(_) => true,
+            Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack | Self::HeldBackUnless(_) | Self::Verdict(_) => true,
             Self::Crew { crew, .. } => tree.is_crew(*crew),
             // It could not be expanded.
             Self::DenseReceipts { .. } => false,
@@ -140,9 +140,12 @@ impl Item {
         match self {
             Self::Command { signed, .. } => from_unit || *signed != Signed::Nothing,
             _ if from_unit => true,
-            Self::Sweep { .. } | Self::Amendment(_) | Self::TreeChange { .. } | Self::HeldBack | Self::Verdict(_) => {
-                true
-            }
+            Self::Sweep { .. }
+            | Self::Amendment(_)
+            | Self::TreeChange { .. }
+            | Self::HeldBack
+            | Self::HeldBackUnless(_)
+            | Self::Verdict(_) => true,
             Self::Departure(_) => true,
             // Of its team-mates' maydays it is believed only in what a unit signed.
             Self::Mayday { .. } | Self::Clearing { .. } => true,

@@ -134,7 +134,7 @@ fn with_restarts(records: Vec<Item>, mut restarts: impl FnMut() -> bool) -> Vec<
 /// What is said of one link or one moment, and of telemetry. Anything else counts as a record, so a new kind is shuffled too.
 fn is_talk(item: &Item) -> bool {
     use Item::*;
-    matches!(item, Advert { .. } | Message { .. } | Verdict(_) | HeldBack | Dates { .. })
+    matches!(item, Advert { .. } | Message { .. } | Verdict(_) | HeldBack | HeldBackUnless(_) | Dates { .. })
         || matches!(
             item,
             Presence(_) | Summary { .. } | Readings(_) | Watermark { .. } | Start { .. } | Holdings { .. }

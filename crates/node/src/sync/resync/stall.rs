@@ -26,7 +26,12 @@ impl Stall {
     pub fn note(&mut self, item: &Item) {
         match item {
             Item::Message { message: Message::Verdict(_) | Message::Stock(..), .. } => self.since = None,
-            Item::Advert { .. } | Item::Crew { .. } | Item::Presence(_) | Item::Summary { .. } | Item::HeldBack => {}
+            Item::Advert { .. }
+            | Item::Crew { .. }
+            | Item::Presence(_)
+            | Item::Summary { .. }
+            | Item::HeldBack
+            | Item::HeldBackUnless(_) => {}
             Item::Readings(_) | Item::Backfill { .. } | Item::Watermark { .. } => {}
             _ => self.since = self.since.map(|since| since + FOR_EACH_RECORD),
         }

@@ -41,3 +41,23 @@ fn a_list_is_partial_for_as_long_as_a_caller_that_still_has_its_mayday_shows_as_
     }
     assert!(stranded > 0);
 }
+
+/// Bug 3340. The other crew of the team has had the caller's maydays all along.
+#[test]
+fn a_caller_that_turns_to_a_crew_that_has_its_maydays_makes_no_list_partial() {
+    for seed in 1..=4 {
+        let mut cluster = Cluster::ready("1x1x2x2", seed);
+        (0..3).for_each(|_| _ = cluster.at(DEVICE).emit(critical("mayday", "Broken leg")));
+        cluster.run_for(60 * SECOND);
+        assert_eq!(list(&mut cluster, "d1-s1-c2-u1").total, 3);
+        cluster.sever(|from, to| [from, to] == [DEVICE, CREW] || [from, to] == [CREW, DEVICE]);
+        let is_behind = |cluster: &mut Cluster| {
+            ["d1-s1-c2-u1", STRIKE, "ic"]
+                .iter()
+                .any(|node| list(cluster, node).partial.is_some_and(|it| !it.behind.is_empty()))
+        };
+        assert!(!cluster.run_until(60 * SECOND, is_behind), "seed {seed}");
+        cluster.at(DEVICE).emit(critical("mayday", "Trapped"));
+        cluster.expect("the next one comes by the other crew", |cluster| list(cluster, "ic").total == 4);
+    }
+}
