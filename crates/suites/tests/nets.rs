@@ -47,14 +47,15 @@ fn an_order_crosses_both_nets_and_nothing_goes_by_the_links_that_they_replace() 
 
 #[test]
 fn hidden_stations_that_all_knock_at_once_are_reported_to_collide() {
-    // A team's net has only two crews, and in some runs they never meet at a door.
-    let collides_on_both = |at_s| {
-        let everyone = format!("{{ at_s = {at_s}, every_s = 9, times = 10, do = 'burst', nodes = 'd1', over_s = 0 }}");
-        let report = play("hidden = 1", &[&everyone]);
-        assert!(report.nets.values().all(|net| net.collided < net.busy && net.busy < 1.0), "{report}");
-        report.nets.values().all(|net| 0.0 < net.collided)
-    };
-    assert!((5..=16).any(collides_on_both));
+    // Two crews often never meet at a door, but six do.
+    let everyone = "{ at_s = 5, every_s = 9, times = 10, do = 'burst', nodes = 'd1', over_s = 0 }";
+    let text = format!(
+        "shape = '1x1x6x3'\nduration_s = 100\nload = {{ moves_per_h = 0 }}\nstep = [{ORDER}, {everyone}]
+        net = {{ tiers = ['crew', 'strike'], hidden = 1 }}"
+    );
+    under_four_seeds(&text, |report| {
+        report.ok && report.nets.values().all(|net| 0.0 < net.collided && net.collided < net.busy && net.busy < 1.0)
+    });
 }
 
 #[test]

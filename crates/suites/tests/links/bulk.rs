@@ -67,10 +67,11 @@ fn a_flood_of_maydays_is_not_repeated_unasked() {
             cluster.run_for(SECOND);
         }
     });
-    // A routine comparison may fall in this time, but its frames are too short for a mayday.
-    let long = sent.iter().filter(|sent| sent.from == device && sent.bytes.len() > 100).map(|sent| sent.bytes.len());
-    let long = Vec::from_iter(long);
-    assert!(long.len() == 20 && long.iter().all(|&bytes| bytes < 200), "frames of {long:?} B went up");
+    // How many bare acknowledgments go up depends on the draw.
+    let lengths = sent.iter().filter(|sent| sent.from == device).map(|sent| sent.bytes.len());
+    let up = Vec::from_iter(lengths.filter(|&bytes| bytes > 16));
+    let maydays = up.iter().filter(|&&bytes| bytes > 100).count();
+    assert!(maydays == 20 && up.iter().sum::<usize>() < 20 * 180, "frames of {up:?} B went up");
 }
 
 #[test]

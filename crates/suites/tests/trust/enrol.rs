@@ -121,6 +121,7 @@ fn a_replacement_in_another_division_is_followed_by_its_own_orders() {
     let mut radio = switch_on(&cluster, credentials);
     radio.expect(&mut cluster, "the order", |_, cluster| cluster.at("ic").roll_call(&order).applied == 1);
     assert_eq!(radio.entries_for(&order), [EntryType::Repeat]);
+    assert_eq!(cluster.at("d2").summary("d2").devices, 9, "its receipt came this way");
     radio.expect(&mut cluster, "each division counts it where it is", |_, cluster| {
         ["d1", "d2"].map(|unit| cluster.at(unit).summary(unit).devices) == [7, 9]
     });
