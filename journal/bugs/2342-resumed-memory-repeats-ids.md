@@ -1,4 +1,4 @@
-Status: limit
+Status: open
 
 # 2342: Memory that is resumed twice repeats nonces and ids
 
@@ -30,5 +30,8 @@ None of these was built.
 
 A new start is always safe, whatever disk it has. So restart the node from a copy of its disk, and never from a copy of its memory.
 
+## Why it stays open
+The proof shows that the node can't tell, and so gives the same number twice. It does not show that two different orders must share an id, or that a listener must be able to read a frame. The last design in the table would end both.
+
 ## Test
-The expected failure is gone, as no node could pass it: it asked two runs with the same memory and the same randomness to choose different numbers. `memory_that_is_resumed_twice_signs_no_two_orders_with_one_nonce` stays.
+`authentic_relay::open_memory_that_is_resumed_twice_gives_no_two_orders_one_id` is expected to fail. Two runs of one seed stand for the snapshot. `memory_that_is_resumed_twice_signs_no_two_orders_with_one_nonce` passes.

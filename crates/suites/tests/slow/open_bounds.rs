@@ -54,3 +54,18 @@ fn open_a_division_that_joins_the_posts_holds_no_other_divisions_records() {
     assert_eq!(cluster.at("ic2").summary("ic").events, 2);
     assert_eq!(["d1", "d2"].map(|unit| cluster.at(unit).counter("held_tracks")), [4, 4], "bug 2371");
 }
+
+#[test]
+#[should_panic(expected = "bug 3302")]
+fn open_a_division_holds_no_more_for_another_divisions_past_moves() {
+    let held = [1, 10].map(|round_trips| {
+        let mut cluster = Cluster::ready("2x2x1x1", 1);
+        for parent in ["d1-s2", STRIKE].repeat(round_trips) {
+            cluster.call("ic", transfer(CREW, parent)).unwrap();
+        }
+        cluster.run_for(25 * MINUTE);
+        cluster.at("d2").counter("held_tree_changes")
+    });
+    assert!(held[0] > 0);
+    assert_eq!(held[0], held[1], "bug 3302");
+}

@@ -224,8 +224,7 @@ fn both_posts_can_be_revoked() {
 }
 
 /// Teams and crews drop the history of units that have gone home from other divisions.
-#[test]
-fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
+fn with_a_clearing_by_a_forgotten_relay() -> Cluster {
     const ADDED: &str = "d2-s1-c2";
     let mut cluster = Cluster::changing("2x1x1x1", true, &[("d2-s1", "1")], 1);
     let id = cluster.at(DEVICE).emit(NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, None) });
@@ -248,17 +247,36 @@ fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
     cluster.run_for(30 * MINUTE);
     let held = ["d1", STRIKE].map(|node| cluster.at(node).counter("held_tree_changes"));
     assert!(held[1] < held[0], "{held:?}");
+    cluster
+}
+
+fn void_all_of_ic(cluster: &mut Cluster) {
     cluster.kill("ic");
     for part in cluster.authority().revoke_post(NodeId::IC, 0, &[]) {
         cluster.call("ic2", warrant(&part)).unwrap();
     }
     cluster.run_for(2 * MINUTE);
-    assert_eq!(
-        ["ic2", "d1", STRIKE, CREW, DEVICE].map(|node| cluster
-            .call(node, Request::Maydays(Default::default()))
-            .map(body_of!(Maydays))
-            .unwrap()
-            .total),
-        [1; 5]
-    );
+}
+
+fn open_maydays(cluster: &mut Cluster) -> [u64; 5] {
+    ["ic2", "d1", STRIKE, CREW, DEVICE]
+        .map(|node| cluster.call(node, Request::Maydays(Default::default())).map(body_of!(Maydays)).unwrap().total)
+}
+
+#[test]
+fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
+    let mut cluster = with_a_clearing_by_a_forgotten_relay();
+    void_all_of_ic(&mut cluster);
+    assert_eq!(open_maydays(&mut cluster), [1; 5]);
+}
+
+#[test]
+#[should_panic(expected = "bug 3300")]
+fn open_3300_it_is_undone_below_a_relay_that_has_lost_its_disk() {
+    let mut cluster = with_a_clearing_by_a_forgotten_relay();
+    cluster.kill(STRIKE);
+    void_all_of_ic(&mut cluster);
+    cluster.start(STRIKE, StartDisk::Empty);
+    cluster.run_for(15 * MINUTE);
+    assert_eq!(open_maydays(&mut cluster), [1; 5], "bug 3300");
 }

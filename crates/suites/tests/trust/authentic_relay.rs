@@ -158,6 +158,15 @@ fn memory_that_is_resumed_twice_signs_no_two_orders_with_one_nonce() {
     assert_ne!(nonce_after_resuming("go north"), nonce_after_resuming("go south"));
 }
 
+#[test]
+#[should_panic(expected = "bug 2342")]
+fn open_memory_that_is_resumed_twice_gives_no_two_orders_one_id() {
+    let [north, south] = ["go north", "go south"].map(|text| {
+        Cluster::ready("1x1x1x1", 1).at("ic").issue(NewCommand { text: text.to_owned(), ..evacuation("ic") })
+    });
+    assert_ne!(north, south, "bug 2342");
+}
+
 /// A running start knows all of its own events, so no neighbour can tell it of one.
 #[test]
 fn a_crew_cannot_add_an_event_to_the_start_that_a_device_is_running() {
