@@ -36,13 +36,14 @@ A fix's source and bounds needed no change. The load's fixes are all measured an
 
 With the new rule, the node before departures was wrong in 18 of the first 200 seeds. They include a list whose named radios never get the order, a post that is whole too soon, and radios that are `left` for a moment.
 
-The first builds with departures lost no radio in any seed. They had four other faults, all mended since:
+The first builds with departures lost no radio in any seed. They had five other faults, and all of these seeds pass now:
 
 | seeds | fault |
 | --- | --- |
 | 15 of the first 200 | The node's parts were lent an old tree after a departure. |
 | 19, 110, 136, 148, 235, 310 | A crew's second move overtook its first departure, and its radios were `left` for a second. |
 | 22, 51, 519, 535 | A radio and its crew disagreed on whether a departure was over, so the radio's lists stayed `partial`. |
+| 220000044 | Radios that were outside an area were `left` for a second after two moves. It was not traced. |
 | 149 | A radio showed `change_lost` for two moves of one post. |
 
 ## Records in shuffled orders
@@ -79,3 +80,7 @@ All are on links, on at most six cores of a busy machine. A *draft* is an unrele
 | third draft | `--audiences --extras` | 230000001 to 230000300 | 230000001, which is [3246](bugs/3246-new-radios-maydays-stay-stale.md) | 2, of which one is that seed, and one has a bad link |
 | `6f9b9c0c`, with messages that follow departures | `--departures` | 501 to 700 | 519 and 535, which look like seed 22 | 629, likewise |
 | `d735505a`, with 3246 mended | `--departures` | 1 to 60 | 0 | 0 |
+| the same | as they were found | 110, 136, 148, 149, 235, 310, 519, 535, 629, 210000261, 220000044, 220000177 and 230000001 | 0 | 0 |
+| the same | `--audiences --extras` | from 240000001. It was stopped after 12 minutes, with between 200 and 300 done | 240000091, which is [3247](bugs/3247-burst-of-fixes-binds-an-outsider.md) | 240000123, which is [3248](bugs/3248-retired-radio-is-not-released-from-a-notice.md) |
+
+The aim of 5,000 seeds with `--audiences --extras` and no wrong result is not met. On the busy machine, each thread finished a seed every 4 to 20 s.
