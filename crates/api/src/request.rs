@@ -126,8 +126,8 @@ pub struct NewEvent {
     /// only the positions with the same name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
-    /// When telemetry was measured at the earliest, by the `uptime_ms` of the node's status, or 0 if that is unknown. The event's
-    /// age is unknown unless this is within 10 s of its saving. Without it, the event counts as new.
+    /// When it was measured at the earliest, by the `uptime_ms` of the node's status, or 0 if that is unknown. The position's
+    /// age is unknown unless this is within 10 s of its saving. Without it, it counts as new. A critical event is dated by its saving.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uptime_ms: Option<u64>,
     /// When it was measured at the latest, if that is not `uptime_ms`.

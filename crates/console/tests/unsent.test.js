@@ -86,3 +86,23 @@ for (const said of ["unable", "mayday"]) {
     assert.equal(rollCall().accepted, 0);
   });
 }
+
+test("a mayday waits while the token is refused, and goes once its holder has signed in again", async () => {
+  const page = await open("Ortiz");
+  await page.route("**/v1/events", (route) => route.continue({ headers: { authorization: "Bearer old" } }));
+  await callMayday(page, "Trapped");
+  await see(page, "the token is wrong");
+  await page.goto("about:blank");
+  await page.unroute("**/v1/events");
+  await page.goto(rig.run("console", "--node", "Ortiz"));
+  await until(() => ownMaydays().length === 1);
+});
+
+test("a mayday outlasts an error of a proxy's", async () => {
+  const page = await open("Ortiz");
+  await page.route("**/v1/events", (route) => route.fulfill({ status: 502, json: { error: "no upstream" } }), {
+    times: 1,
+  });
+  await callMayday(page, "Trapped");
+  await until(() => ownMaydays().length === 1);
+});

@@ -93,7 +93,9 @@ impl Course {
             self.kept.push((fix, speed));
         }
         if self.kept.len() > KEPT_MAX {
-            self.dropped = self.dropped.max(Some(self.kept.remove(0).0.latest));
+            // A measured fix counts for a minute, and any other point may count for good.
+            let oldest = self.fixes().position(|fix| fix.is_measured).unwrap_or(0);
+            self.dropped = self.dropped.max(Some(self.kept.remove(oldest).0.latest));
         }
     }
 

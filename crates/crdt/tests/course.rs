@@ -139,3 +139,12 @@ fn a_fix_that_there_was_no_room_for_still_binds() {
     assert!(!spares(&[&fixes[..], &[fix(9_000, 1)]].concat(), SECOND));
     assert!(spares(&[&fixes[..], &[fix(9_000, 61)]].concat(), 61 * SECOND));
 }
+
+#[test]
+fn no_number_of_another_source_s_fixes_pushes_out_a_point_by_hand() {
+    let by_hand = GivenFix { source: Some(HANDSET), is_measured: false, ..fix(-50, 0) };
+    let undated = (1..200).map(|second| GivenFix { earliest: None, ..fix(9_000, second) });
+    let fixes = Vec::from_iter([by_hand].into_iter().chain(undated).chain([fix(9_000, 300)]));
+    assert!(!spares(&fixes, 300 * SECOND));
+    assert!(spares(&fixes[1..], 300 * SECOND));
+}

@@ -20,11 +20,20 @@ import { inBrowser } from "../storage.js";
  */
 
 const RETRY_MS = 1000;
-/** A radio that refuses with one of these may take the same write later. */
-const PASSING = ["busy", "catching_up", "storage"];
+/** After any other refusal the same write may be taken later, as when the disk has room or its holder has signed in again. */
+const FINAL = [
+  "bad_request",
+  "forbidden",
+  "not_found",
+  "out_of_view",
+  "wrong_tier",
+  "conflict",
+  "too_large",
+  "overtaken",
+];
 
 /** @param {unknown} error */
-const isFinal = (error) => error instanceof Refusal && !PASSING.includes(error.code);
+const isFinal = (error) => error instanceof Refusal && FINAL.includes(error.code);
 
 export class Unsent {
   #slot;

@@ -294,9 +294,12 @@ impl Replicating<'_> {
 
     fn spread_location(&mut self, caller: Caller, source: Source, ways: &[Way]) {
         let device = caller.device;
-        self.each_onward(source, |replica, _, way, exchange| {
+        // The deputy learns where radios are from the divisions' telemetry, which has no source's position.
+        let is_for_deputy = caller.source.is_some() && !self.is_device && !self.is_from_above(source);
+        self.each_onward(source, |replica, peer, way, exchange| {
             let side = &exchange.interest;
             let goes = match way {
+                _ if is_for_deputy && replica.tree().is_deputy(peer) => true,
                 _ if !ways.contains(&way) => false,
                 Way::Up if caller.source.is_some() => replica.speaks_for(device),
                 Way::Up => !replica.is_of_device() && replica.is_located_beyond_tracks(device),

@@ -66,11 +66,16 @@ fn is_telemetry(event: &NewEvent) -> bool {
 }
 
 impl Lookup<'_> {
-    /// The earliest and the latest that an event can be from. A critical one is dated by its saving.
-    pub(super) fn bounds_of(&self, event: &NewEvent) -> (Option<Time>, Time) {
+    /// A critical event is dated by its saving, however old its point is.
+    pub(super) fn date_of(&self, event: &NewEvent) -> Option<Time> {
+        if is_telemetry(event) { self.bounds_of(event).0 } else { Some(self.now) }
+    }
+
+    /// The earliest and the latest that an event's point can be from.
+    fn bounds_of(&self, event: &NewEvent) -> (Option<Time>, Time) {
         let uptime_ms = self.uptime_ms();
         let at = |ms: u64| self.now - uptime_ms.saturating_sub(ms) as Time * MILLISECOND;
-        let [earliest, latest] = [event.uptime_ms, event.latest_uptime_ms].map(|ms| ms.filter(|_| is_telemetry(event)));
+        let (earliest, latest) = (event.uptime_ms, event.latest_uptime_ms);
         let is_known = earliest.map_or(latest.is_none(), |ms| ms > 0 && ms.abs_diff(uptime_ms) <= NEW_WITHIN_MS);
         let latest = earliest.max(latest).filter(|&ms| ms > 0);
         (is_known.then(|| earliest.map_or(self.now, at)), latest.map_or(self.now, at))

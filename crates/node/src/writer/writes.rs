@@ -114,7 +114,7 @@ impl Drafting<'_> {
         }
         let source = stamp.seal.and(source_of(event));
         let note = Note { kind: event.kind.clone(), text: event.text.clone(), stamp, source };
-        let (at, note) = (self.bounds_of(event).0, (note != Note::default()).then(|| Box::new(note)));
+        let (at, note) = (self.date_of(event), (note != Note::default()).then(|| Box::new(note)));
         let mut sample = Sample { at, point: None, readings, note };
         let class = if is_mayday(&sample) { EventClass::Critical } else { event.class };
         let position = fix.filter(|_| moves_radio == Some(true)).map(|fix| fix.shown());

@@ -1,6 +1,7 @@
 //! A mayday follows only the source that raised it.
 
 use echelon_api::*;
+use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
 use echelon_suites::*;
 
@@ -130,4 +131,36 @@ fn the_maydays_of_a_caller_whom_an_earlier_release_found_apart_from_the_radio_st
     cluster.run_for(10 * SECOND);
     drive(&mut cluster, 30 * SECOND);
     HOLDERS.iter().for_each(|node| assert_eq!(drawn(&mut cluster, node), [40.5; 2], "{node}"));
+}
+
+#[test]
+fn the_deputy_follows_the_handset_too() {
+    for is_link_of_posts_cut in [false, true] {
+        let mut cluster = Cluster::changing("1x1x2x2", true, &[], 7);
+        if is_link_of_posts_cut {
+            cluster.cut_uplink("ic2", CutDirection::Both);
+        }
+        cluster.at(DEVICE).emit(of_handset(call(40.0)));
+        for lat in [40.25, 40.5] {
+            drive(&mut cluster, 30 * SECOND);
+            cluster.at(DEVICE).emit(of_handset(fix(lat)));
+            drive(&mut cluster, 30 * SECOND);
+            assert_eq!(drawn(&mut cluster, "ic2"), [lat]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the radio's own list")]
+fn open_3324_a_radio_on_an_old_disk_learns_where_its_caller_was_last() {
+    let mut cluster = Cluster::ready("1x1x2x2", 8);
+    cluster.at(DEVICE).emit(of_handset(call(40.0)));
+    drive(&mut cluster, 30 * SECOND);
+    let old = cluster.snapshot(DEVICE);
+    cluster.at(DEVICE).emit(of_handset(fix(40.5)));
+    drive(&mut cluster, 30 * SECOND);
+    cluster.restart(DEVICE, old);
+    drive(&mut cluster, MINUTE);
+    assert_eq!(drawn(&mut cluster, "ic"), [40.5]);
+    assert_eq!(drawn(&mut cluster, DEVICE), [40.5], "the radio's own list");
 }

@@ -1,6 +1,6 @@
 //! An area spares a radio only if all that the radio knows puts it outside.
 
-use echelon_api::{NewCommand, NewEvent};
+use echelon_api::{NewCommand, NewEvent, Request, body_of};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use super::{EDGE, FAR, INSIDE, drainage, outside, spared, stay};
@@ -161,4 +161,23 @@ fn a_retired_outsider_that_goes_in_unheard_is_not_counted_as_outside() {
     assert!(roll.released.iter().any(|it| it.device == DEVICE && it.was_outside));
     cluster.heal();
     cluster.expect("its receipt has come", |cluster| cluster.at("ic").roll_call(&id).applied == 2);
+}
+
+#[test]
+fn a_mayday_whose_point_is_old_spares_no_radio_and_is_new_itself() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.run_for(MINUTE);
+    let late = cluster.at(DEVICE).status().uptime_ms - 50_000;
+    cluster.at(DEVICE).emit(north(INSIDE));
+    cluster.run_for(SECOND);
+    for (device, uptime_ms) in [(DEVICE, late), (MATE, 0)] {
+        let call = NewEvent::mayday("Trapped".into(), north(FAR).position);
+        cluster.at(device).emit(NewEvent { uptime_ms: Some(uptime_ms), ..call });
+    }
+    let id = cluster.at("ic").issue(drainage("ic"));
+    cluster.run_for(20 * SECOND);
+    assert_eq!([DEVICE, MATE].map(|device| cluster.at(device).entries_for(&id).len()), [1, 1]);
+    let listed = body_of!(Maydays)(cluster.call("ic", Request::Maydays(Default::default())).unwrap()).maydays;
+    assert_eq!(listed.len(), 2);
+    assert!(listed.iter().all(|mayday| matches!(mayday.age_ms, Some(..30_000))), "{listed:?}");
 }
