@@ -15,8 +15,8 @@ A division was sometimes cut off meanwhile. One post then revoked it, or both di
 | No true radio loses a mayday | both posts list those from before, during and after. The radio and its chain list those that the thief cleared |
 | No revoked radio gets a later order | its inbox lacks the last evacuation |
 
-THEFTS
-A radio that had been told of its revocation or retirement was restarted, so its own return after five minutes was not tested. Nor was a thief's relay's order, or a stolen deputy.
+Of 31 histories, 30 were right. One left two true radios with no link ([3325](bugs/3325-radio-with-two-false-addresses-never-returns.md)).
+In 28, a radio that had been told of its revocation or retirement was restarted. In the last three none was, and the thief's relays gave orders too. A stolen deputy was not tried.
 
 ## Fixes
 
@@ -30,7 +30,7 @@ These went through the API, and not through the TAK gateway. Three things were l
 
 - `estimated: null` is refused, even in a mayday, though the other four fields take null.
 - A `latest_uptime_ms` before `uptime_ms` is ignored, so such a fix can spare a radio.
-- An `error_m` of `NaN` or `Infinity` is taken. Whether it then counts as no error was not checked.
+- An `error_m` of `Infinity`, which is not JSON, counts as none, so such a fix can spare a radio.
 
 ## The salvage
 

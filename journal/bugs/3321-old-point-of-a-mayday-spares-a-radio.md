@@ -12,7 +12,9 @@ A radio was inside an area. A client raised a mayday with a point outside, and s
 One function dated both the event and its fix. A critical event is dated by its saving, so the bounds that the client gave were dropped without a word.
 
 ## Fix
-The fix keeps its bounds, and only the event is dated by its saving.
+The fix keeps its bounds, and only the event is dated by its saving. On real processes both radios were then bound.
+
+The mayday itself is still drawn at that point with the age of the call, if it has no source, as `location_of_call` has only the event's date. The gateway puts an old point in the text instead.
 
 ## Test
 `a_mayday_whose_point_is_old_spares_no_radio_and_is_new_itself`. It failed without the fix.
