@@ -38,7 +38,7 @@ Three kinds of radio are recorded as followed by a node that holds the roll call
 
 - **A crew that has gone home** is named by no order, or a season's would add up at 7 B each. So an unnamed one shows nothing. Its radios are followed if the issuer listed them, or if they were retired after the order.
 - **An earlier release** named no departures. Its orders follow a converted departure if the crew has not answered, and it had been asked or the issuer had listed one of its radios.
-- **A radio that the issuer knew to have joined the crew** may never have been heard by that crew. It is followed if its move is proved to be earlier than the order.
+- **A radio that the issuer knew to have joined the crew** may never have been heard by that crew. It is followed if it was there by the order, or by the node's start. At first we asked for proof that it was earlier than the order, [which a restart loses](bugs/3281-emptied-crew-departs-without-a-radio.md).
 
 ## Wrong guesses
 
@@ -59,5 +59,5 @@ and each set of the records that a node can hold, reached in every order. That i
 
 ## What it costs
 
-An order to everyone names no departure. Any other evacuation carries about 7 B for each crew that has left its target and is still at the incident, which is 4 ms a hop by calculation.
+An order to everyone names no departure. Any other evacuation carries about 7 B for each of up to 16, which is 4 ms a hop each by calculation. At first it named them all, and [took 30 s with 640](bugs/3282-evacuations-grow-with-every-move.md).
 A radio that was outside an area goes on judging that order after its crew has moved, until the order ends.

@@ -1,9 +1,9 @@
-Status: open
+Status: fixed
 
 # 3281: A departure leaves out a radio that had joined its crew
 
 ## Found by
-[The outside check of departures](../outside-check-departures.md), on real processes over emulated radios.
+A model that tested departures from outside, on real processes over emulated radios.
 
 ## How it showed
 A radio moves itself into a crew, and is switched off. An evacuation or a message for that crew's team or division then awaits it.
@@ -24,7 +24,12 @@ A departure that omits a radio is taken as proof that the radio was not there. A
 `also_owed` makes up for it only if the issuer had listed the radio, and its move is proved to be earlier than the order. A restart loses that proof. Messages have no such rule.
 
 ## Fix
-None has been tried. A radio whose card puts it in the crew could join the departure, unless it is proved to have come later. Posts already add late enrolments in that way.
+A post or the crew adds a radio to the departure if its move into the crew is proved to be earlier than the crew's move, or if its card was on a disk that lacked the departure. That serves messages too.
+An evacuation also follows a radio that is proved to have come before it, and a listed one that was in the crew by the order or by the node's start.
+At first we followed every listed one that was not proved later. That took in a later joiner whose card came with no exact age.
+
+To add every radio that can't be proved later than the departure would be simpler. But a restart loses that proof, so each old evacuation would then follow all who had ever joined the crew.
+So a message can still pass over a radio that joins a crew after the crew's move is made, and is never heard by that crew. It joined too late, as far as any record shows.
 
 ## Test
-`roll_calls::departures::open_3281_an_evacuation_follows_a_radio_that_its_emptied_crew_has_forgotten` is expected to fail.
+`roll_calls::departures::an_evacuation_follows_a_radio_that_its_emptied_crew_has_forgotten`, which failed before the fix.

@@ -3,8 +3,13 @@
 //! Only a departure takes a crew out of a unit. The writer signs the departures that it knew, and every other one adds its radios
 //! to those who are bound. So a radio passes from one set to the other in a single step, in whatever order the records arrive.
 
+use std::cmp::Reverse;
+
 use super::Topology;
 use crate::{Departure, DepartureId, IdSet, NodeId};
+
+/// Each costs every hop of an evacuation about 7 B.
+const SIGNED_MAX: usize = 16;
 
 /// Whom an order or a message is for.
 #[derive(Debug, Clone, Copy)]
@@ -27,11 +32,15 @@ impl Topology {
         }
     }
 
-    /// What a new order or message signs, sorted. It leaves out the crews that have gone home, or a season's would add up.
-    pub fn departures_to_sign(&self, to: Addressed) -> Vec<DepartureId> {
+    /// What a new order signs, sorted: the departures that `came_at` its issuer last, but for the crews that have gone home. One that
+    /// is left out is followed until a unit proves it earlier, which is easier the older it is.
+    pub fn departures_to_sign(&self, to: Addressed, came_at: impl Fn(DepartureId) -> Option<i64>) -> Vec<DepartureId> {
         let known = self.followed_departures(to, |departure| self.is_over(departure));
         let mut ids = Vec::from_iter(known.map(|(departure, _)| departure.id()));
         ids.dedup();
+        ids.sort_by_key(|&id| Reverse(came_at(id)));
+        ids.truncate(SIGNED_MAX);
+        ids.sort_unstable();
         ids
     }
 

@@ -233,15 +233,14 @@ fn open_3280_an_old_disks_last_move_takes_a_crew_out_of_its_first_division() {
 }
 
 #[test]
-#[should_panic(expected = "bug 3282")]
-fn open_3282_an_evacuation_does_not_grow_with_every_move_of_a_crew() {
+fn an_evacuation_does_not_grow_with_every_move_of_a_crew() {
     let mut tree = Topology::from(Arc::new(Tree::from_shape("2x2x2x1".parse().unwrap())));
     let [division, crew, home, other] = ["d1", "d1-s1-c1", "d1-s1", "d2-s1"].map(|name| tree.find(name).unwrap());
     let [early, late] = [(); 2].map(|()| {
         for team in [other, home].repeat(40) {
             tree = moved(&tree, crew, team).unwrap();
         }
-        tree.departures_to_sign(Addressed { issuer: division, named: &IdSet::of(division.0) }).len()
+        tree.departures_to_sign(Addressed { issuer: division, named: &IdSet::of(division.0) }, |_| None).len()
     });
     assert!(late <= early, "bug 3282: it names {early} departures, and later {late}");
 }

@@ -53,7 +53,7 @@ pub struct Replicator {
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
     pub(super) possible_contacts: Contacts,
     pub(super) mover_contacts: Contacts,
-    /// Against every evacuation, since a radio last went home.
+    /// Against every evacuation, since a radio last went home or joined a moved crew.
     pub(super) are_departures_weighed: bool,
     /// On a crew. Each is with when its link was found dead, and the version of the card that was held then.
     pub(super) lost_newcomers: BTreeMap<NodeId, (Time, u64)>,
@@ -248,6 +248,7 @@ impl Replicating<'_> {
             Change::Placed(device) => {
                 self.follow_move(device);
                 self.send_inherited_maydays(device);
+                self.review_departures_of_crew_of(device);
             }
             Change::OwnMove { from, ref bound_before } if self.replica.has_left_team_of(from) => {
                 self.arrive(from);

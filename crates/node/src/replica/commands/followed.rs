@@ -38,7 +38,8 @@ impl Replica {
     /// For an order that this node is about to sign.
     pub fn departures_to_sign(&self, target: NodeId, action: &Action) -> Box<[DepartureId]> {
         let to = Addressed { issuer: self.me, named: &self.named_by(target, action) };
-        if action.is_evacuation() { self.tree().departures_to_sign(to).into() } else { Box::default() }
+        let came_at = |id| self.departures_came_at.get(&id).copied();
+        if action.is_evacuation() { self.tree().departures_to_sign(to, came_at).into() } else { Box::default() }
     }
 
     /// The departures from an evacuation's target that it does not name, each with its radios.

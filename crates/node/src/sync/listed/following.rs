@@ -29,6 +29,15 @@ impl Replicating<'_> {
         }
     }
 
+    /// A radio may have come into its crew before a departure that leaves it out.
+    pub(in crate::sync) fn review_departures_of_crew_of(&mut self, radio: NodeId) {
+        let (replica, crew) = (&*self.replica, self.replica.crew_of(radio));
+        if replica.tree().departures_of(crew).iter().any(|departure| !departure.radios.contains(radio.0)) {
+            self.state.are_departures_weighed = false;
+            self.add_unheard_newcomers(crew);
+        }
+    }
+
     /// At every tick.
     pub(in crate::sync) fn review_departures(&mut self) {
         let are_weighed = std::mem::replace(&mut self.state.are_departures_weighed, true);
@@ -90,11 +99,14 @@ impl Replicating<'_> {
             let is_owed = (has(Receipts::CREWS_ASKED) || known.meets(radios)) && !has(Receipts::CREWS);
             if is_owed { radios.clone() } else { IdSet::default() }
         } else {
-            // The issuer may have known of a radio's move into the crew, and the crew not.
-            let issued = id.earliest(replica.commands(), self.now);
-            let unheard = replica.members(crew).intersection(known).minus(&departure.radios);
-            let came_before = |&radio: &u32| Some(replica.last_move(NodeId(radio)).by) < issued;
-            unheard.intersection(replica.travelled()).iter().filter(came_before).collect()
+            // The crew may not have heard of a radio's move into it. A restart loses the proof that a listed one came in time.
+            let (issued, issued_by) = (id.earliest(replica.commands(), self.now), replica.span_of(id, self.now).latest);
+            let is_owed = |&radio: &u32| {
+                let moved = replica.last_move(NodeId(radio));
+                Some(moved.by) < issued || (known.contains(radio) && moved.by <= issued_by.max(self.started_at))
+            };
+            let unheard = replica.members(crew).minus(&departure.radios).intersection(replica.travelled());
+            unheard.iter().filter(is_owed).collect()
         }
     }
 

@@ -68,7 +68,7 @@ impl Replicating<'_> {
     }
 
     /// On a post and on the crew itself. A radio that was enrolled in the crew with no knowledge of a departure may have been there
-    /// before it. So it joins that departure, unless the crew knew of it.
+    /// before it. So it joins that departure, unless the crew knew of it. So does one that had moved itself there unknown to the crew.
     pub(in crate::sync) fn add_unheard_newcomers(&mut self, crew: NodeId) {
         if !(self.progress.ready && (crew == self.me || self.incident.tree.is_post(self.me))) {
             return;
@@ -82,12 +82,26 @@ impl Replicating<'_> {
                 let mut enrolments = replica.amendments.of(NodeId(radio)).filter(|it| it.newcomer().is_some());
                 enrolments.any(|it| tree.is_unknown_to(it.departures(), first))
             };
-            let radios: IdSet = replica.on_roster(&unheard).iter().filter(may_be_earlier).collect();
+            let enrolled = replica.on_roster(&unheard).iter().filter(may_be_earlier).collect();
+            let taken = IdSet::union(same.iter().map(|it| &it.radios));
+            let radios = IdSet::union([enrolled, self.came_before(first).minus(&taken)]);
             if !radios.is_empty() && first.cause != Cause::Converted {
                 let addition = Departure { radios, elsewhere: IdSet::default(), ..Departure::clone(first) };
                 self.merge_departure(Arc::new(addition.signed_with(self.signing_key)), None);
             }
         }
+    }
+
+    /// The radios that had moved themselves into a crew before its move was made, or that were there on a disk which lacked the departure.
+    fn came_before(&self, departure: &Departure) -> IdSet {
+        let replica = &*self.replica;
+        let made_since = replica.tree_changed_at.get(&departure.moved).copied();
+        let is_news = replica.departures_came_at.contains_key(&departure.id());
+        let came_before = |&radio: &u32| {
+            let moved = replica.last_move(NodeId(radio));
+            Some(moved.by) < made_since || (is_news && !moved.is_exact && moved.by == self.started_at)
+        };
+        replica.members(departure.crew).intersection(replica.travelled()).iter().filter(came_before).collect()
     }
 
     fn sign_departure(&mut self, departure: Departure) {

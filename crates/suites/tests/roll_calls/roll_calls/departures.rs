@@ -249,8 +249,7 @@ fn a_moved_crew_lists_an_old_evacuation_only_while_that_follows_one_of_its_radio
 }
 
 #[test]
-#[should_panic(expected = "bug 3281")]
-fn open_3281_an_evacuation_follows_a_radio_that_its_emptied_crew_has_forgotten() {
+fn an_evacuation_follows_a_radio_that_its_emptied_crew_has_forgotten() {
     let (mut cluster, walker) = (settled("2x2x2x1", true, 1), "d1-s2-c1-u1");
     cluster.partition([&["ic", "d1"], &["ic2", "d2"]]);
     cluster.call(walker, place(CREW)).unwrap();
@@ -274,4 +273,21 @@ fn open_3281_an_evacuation_follows_a_radio_that_its_emptied_crew_has_forgotten()
     cluster.start(walker, StartDisk::Kept);
     cluster.run_for(2 * MINUTE);
     assert!(!cluster.at(walker).entries_for(&id).is_empty(), "bug 3281");
+}
+
+#[test]
+fn an_evacuation_names_few_departures_and_still_spares_every_crew_that_had_left() {
+    let mut cluster = settled("2x2x20x1", false, 1);
+    cluster.call("ic", transfer(STRIKE, "d2")).unwrap();
+    cluster.relink(STRIKE, "d2");
+    cluster.run_for(MINUTE);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.run_for(MINUTE);
+    for node in ["d1", "ic"] {
+        let roll = whole_roll_call(&mut cluster, node, &id).unwrap();
+        assert_eq!((roll.targets, roll.applied), (20, 20), "{node}: {roll:?}");
+    }
+    for radio in (1..=20).map(|crew| format!("d1-s1-c{crew}-u1")) {
+        assert_eq!(cluster.at(&radio).entries_for(&id), [], "{radio}");
+    }
 }

@@ -119,7 +119,7 @@ impl Search {
     /// Each goes on from `records`, with up to so many more moves. A post that `is_deaf` never hears that a move was saved.
     fn histories(&self, records: Vec<Record>, moves: u32, is_deaf: bool) -> Vec<Vec<Record>> {
         let is_heard = |it: &&Record| !is_deaf || matches!(it, Record::Move(held) if held.saved_by.is_empty());
-        let (known, post) = (self.tree_of(records.iter().filter(is_heard)), self.authority.credentials(NodeId::IC));
+        let (known, post) = (self.tree_of(records.iter().filter(is_heard)), self.authority.credentials(self.id("ic")));
         let mut all = vec![self.saved(records.clone())];
         for [unit, parent] in MOVES.map(|(unit, parent)| [unit, parent].map(|name| self.id(name))) {
             // A crew that joins a team in the middle of that team's move was never in the old division.
@@ -158,7 +158,7 @@ impl Search {
     fn orders(&self, records: &[Record]) -> Vec<Given> {
         let trees = Vec::from_iter((0..=records.len()).map(|known| self.tree_of(&records[..known])));
         // These hold no order, so they follow no one.
-        let replicas = Vec::from_iter(trees.iter().map(|tree| self.replica(tree, NodeId::IC)));
+        let replicas = Vec::from_iter(trees.iter().map(|tree| self.replica(tree, self.id("ic"))));
         let all = (0..trees.len()).flat_map(|known| ORDERS.map(|order| (known, order))).zip(1..);
         let given = all.filter_map(|((known, order), number)| {
             let id = StreamId { issuer: self.id(order.1), epoch: 1, incarnation: [0; 4] }.command(number);
@@ -177,7 +177,7 @@ impl Search {
 
     /// For a node that holds the records whose bits are set in `held`.
     fn check(&self, tree: &Topology, held: usize, is_all: bool, orders: &[Given]) -> Result<(), &'static str> {
-        let (mut replica, radio) = (self.replica(tree, NodeId::IC), self.id(RADIO));
+        let (mut replica, radio) = (self.replica(tree, self.id("ic")), self.id(RADIO));
         for Given { id, entry, was_listed, is_owed, may_be_owed, .. } in
             orders.iter().filter(|it| held.trailing_ones() as usize >= it.known)
         {
