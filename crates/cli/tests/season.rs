@@ -39,7 +39,8 @@ fn after_each_change_to_the_tree_an_evacuation_is_confirmed_by_exactly_the_right
     ground.assert_evacuates("T3", "c1");
     ground.assert_evacuates("Bravo", "c1 dozer");
     ground.assert_evacuates("ic", "a1 a2 b1 c1 dozer");
-    ground.until("orders --node dozer", |list| list["partial"]["whole_on"] == "Bravo");
+    // Its list is of the orders that bind it, and does not pass for the whole division's.
+    ground.until("orders --node dozer", |list| list["unit"] == "dozer" && list["partial"].is_null());
     ground.ok("revoke dozer");
 
     // The team is frozen, so it hears nothing of its move, and both divisions' evacuations wait for it.
