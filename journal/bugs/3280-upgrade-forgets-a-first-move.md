@@ -17,7 +17,29 @@ A crew that was moved into the target and out again, both unknown to the issuer,
 An old disk has only a unit's last move. The converted departure leaves that move's old parent, so no departure takes the crew out of `d1`.
 
 ## Fix
-None has been tried. A converted departure could leave every unit that has ever held its crew and no longer does.
+It is fixed for a crew that the issuer had listed, and for messages. There are two parts.
+
+1. A converted departure leaves every unit that has ever been above its crew and no longer is. It binds no crew that had left before an order, as the issuer did not list that one. An old message had spared such a crew.
+2. That alone failed in 3 of 8 runs with two saved moves. The likely cause is that `431e3c65` tells others that a crew has saved a move before that fact is on the crew's own disk.
+   The crew then saves the move again after the upgrade, and an ordinary departure leaves only the last parent. The same follows if the crew was off for its second move.
+   So a crew that has started on an old disk also signs a converted departure as it saves a move, if a unit that was once above it is left by none of its departures.
+
+The second departure can't be an ordinary one. Old orders name no departures, so it would bind the crew to orders that were given long after it had left.
+
+With both parts, on real processes over emulated radios:
+
+| history | runs that showed the bug |
+| --- | --- |
+| a crew or a team moved twice, with an evacuation | 0 of 7 |
+| a crew moved twice, with a message | 0 of 3 |
+| the crew is off or cut off for its second move | 0 of 2 |
+| both moves come before the orders and messages, which must spare the crew | 0 of 1 |
+| moved into the target and out again, both unknown to the issuer | 1 of 1 |
+
+## Still open
+- The last row. The issuer never listed that crew, and an old order does not say which moves it knew. Its radios are under `maybe_left`.
+- By reading, not by a run: only the first start after the upgrade knows that the disk was old. A crew that restarts again before it saves its move signs no second departure.
+- By reading too: an open message of `431e3c65` spares only the departures that a node converts as it starts. It may follow the second departure to a crew that had left before it was sent.
 
 ## Test
-`topology::tests::open_3280_an_old_disks_last_move_takes_a_crew_out_of_its_first_division` is expected to fail.
+`topology::tests::an_old_disks_last_move_takes_a_crew_out_of_its_first_division` covers the first part. The second part and what is still open have no test in the project yet.

@@ -83,6 +83,8 @@ impl Topology {
     ///
     /// It leaves each unit whose evacuations bind it, unless that is in its new chain. If the move has lost to another, it also
     /// leaves the parent that the move gave, where some nodes have counted it.
+    ///
+    /// An old disk has only a unit's last move, so a converted departure also leaves the units that earlier moves left.
     pub fn departure_by(&self, crew: NodeId, moved: &TreeChange, cause: Cause) -> Departure {
         let given = moved.parents().next().filter(|_| self.contains(moved.unit, crew));
         self.departure_to(self, crew, given, moved.id(), cause)
@@ -107,7 +109,7 @@ impl Topology {
     ) -> Departure {
         let has_bound = |unit| self.may_contain(unit, crew) || given.is_some_and(|it| self.may_contain(unit, it));
         let above = self.with_all_ever_above([crew].into_iter().chain(given));
-        let from = IdSet::from_iter(above.iter().filter(|&unit| has_bound(NodeId(unit))));
+        let from = IdSet::from_iter(above.iter().filter(|&unit| cause == Cause::Converted || has_bound(NodeId(unit))));
         let left = from.iter().filter(|&unit| !after.contains(NodeId(unit), crew)).collect();
         let (radios, elsewhere) = Default::default();
         Departure { crew, moved, cause, from, left, radios, elsewhere, signature: None }

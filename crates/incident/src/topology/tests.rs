@@ -218,8 +218,7 @@ fn the_tree_and_the_departures_are_the_same_for_every_order_of_arrival() {
 }
 
 #[test]
-#[should_panic(expected = "bug 3280")]
-fn open_3280_an_old_disks_last_move_takes_a_crew_out_of_its_first_division() {
+fn an_old_disks_last_move_takes_a_crew_out_of_its_first_division() {
     let tree = Topology::from(Arc::new(Tree::from_shape("2x2x2x1".parse().unwrap())));
     let [division, crew, second, third] = ["d1", "d1-s1-c1", "d2-s1", "d2-s2"].map(|name| tree.find(name).unwrap());
     let away = moved(&tree, crew, second).unwrap();
@@ -229,7 +228,7 @@ fn open_3280_an_old_disks_last_move_takes_a_crew_out_of_its_first_division() {
     let converted = stored.with_departures([stored.departure_by(crew, &last, Cause::Converted).into()]);
     let to = Addressed { issuer: division, named: &IdSet::of(division.0) };
     assert!(!converted.may_contain(division, crew));
-    assert_eq!(converted.followed_departures(to, |_| false).count(), 1, "bug 3280");
+    assert_eq!(converted.followed_departures(to, |_| false).count(), 1);
 }
 
 #[test]

@@ -107,6 +107,7 @@ pub fn read_back(
     if matches!(format, Some(1 | 2)) && incident.tree.is_post(me) {
         replica.mark_old_enrolments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
     }
+    replica.predates_departures = matches!(format, Some(..=5));
     converted.iter().for_each(|&row| saver.mark(clock, row));
     if format == Some(1) {
         replica.list_old_reassignments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));

@@ -86,6 +86,8 @@ pub struct Replica {
     pub tree_changed_at: BTreeMap<TreeChangeId, Time>,
     /// When each departure that was not on the disk first came here.
     pub departures_came_at: BTreeMap<DepartureId, Time>,
+    /// Whether this start found the disk of a release that had no departures.
+    pub predates_departures: bool,
     taken_along: commands::TakenAlong,
     pub amendments: Amendments,
     cards: PackedMap<Card>,
@@ -156,6 +158,7 @@ impl Replica {
             me,
             tree_changed_at: BTreeMap::new(),
             departures_came_at: BTreeMap::new(),
+            predates_departures: false,
             taken_along: Default::default(),
             amendments: Amendments::default(),
             cards: PackedMap::default(),

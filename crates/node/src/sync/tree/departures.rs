@@ -28,7 +28,14 @@ impl Replicating<'_> {
     pub(super) fn depart(&mut self, moved: TreeChangeId) {
         let tree = self.replica.tree();
         let Some(held) = tree.change(moved) else { return };
-        self.sign_with_radios(tree.departure_by(self.me, &held.change, Cause::Saved));
+        let [saved, converted] =
+            [Cause::Saved, Cause::Converted].map(|it| tree.departure_by(self.me, &held.change, it));
+        // It may have saved earlier moves under a release that has kept no record of them.
+        let left = IdSet::union(tree.departures_of(self.me).iter().map(|it| &it.left).chain([&saved.left]));
+        if self.replica.predates_departures && !converted.left.minus(&left).is_empty() {
+            self.sign_with_radios(converted);
+        }
+        self.sign_with_radios(saved);
     }
 
     /// A void move takes a crew out of a unit at once, so a post does not wait for the crew to write this.
