@@ -72,7 +72,7 @@ The last two gained nothing that we could tell from chance, and are out. About a
 `catching_up::a_card_goes_up_though_the_link_has_faded_the_other_way` tests the first change, and the second has no test of its own.
 
 ## What is left
-[All tiers now compare at once](../catching-up-at-once.md). A unit whose uplink keeps failing is current after 43 s on average. It was in time in 60 runs of 60, the slowest by a hair.
+[All tiers now compare at once](../catching-up-at-once.md). A unit whose uplink keeps failing is current after 43 s on average. It was in time in 60 runs of 60, the slowest by a hair. A later draw showed [3370](3370-start-leaves-its-detour-too-soon.md).
 
 With 2 s of delay, a whole incident's restart left some node catching up at 60 s in 2 runs of 24, and missed some deadline in 15. With no loss, this design takes about 44 s there.
 That is 6 s of handshake, 8 for the top link's comparison, 6 for the marks, 8 each for the word to go up and come down, and 8 for a summary or the readings to follow.

@@ -67,7 +67,10 @@ pub struct Route {
     pub(super) old_ways: Vec<NodeId>,
     detour_wanted_since: Option<Time>,
     /// Once this start has been level with an upstream, how long it waits there for word of whom that has heard.
+    /// The wait begins again whenever the parent is out of reach, so only a parent that stays in reach cuts it short.
     first_way_until: Option<Time>,
+    /// Whether that word has come.
+    is_told: bool,
     /// Since when a device has heard a crew of its team, or one that leads to units above it, which its upstreams don't reach.
     pub(super) apart_since: Option<Time>,
 }
@@ -186,7 +189,8 @@ impl Routing<'_> {
     /// returns to its parent, whose link may keep coming and going, and would then cut every comparison short.
     fn is_first_way(&self, offer: &Offer, direct: Option<&Offer>) -> bool {
         let peer = &self.peers[&offer.via];
-        !(self.route.first_way_until.is_some_and(|until| self.now >= until)
+        !(self.route.is_told
+            || self.route.first_way_until.is_some_and(|until| self.now >= until)
             || self.is_device
             || offer.is_change
             || offer.is_poor)
@@ -197,14 +201,16 @@ impl Routing<'_> {
     }
 
     fn review_first_way(&mut self) {
+        let has_parent = self.replica.parent().and_then(|id| self.peers.get(&id)).is_some_and(|peer| peer.is_alive);
         let level = self
             .peers
             .live_upstreams()
             .filter_map(|(_, peer)| peer.exchange.as_ref().filter(|with| with.resync.is_level()));
         for with in level {
-            let is_told = with.advert().is_some_and(|advert| !advert.word.heard.is_empty());
-            let until = if is_told { self.now } else { self.now + TOLD_WITHIN.at(with.period) };
-            self.route.first_way_until = Some(self.route.first_way_until.map_or(until, |known| known.min(until)));
+            self.route.is_told |= with.advert().is_some_and(|advert| !advert.word.heard.is_empty());
+            let until = self.now + TOLD_WITHIN.at(with.period);
+            let known = self.route.first_way_until.filter(|_| has_parent);
+            self.route.first_way_until = Some(known.map_or(until, |known| known.min(until)));
         }
     }
 
