@@ -23,7 +23,7 @@ Two possible losses were only in their designs' entries. [3300](bugs/3300-void-c
 | 3245 | Accepted. It also excuses a repeated move whose rival was only earlier, which is a little wider than its cause. It drops only what a move's new chain is owed before the move is saved |
 | An evacuation or a message must follow a moved crew | Stricter. The checker never required that |
 | A roll call may await a radio that a clock will spare | Accepted, as that is still wrong at the check |
-| An order from after a move may follow, if no clock can prove it later | The rule is the manual's, and is looser than the old 20 s. But `is_proved_later` looks for restarts and bad links until the end of the run. One that comes after a wrong delivery excuses it, and that is too wide |
+| An order from after a move may follow, if no clock can prove it later | The rule is the manual's, and is looser than the old 20 s. But `is_proved_later` looked for restarts and bad links until the end of the run, so one after a wrong delivery excused that. It now looks only until the radio shows the order |
 
 ## Accepted
 

@@ -98,18 +98,21 @@ impl Truth<'_> {
     /// ever since, and nothing on the way has blurred the order's age.
     fn is_proved_later(&self, order: &Order, moved: &Transfer, device: NodeId) -> bool {
         let (placement, saved) = (self.placements.of(device), self.saved_for(moved, device));
+        // What happens after the radio has shown the order excuses nothing.
+        let mut entries = self.facts.inboxes[device.0 as usize].appearances.iter();
+        let until = entries.find(|entry| entry.id == order.id).map_or(self.facts.now, |entry| entry.seen);
         let is_steady = |&unit: &NodeId| {
             let (faults, since) =
                 (self.facts.faults.of(unit), if self.tree.is_crew(unit) { saved } else { order.sent });
-            faults.running().minus(&faults.disk_full).covers(since, self.facts.now)
+            faults.running().minus(&faults.disk_full).covers(since, until)
         };
         let first = self.facts.commands.rolls.get(&(order.id, order.issuer)).and_then(|rolls| rolls.first());
         let was_awaited = first.is_some_and(|roll| roll.changes.contains(&(device, RollList::Pending, 1)));
         // An issuer whose first roll call awaits neither the radio nor its crew had heard of the move, so no age is needed.
         let margin = if was_awaited || self.was_unaware(order, moved) { AGE_ERROR_MAX } else { 0 };
         order.sent > saved.saturating_add(margin)
-            && !self.degraded.touches(saved, NEVER)
-            && !placement.has_moved(moved.call.sent, NEVER)
+            && !self.degraded.touches(saved, until)
+            && !placement.has_moved(moved.call.sent, until)
             && placement.units.iter().chain([&order.issuer]).all(is_steady)
     }
 }

@@ -90,3 +90,15 @@ fn a_later_evacuation_may_follow_only_while_its_issuer_may_lack_the_move_and_no_
     // The issuer has had a minute to hear from the crew.
     assert!(is_wrong(Evacuate, s(305), &[("d1-s1-c1", Disk::Kept)]));
 }
+
+#[test]
+fn a_restart_after_the_radio_has_shown_a_later_evacuation_does_not_excuse_that() {
+    let is_wrong = |restart_at| {
+        let (mut history, _, order) = with_order(Evacuate, s(230), &[]);
+        history.restart("d1-s1-c1", restart_at, restart_at + s(1), Disk::Kept);
+        history.deliver(HIDDEN, s(315), order);
+        history.add([inbox_page(s(314), HIDDEN, false, Vec::new())]);
+        says(&history, &[HIDDEN, "which did not bind it then"])
+    };
+    assert_eq!([s(240), s(320)].map(is_wrong), [false, true]);
+}
