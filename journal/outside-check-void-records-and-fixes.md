@@ -1,6 +1,7 @@
 # The outside check of void records and fixes
 
-A model that had written none of it tested [void records](void-records.md), [fixes](fixes.md), [the salvage](salvage-in-place.md) and the phone's unsent writes at `80616f2f`.
+A model that had written none of it tested [void records](void-records.md), [fixes](fixes.md), [the salvage](salvage-in-place.md) and the phone's unsent writes.
+Most runs used a build that turned out to lack `e176853c`, and may have lacked other changes of that day. Those marked as repeated used a build with all of them and the fixes below.
 It used real processes of the development build on one overloaded machine. Links were emulated, with 30% loss and 20 kbps, but 4 Mbps for the salvage. Each incident had under 20 radios, so this says nothing of scale.
 
 ## Void records
@@ -15,7 +16,8 @@ A division was sometimes cut off meanwhile. One post then revoked it, or both di
 | No true radio loses a mayday | both posts list those from before, during and after. The radio and its chain list those that the thief cleared |
 | No revoked radio gets a later order | its inbox lacks the last evacuation |
 
-Of 31 histories, 30 were right. One left two true radios with no link ([3325](bugs/3325-radio-with-two-false-addresses-never-returns.md)).
+Of 31 histories, 30 were right. One left two true radios with no link, which was [3011](bugs/3011-radio-stays-at-a-thiefs-address.md) on a build from before its fix. It was first recorded as a new bug, in error.
+That history and four others were repeated, and were right. So were 15 repeated runs of 3011's steps, eight of them with a kept deed, which the earlier build failed every time.
 In 28, a radio that had been told of its revocation or retirement was restarted. In the last three none was, and the thief's relays gave orders too. A stolen deputy was not tried.
 
 ## Fixes
@@ -35,7 +37,7 @@ These went through the API, and not through the TAK gateway. Three things were l
 ## The salvage
 
 Twelve radios, out of range, each had a byte of their telemetry spoilt and their disks filled. Each was killed six times around its salvage while it took maydays, and three had `data/draining` spoilt too.
-All 2,263 acknowledged critical events and 12 messages then reached `ic`, and every inbox kept its 60 orders.
+All 2,263 acknowledged critical events and 12 messages then reached `ic`, and every inbox kept its 60 orders. Four were repeated, with the same result.
 
 ## The phone
 
