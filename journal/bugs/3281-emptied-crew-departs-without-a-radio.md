@@ -1,4 +1,4 @@
-Status: fixed
+Status: open
 
 # 3281: A departure leaves out a radio that had joined its crew
 
@@ -30,6 +30,10 @@ At first we followed every listed one that was not proved later. That took in a 
 
 To add every radio that can't be proved later than the departure would be simpler. But a restart loses that proof, so each old evacuation would then follow all who had ever joined the crew.
 So a message can still pass over a radio that joins a crew after the crew's move is made, and is never heard by that crew. It joined too late, as far as any record shows.
+
+## What is left
+That message, and one history on real processes that failed in one run of two after the fix. A team is cut off, and a radio walks into one of its crews. The team evacuates itself 12 s later.
+The radio is switched off, the crew's relay loses its disk, and `ic` moves the crew to another division. After the heal every roll call was whole without the radio, which never got the order. It is not traced, and has no test.
 
 ## Test
 `roll_calls::departures::an_evacuation_follows_a_radio_that_its_emptied_crew_has_forgotten`, which failed before the fix.
