@@ -31,7 +31,9 @@ The wait begins again whenever the parent is out of reach. So a unit that has ha
 A longer wait would only have moved the fault. With no limit, a detour that never gives its word would keep a unit from a sound parent.
 
 ## What is left
-The carrier's comparison is no faster. Where it takes most of a minute, a draw can still be late. See [K25](K25-slow-catching-up.md).
+Seeds 1 to 100 are now in time, and only the report of seed 14 has changed. Of the seeds 101 to 200, 152 is late, with or without the fix.
+There the side of `d2` grew only 27 s after the start of `d1`, and its comparison took 23 s. The late reads span a few seconds.
+So about one draw in 100 to 200 is still late, and a change that redraws the losses can fail the test. That belongs to [K25](K25-slow-catching-up.md).
 
 ## Test
 The test that found it.
