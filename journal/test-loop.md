@@ -18,6 +18,16 @@ What the targets share is the package's library. No test's body changed, and a s
 Each of the 1,181 was then timed alone, on a machine at a load of 100. They took about 8,600 s of CPU, and the 52 that took over 20 s had four fifths of it.
 Whole files of slow tests went to the target `slow`. The others use their neighbours' helpers, so they stay where they are, marked `#[ignore = "slow"]`, and `scripts/test` passes `--include-ignored`.
 
+I expected the time from an edit to the first test to fall by more than half. Timed in turn on four idle cores, after a change to one constant of the node, it hardly moved:
+
+| | s, three runs | the first build, on 32 cores |
+| --- | --- | ---: |
+| the one binary, at `431e3c65` | 18.0, 17.1, 17.3 | 153 |
+| the target `roll_calls` | 16.1, 15.6, 16.5 | 98 |
+
+That edit is the best case for Cargo's incremental builds, so the 228 s came from a busy machine or a wider edit. A change to a type was not timed on idle cores. At a load of 100, builds after such changes still took 3 to 5 minutes.
+What the split surely gains is the first build, and the running of one area's quick tests.
+
 What still costs: Cargo builds the node again for each set of features, so `-p echelon` and `-p echelon-suites` do not share it. Its incremental files take 6 GB for the whole workspace.
 
 ## The simulator's check
