@@ -151,3 +151,28 @@ The last two rows are on a later commit. One more draw of the third row had a ne
 `ic` had most of those strays all along. A unit could say so, and its teams need then not wait for them to cross. That was weighed and left out: if `ic` lost its disk just then, it would take the division's word without them.
 
 With the patch, two tests failed, and neither was traced. The pinned 6280 was late, with lists of maydays still partial. In `no_radio_shows_an_order_whose_cancellation_waits_in_its_division_s_backlog`, two radios each showed one cancellation more than the test expects.
+
+## Two tests that pass by the draw
+
+Both failed at `d735505a` and passed at `9845c4a9`, though nothing between was aimed at them. Neither has been given slack.
+
+**`twelve_hours…` depends on the division's peak at the mend.** After half an hour's outage it is 103,743 B, so the limit is 114,117 B. After twelve hours it was 115,607 B, and then 110,382 B.
+Other lengths of outage, at `9845c4a9`, show the spread.
+
+| hours | 2.5 | 3 | 3.5 | 4 | 4.5 | 5 | 12 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| the division's peak, KB | 106.9 | 117.8 | 127.5 | 120.9 | 121.2 | 109.5 | 110.4 |
+
+So it does not grow with the outage, but four of these seven are over the limit. Just before the twelve hours end, the division holds 81 KB. The rest is the team's backlog as it passes through.
+At the worst peak, the batch for the disk and the record's index took over 17 KB, the orders and receipts that had just come 12 KB, the receipts owed to `ic` 9 KB, and frames on their way 5 KB.
+No one block is large enough to mend it. A batch that starts once a few dozen rows are due might, and was not tried: it changes when every busy node saves.
+
+**`a_teams_new_relay_in_a_large_division…` depends on when the last crew is first heard,** while the stolen relay still calls on the net.
+
+| | after the new relay's start: the last crew is first heard | the relay is ready |
+| --- | ---: | ---: |
+| `431e3c65` | not read | 46 s |
+| `d735505a` | 30 s | 62 to 64 s, which fails |
+| `9845c4a9` | 15 s | 48 s |
+
+That crew then needs half a minute to compare. Seed 2 also passed at `9845c4a9`. So few runs do not show whether the rate has changed.
