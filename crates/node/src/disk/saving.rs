@@ -107,8 +107,7 @@ impl Saving<'_> {
         }
         told.shrink_to_fit();
         // A large batch is a node's peak of memory, so its list is made once, with room for all of it.
-        let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap, told.len()) } else { Vec::new() };
-        writes.extend(told);
+        let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap, told) } else { told };
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
@@ -131,12 +130,13 @@ impl Saving<'_> {
         self.outputs.push_back(Output::Persist(writes));
     }
 
+    /// The replica's rows, and then `others`.
     fn write_replica(
         &mut self,
         batch: &mut Batch,
         draft: &mut OwnWrites,
         history_cap: u64,
-        others: usize,
+        others: Vec<Write>,
     ) -> Vec<Write> {
         let saver = &mut self.saver;
         batch.replies = std::mem::take(&mut saver.replies);
@@ -150,7 +150,10 @@ impl Saving<'_> {
             draft.ledger.counts.chunks - saver.meta.ledger.counts.chunks + chunks_of(&batch.history).count() as u64;
         let mut writes = self.trim_history(&mut draft.ledger, cap, added as usize);
         let events = batch.history.len().div_ceil(CHUNK_ENTRIES_MAX) + 2 * self.saver.criticals.len();
-        writes.reserve_exact(batch.rows.len() + events + draft.writes.len() + others + OTHER_WRITES);
+        writes.reserve_exact(batch.rows.len() + events + draft.writes.len() + others.len() + OTHER_WRITES);
+        // Their own list is freed before the rows are made.
+        let (first, count) = (writes.len(), others.len());
+        writes.extend(others);
         writes.extend(batch.rows.iter().map(|&row| self.write_row(row)));
         let stand_ins = self.saver.stand_ins(&batch.rows, self.replica);
         for chunk in chunks_of(&batch.history).chain(chunks_of(&stand_ins)) {
@@ -164,6 +167,7 @@ impl Saving<'_> {
         if draft.acknowledgments.is_empty() && !(self.saver.is_failing || self.saver.has_held_back) {
             writes.append(&mut self.move_to_attic(&batch.rows));
         }
+        writes[first..].rotate_left(count);
         writes
     }
 

@@ -41,7 +41,10 @@ impl<T: PartialEq> Held<T> {
     }
 
     fn advance(&mut self, link: &Exchange) -> bool {
-        self.next.iter_mut().for_each(|(_, owed)| link.drop_delivered(owed));
+        if let Some((_, owed)) = &mut self.next {
+            link.drop_delivered(owed);
+            owed.shrink_to_fit();
+        }
         self.next.take_if(|(_, owed)| owed.is_empty()).map(|(next, _)| self.said = next).is_some()
     }
 }

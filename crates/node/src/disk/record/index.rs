@@ -181,7 +181,10 @@ impl Indexing {
 
     pub fn into_rows(self) -> Vec<Write> {
         let Some(span @ Span { last, .. }) = self.span else { return Vec::new() };
-        let shelves = self.shelves.into_iter().map(|(shelf, value)| Write::Put { key: shelf_key(shelf, last), value });
+        let shelves = self.shelves.into_iter().map(|(shelf, mut value)| {
+            value.shrink_to_fit();
+            Write::Put { key: shelf_key(shelf, last), value }
+        });
         let subjects = self.subjects.into_iter().map(|subject| put(subject_key(subject, last), &last));
         shelves.chain(subjects).chain([put(span_key(last), &span)]).collect()
     }
