@@ -154,10 +154,10 @@ With the patch, two tests failed, and neither was traced. The pinned 6280 was la
 
 ## Two tests that pass by the draw
 
-Both failed at `d735505a` and passed at `9845c4a9`, though nothing between was aimed at them. Neither has been given slack.
+Both failed at `d735505a`. Both pass again, but neither has much slack.
 
-**`twelve_hours…` depends on the division's peak at the mend.** After half an hour's outage it is 103,743 B, so the limit is 114,117 B. After twelve hours it was 115,607 B, and then 110,382 B.
-Other lengths of outage, at `9845c4a9`, show the spread.
+**`twelve_hours…` depends on the division's peak at the mend.** After half an hour's outage it is 103,743 B, so the limit is 114,117 B. After twelve hours it was 115,607 B.
+A copy of the test with a slightly different load shows the spread. We first mistook its last figure for the test's own, and so for a pass.
 
 | hours | 2.5 | 3 | 3.5 | 4 | 4.5 | 5 | 12 |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -165,7 +165,8 @@ Other lengths of outage, at `9845c4a9`, show the spread.
 
 So it does not grow with the outage, but four of these seven are over the limit. Just before the twelve hours end, the division holds 81 KB. The rest is the team's backlog as it passes through.
 At the worst peak, the batch for the disk and the record's index took over 17 KB, the orders and receipts that had just come 12 KB, the receipts owed to `ic` 9 KB, and frames on their way 5 KB.
-No one block is large enough to mend it. A batch that starts once a few dozen rows are due might, and was not tried: it changes when every busy node saves.
+In the test's own draw, the index's rows and a fence's list had spare room, and two lists of writes were held at once. Without those the peaks are 103,695 and 113,594 B, which is 9.5% more.
+No one block is large enough to give it slack under any draw. A batch that starts once a few dozen rows are due might, and was not tried: it changes when every busy node saves.
 
 **`a_teams_new_relay_in_a_large_division…` depends on when the last crew is first heard,** while the stolen relay still calls on the net.
 
