@@ -23,3 +23,5 @@ The old orders reach the new crew a turn or two later. Each mover still sends it
 
 ## Test
 `roll_calls::newcomers::radios_that_move_to_another_division_on_nets_are_current_in_a_minute`. Just before this fix, three of its first six seeds failed.
+
+Three of those seeds are late again: see [3360](3360-last-mover-on-a-net-is-late.md).

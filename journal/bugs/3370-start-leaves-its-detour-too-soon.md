@@ -37,3 +37,5 @@ So about one draw in 100 to 200 is still late, and a change that redraws the los
 
 ## Test
 The test that found it.
+
+A second reader found, by reading, that the wait begins again only while an upstream is level. A parent that returns before the next detour is level can still cut that comparison short.

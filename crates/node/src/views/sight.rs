@@ -45,7 +45,7 @@ impl View<'_> {
                 unheard.extend(Some(self.name(issuer)).filter(|name| !unheard.contains(name)));
             }
         }
-        for mover in self.unheard_movers().filter(|&mover| tree.contains(unit, mover)) {
+        for mover in self.unheard_movers().filter(|&mover| tree.contains(unit, mover) || tree.contains(mover, unit)) {
             stale = true;
             unheard.extend(Some(self.name(mover)).filter(|name| !unheard.contains(name)));
         }
