@@ -20,3 +20,9 @@ Under `redraw = 10` the same scenario leaves one radio's lists `partial` at the 
 
 ## Test
 `scenarios/once-failed/tree-2381421.toml` fails without the fix, under today's draw only. No test sets the race up without a draw.
+
+## A trace of the division
+The notice is for a radio of the crew that both posts move. That crew leaves `d1`'s side at 52.2 s and comes back at 54.2 s, during `d1`'s first round with the empty `ic`.
+The orders were compared while `d1` did not want the notice. The round ended at 55.0 s, and by then it was wanted again, so the search for strays passed it over. It was neither compared nor offered when `d1` gave its word.
+
+A tree change that adds members to a side could outdate the round's orders, as `Cue::TreeChanged { is_of_chain: true }` does. `compare_maydays_of` is the like guard for maydays. That was not built.

@@ -293,11 +293,20 @@ impl<'a> Composer<'a> {
         (self.payload, ask, self.sent)
     }
 
+    fn is_under_post(&self) -> bool {
+        let replica = self.records.replica;
+        replica.parent().is_some_and(|parent| replica.tree().is_post(parent))
+    }
+
     /// Maydays keep to short frames even in a flood, as the next may be another device's first. But on the last hop to a
     /// team-mate each has a signature, and a short frame would take only one.
     fn has_backlog(&self, class: Class) -> bool {
         let outbox = &self.exchange.outbox;
         match class {
+            // All of a division's events cross its uplink. There, those of a long frame that was lost go again in a long one.
+            Class::Repair if self.records.is_upstream && self.is_under_post() => {
+                outbox.waiting(class).chain(outbox.backlog(class).map(Key::Critical)).nth(BULK_EVENTS_MIN).is_some()
+            }
             Class::Repair => outbox.backlog(class).nth(BULK_EVENTS_MIN).is_some(),
             Class::Maydays if self.exchange.interest.is_device() && !self.records.is_upstream => {
                 outbox.backlog(class).nth(BULK_EVENTS_MIN).is_some()
