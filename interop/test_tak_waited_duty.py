@@ -27,6 +27,7 @@ class WaitedDutyTest(GatewayCase):
         handset = self.alone()
         chat = handset.expect("b-t-f")
         self.run_verb("duty", "off", "--node", DEVICE)
+        time.sleep(2)  # Two changes that are closer than one call to the node can't be put in order.
         self.pause(DEVICE)
         handset.send(handset.answer(chat, "on shift"))
         handset.expect_chat("NOT SENT YET")

@@ -155,6 +155,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A review of the tests that changed with the safe rule](test-review.md)
 - [A review of the tests that changed with departures, void records and fixes](review-of-the-three-designs.md)
 - [Running the checks side by side](ci.md)
+- [What departures, void records and the sources of fixes cost](cost-of-the-three-designs.md)
 - [A quicker loop from an edit to a test, and a quicker simulator](test-loop.md)
 - [A test bench for a tree that changes](changing-tree-bench.md)
 - [Each excuse of the judges needs a cause](excuses-need-causes.md)

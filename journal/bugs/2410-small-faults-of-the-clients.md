@@ -26,6 +26,9 @@ A model testing from outside, and one that read the gateway.
 ## What failed
 The first fix of 3 had only the age, which a restart of the node loses, and in doubt it saved the `on shift`. It also let any `on shift` through that had waited behind another word of duty, so saying it twice overruled the `off`.
 
+An `off` and an `on shift` that are closer than one call to the node can't be put in order by the age, and the holder is then asked to say it again. `test_it_does_overrule_an_earlier_one` had them
+a few milliseconds apart, and failed once on a busy machine. It now leaves 2 s between them, as its neighbour does.
+
 A gateway that is paused before it reads the chat can't know how long that lay in its socket, and takes it as new.
 
 ## Test

@@ -10,7 +10,7 @@ Both posts moved a crew back and forth, and `ic` lost its disk. Five seconds lat
 The list was `partial`, and had the notice five seconds after that.
 
 ## Cause
-By reading, not by a trace: an order to a radio is in the share of the chain that has its crew. It had left `d1`'s share before `d1` gave its word, and had not yet reached `d2`.
+My first guess, by reading, was this, and the trace below corrects it: an order to a radio is in the share of the chain that has its crew. It had left `d1`'s share before `d1` gave its word, and had not yet reached `d2`.
 
 ## Fix
 A list of orders is `stale` while a unit below is between two chains by a move that may be older than this start, and is in reach but behind. That changes no traffic.
