@@ -118,7 +118,8 @@ impl<'a> Framing<'a> {
 
     fn records(&self, is_upstream: bool, room_bytes: usize) -> Records<'a> {
         let (replica, replicator, saver, now) = (self.replica, self.replicator, self.saver, self.now);
-        let (recent, custody, hearsay) = (replicator.recent(), replicator.custody(), replicator.hearsay());
+        let (recent, custody, hearsay) =
+            (replicator.telemetry.recent(), replicator.custody(), replicator.orders.hearsay());
         Records { replica, recent, custody, saver, hearsay, now, is_upstream, room_bytes }
     }
 

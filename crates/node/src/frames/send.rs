@@ -62,7 +62,7 @@ impl Framing<'_> {
         let period = match (peer.is_watched, sent) {
             // Someone may have just joined this crew, and an order may be out.
             (true, ..4) => 0,
-            (true, ..12) if self.replicator.is_arriving() => 250 * MILLISECOND,
+            (true, ..12) if self.replicator.orders.is_arriving() => 250 * MILLISECOND,
             (true, ..6) => 400 * MILLISECOND,
             // The link may be slow, and each unanswered hello makes it likelier that it passes only the odd packet.
             (true, ..HURRIED_HELLOS) => (100 * SECOND / Time::from(sent * sent)).clamp(150 * MILLISECOND, SECOND),

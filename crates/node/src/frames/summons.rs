@@ -121,7 +121,7 @@ impl Framing<'_> {
         let is_silent =
             self.incident.tree.is_hosted(self.me) && self.peers.get(&device).is_none_or(|peer| !peer.is_alive);
         (is_silent || self.endpoint.session(device).is_none()).then_some(())?;
-        let address = self.replica.last_heard_at(self.saver, device)?;
+        let address = crate::sync::last_heard_at(self.replica, self.saver, device)?;
         let address = Address::udp(RadioId::FIRST, address.parse().ok()?);
         for news in Vec::from_iter(self.proofs().flat_map(postcard::to_stdvec)) {
             self.transmit(self.endpoint.summon_at(device, address, &news));

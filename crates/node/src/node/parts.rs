@@ -143,7 +143,7 @@ impl Node {
             incarnation: self.incarnation,
             started_at: self.started_at,
             now: self.now,
-            is_arriving: self.replicator.is_arriving(),
+            is_arriving: self.replicator.orders.is_arriving(),
         }
     }
 
@@ -154,7 +154,7 @@ impl Node {
             changes: &mut self.changes,
             outputs: &mut self.outputs,
             replica: &self.replica,
-            peaks: &self.replicator.recent().peaks,
+            peaks: &self.replicator.telemetry.recent().peaks,
             incident: &self.incident,
             me: self.me,
             incarnation: self.incarnation,

@@ -4,14 +4,7 @@
 use echelon_crdt::{CommandId, EventId, MemoId, StreamId, TrackId};
 use echelon_incident::{AmendmentId, DepartureKey, NodeId, TreeChangeId};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Part {
-    Cancel,
-
-    Body,
-    /// Every other part carries it too.
-    Header,
-}
+pub use crate::replica::Part;
 
 /// Within a class, keys go in this order. Commands thus go in each issuer's order, the highest issuer first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

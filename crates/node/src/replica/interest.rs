@@ -1,5 +1,11 @@
 //! What the nodes on the lower side of a link need. Both ends work it out alike, so they can compare digests of it.
 
+mod amendments;
+mod parts;
+
+pub use amendments::names_radio;
+pub use parts::{Part, gap_of_list, signed_part};
+
 use std::collections::BTreeMap;
 
 use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts};

@@ -1,7 +1,9 @@
 //! What a node knows, and what follows from it: who is where and present, and the totals of its units.
 
 mod amendments;
+mod berths;
 mod borders;
+mod callers;
 mod check;
 mod commands;
 mod contest;
@@ -37,7 +39,7 @@ use echelon_crdt::{
     Time, Track, TrackId, Values,
 };
 use echelon_incident::{DepartureId, Incident, NodeId, Tier, Topology, TreeChangeId};
-pub use interest::{Guests, Interest};
+pub use interest::{Guests, Interest, Part, gap_of_list, names_radio, signed_part};
 use issuer_notes::IssuerNotes;
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
 pub use maydays::{Call, Cleared, Maydays, is_sound_clearing};

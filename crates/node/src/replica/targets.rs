@@ -8,6 +8,12 @@ use echelon_incident::NodeId;
 use super::Replica;
 
 impl Replica {
+    pub fn possible_targets(&self, id: CommandId) -> Option<IdSet> {
+        let rung = |rung| self.receipts.get(&id)?.rung(rung);
+        let open = rung(Receipts::POSSIBLE)?.minus(rung(Receipts::RULED_OUT).unwrap_or(&IdSet::default()));
+        (!open.is_empty()).then_some(open)
+    }
+
     /// The units that it names, and the devices by their present radios.
     pub fn targets_of(&self, entry: &Entry) -> impl Iterator<Item = NodeId> {
         entry.targets().map(|target| self.amendments.current_radio(target))

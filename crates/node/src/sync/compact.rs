@@ -10,7 +10,6 @@ use echelon_crdt::{CommandId, Gap, IdSet, Receipts, SECOND, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::Replicating;
-use super::allowance::UnfoundedReceipts;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Part};
 use crate::wire::Message;
@@ -38,7 +37,7 @@ impl Replicating<'_> {
             self.replica.drop_sweep(stream);
         }
         self.sweep_own_commands();
-        self.state.unfounded = UnfoundedReceipts::recount(self.replica);
+        self.state.roll_calls.recount_unfounded(self.replica);
         self.replica.repack_commands();
         self.peers.exchanges_mut().for_each(|exchange| exchange.outbox.repack());
         self.forget_bases_of_leavers();

@@ -281,7 +281,7 @@ impl Replicating<'_> {
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::EnrolledAgo(radio, age) => self.date_enrolment(radio, origin.built_by - age.span(), origin.peer),
             Message::AskStartOrder(starts) => self.tell_start_order(starts, origin.peer),
-            Message::StartOrder(starts, is_so) => self.state.post_starts.note_answer(starts, is_so, origin.peer),
+            Message::StartOrder(starts, is_so) => self.state.roster.post_starts.note_answer(starts, is_so, origin.peer),
             Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
             Message::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
             Message::ShutOut(radio) => self.receive_shut_out(radio, origin.peer),

@@ -1,148 +1,59 @@
 //! What the replicator keeps, what it may touch, and what it does at each tick and each change.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use echelon_crdt::{CommandId, IdSet, Time};
+use echelon_crdt::{IdSet, Incarnation, Time, TrackId};
 use echelon_incident::{Incident, NodeId};
 use ed25519_dalek::SigningKey;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use super::allowance::UnfoundedReceipts;
-use super::arrival::Arrival;
-use super::clashes::Clashes;
 use super::compact;
+use super::comparison::Comparisons;
 use super::custody::Custody;
-use super::early_cards::EarlyCards;
-use super::floods::Floods;
-use super::hearsay::Hearsay;
-use super::listed::Contacts;
 use super::maydays::MaydayWatch;
-use super::missing::{Missing, WordsAsked};
-use super::outstanding::Outstanding;
-use super::parked::Parked;
-use super::reopening::RecentCommands;
-use super::starts::Crowded;
+use super::messages::Messages;
+use super::orders::Orders;
+use super::roll_calls::RollCalls;
+use super::roster::Roster;
+use super::telemetry::Telemetry;
 use crate::change::{Change, Changes};
 use crate::counters::Counters;
 use crate::disk::Saver;
-use crate::peer::{Exchange, Key, Peers, Sessions};
+use crate::peer::{Exchange, Peers, Sessions};
 use crate::recovery::Progress;
 use crate::replica::Replica;
 use crate::router::Route;
 use crate::telemetry::Recent;
 use crate::wire::Section;
-use echelon_crdt::Incarnation;
-use echelon_crdt::TrackId;
 
 pub struct Replicator {
-    pub forgeries: super::thefts::Forgeries,
-    pub post_starts: super::post_starts::Inquiries,
-    pub(super) shut_out_by: super::just_shut_out::HeardBy,
-    /// Whether the clearings that it holds have been checked against every theft that it knows of.
-    pub(super) has_weighed_thefts: bool,
-    // Commands.
-    pub(super) recent_commands: RecentCommands,
-    pub(super) unfounded: UnfoundedReceipts,
-    pub(super) missing: Missing,
-    pub(super) words_asked: WordsAsked,
-    pub(super) arrival: Option<Arrival>,
-    pub(super) hearsay: Hearsay,
-    pub(super) outstanding: Outstanding,
-    /// When each loosely dated command stops waiting for a closer date.
-    pub(super) dates_due_at: BTreeMap<CommandId, Time>,
-    pub(super) possible_contacts: Contacts,
-    pub(super) mover_contacts: Contacts,
-    /// Against every evacuation, since a radio last went home or joined a moved crew.
-    pub(super) are_departures_weighed: bool,
-    /// On a crew. Each is with when its link was found dead, and the version of the card that was held then.
-    pub(super) lost_newcomers: BTreeMap<NodeId, (Time, u64)>,
-    /// On a crew, its own receipts that wait for a newcomer's card, by command and rung. Each is with since when.
-    pub(super) held_answers: BTreeMap<(CommandId, u8), Time>,
-    /// The last command that this start has issued.
-    pub(super) last_issued: Option<CommandId>,
-    /// The commands of its own that its disk held at the start.
-    pub(super) issued_on_disk: BTreeSet<CommandId>,
-
-    // Events.
-    pub(super) recent: Recent,
-    pub(super) floods: Floods,
-    pub mates: super::mates::Mates,
-    /// The devices that have had a keyed critical event since their later tries were counted.
-    pub(super) tries_to_count: BTreeSet<NodeId>,
-    pub(super) crowded: Crowded,
-    pub(super) parked: Parked,
-    pub(super) clashes: Clashes,
-    pub(super) mayday_watch: MaydayWatch,
-    /// Until the next tick, the clearings that were last listed from the disk, with their device and digest.
-    pub(super) listed_clearings: Option<((NodeId, u64), Vec<Key>)>,
-
-    pub(super) early_cards: EarlyCards,
-    /// How many records had been refused when the tree last changed.
-    pub(super) refusals_before_tree: u64,
+    pub orders: Orders,
+    pub roll_calls: RollCalls,
+    pub maydays: MaydayWatch,
+    pub(super) messages: Messages,
+    pub roster: Roster,
+    pub telemetry: Telemetry,
+    pub(super) comparisons: Comparisons,
     pub(super) custody: Custody,
-    pub(super) memos_review_at: Time,
     pub(super) compact_at: Time,
 }
 
 impl Replicator {
     pub fn new(replica: &Replica, recent: Recent, random: &mut ChaCha8Rng, now: Time) -> Self {
         Self {
-            recent_commands: RecentCommands::default(),
-            unfounded: UnfoundedReceipts::recount(replica),
-            missing: Missing::default(),
-            words_asked: Default::default(),
-            arrival: None,
-            forgeries: Default::default(),
-            post_starts: Default::default(),
-            shut_out_by: Default::default(),
-            has_weighed_thefts: false,
-            hearsay: Hearsay::of_disk(replica, now),
-            outstanding: Outstanding::default(),
-            dates_due_at: BTreeMap::new(),
-            possible_contacts: Contacts::default(),
-            mover_contacts: Contacts::default(),
-            are_departures_weighed: false,
-            lost_newcomers: BTreeMap::new(),
-            held_answers: BTreeMap::new(),
-            last_issued: None,
-            issued_on_disk: replica.own_commands().map(|(&id, _)| id).collect(),
-            recent,
-            floods: Floods::default(),
-            mates: Default::default(),
-            tries_to_count: BTreeSet::new(),
-            crowded: Crowded::default(),
-            parked: Parked::default(),
-            clashes: Clashes::default(),
-            mayday_watch: MaydayWatch::default(),
-            listed_clearings: None,
-            early_cards: EarlyCards::default(),
-            refusals_before_tree: 0,
+            orders: Orders::new(replica, now),
+            roll_calls: RollCalls::new(replica),
+            maydays: MaydayWatch::default(),
+            messages: Messages::new(now),
+            roster: Roster::default(),
+            telemetry: Telemetry::new(recent),
+            comparisons: Comparisons::default(),
             custody: Custody::default(),
-            memos_review_at: now,
             compact_at: now + random.random_range(compact::PERIOD / 2..compact::PERIOD),
         }
     }
 
-    /// Whether this device has joined another strike team, and has yet to compare commands there.
-    pub fn is_arriving(&self) -> bool {
-        self.arrival.is_some()
-    }
-
-    pub fn recent(&self) -> &Recent {
-        &self.recent
-    }
-
     pub fn custody(&self) -> &Custody {
         &self.custody
-    }
-
-    pub fn clashes(&self) -> &Clashes {
-        &self.clashes
-    }
-
-    pub fn mayday_watch(&self) -> &MaydayWatch {
-        &self.mayday_watch
     }
 }
 
@@ -180,9 +91,9 @@ impl Replicating<'_> {
     }
 
     pub fn tick(&mut self) {
-        self.state.recent.drop_old(self.now);
-        self.state.recent_commands.drop_old(self.now, self.replica.path_period);
-        self.state.listed_clearings = None;
+        self.state.telemetry.tick(self.now);
+        self.state.orders.tick(self.now, self.replica.path_period);
+        self.state.comparisons.tick();
         self.expire_commands();
         self.ask_for_awaited();
         self.ask_for_words();
@@ -264,7 +175,7 @@ impl Replicating<'_> {
                 self.answer_all_as_crew();
                 self.review_departures_after(&reshaping.change);
             }
-            Change::RetirementSaved => self.state.are_departures_weighed = false,
+            Change::RetirementSaved => self.state.roll_calls.weigh_departures_again(),
             Change::Amendment(ref amendment) => {
                 self.note_arrival_of(crate::peer::Key::Amendment(amendment.id()));
                 self.tell_of_shut_out();
@@ -273,7 +184,7 @@ impl Replicating<'_> {
             }
             Change::Twin(id) => self.raise_clash(id),
             Change::Compared(Section::Orders, _) => {
-                self.state.arrival = None;
+                self.state.orders.note_compared();
                 self.ask_about_hearsay_afresh();
                 self.report_orders_of_void_relays();
                 self.answer_all_as_crew();
@@ -286,7 +197,7 @@ impl Replicating<'_> {
                 self.recall_uncounted_criticals();
                 let crews = IdSet::from_iter(self.replica.tree().departures().iter().map(|it| it.crew.0));
                 crews.iter().for_each(|crew| self.add_unheard_newcomers(NodeId(crew)));
-                self.state.are_departures_weighed = false;
+                self.state.roll_calls.weigh_departures_again();
                 self.answer_all_as_crew();
             }
             _ => {}

@@ -112,7 +112,7 @@ impl Replicating<'_> {
         let is_stray = self.route.interest.stray_part(self.replica, id, &entry) == Some(part);
         let is_from_ancestor = !self.is_device && self.replica.tree().may_command(id.issuer(), me);
         if is_from_ancestor {
-            self.state.recent_commands.add(now, id);
+            self.state.orders.note_spread(now, id);
         }
         self.each_onward(source, |replica, peer, way, exchange| {
             if way == Way::Up && is_ours && is_stray {

@@ -104,7 +104,7 @@ impl View<'_> {
 
     /// The age that a deed is said to have bounds it from both sides only if this post has not seen it come.
     fn made(&self, deed: Record, said_at: Option<Time>) -> Made {
-        match self.replicator.forgeries.witnessed(deed) {
+        match self.replicator.roster.forgeries.witnessed(deed) {
             Some((earliest, came_at)) => Made {
                 earliest: earliest.max(said_at).min(Some(came_at)),
                 latest: Some(came_at),
@@ -116,7 +116,7 @@ impl View<'_> {
 
     fn deed(&self, signature: &Signature, what: String, made: Made, record: Deed) -> Row {
         let min_age_ms = self.age_ms(made.latest.map(|at| at.min(self.now))).unwrap_or(0);
-        let came_by = made.came_at.or(self.replicator.forgeries.unwitnessed_by()).max(Some(self.started_at));
+        let came_by = made.came_at.or(self.replicator.roster.forgeries.unwitnessed_by()).max(Some(self.started_at));
         let (tree, digest) = (&self.incident.tree, signature_digest(signature));
         let mut warrants = tree.chain_of_command(tree.top()).flat_map(|post| tree.changes_of(post));
         let kept =

@@ -124,7 +124,11 @@ impl View<'_> {
     }
 
     fn awaits_mates(&self, request: &Request) -> Option<Time> {
-        self.replicator.mates.awaited_for(self.now).filter(|_| self.progress.ready && self.shows_mates(request))
+        self.replicator
+            .telemetry
+            .mates
+            .awaited_for(self.now)
+            .filter(|_| self.progress.ready && self.shows_mates(request))
     }
 
     /// Changes whenever the read may have something new. See also [`watches_all`].

@@ -103,7 +103,7 @@ impl View<'_> {
         let is_cut_short =
             |caller| self.replica.is_on_roster(caller) && self.replica.last_of_full_list(caller).is_some();
         let lacks_any = !unnamed.is_empty()
-            || self.replicator.mayday_watch().lacks_any_of(&members)
+            || self.replicator.maydays.lacks_any_of(&members)
             || self.replica.maydays.callers().any(|caller| is_in_scope(caller) && is_cut_short(caller));
         let stale = stale || is_team_unknown || lacks_any || open.iter().any(is_in_doubt);
         let (partial, cleared) = (self.sight_of_maydays(scope), self.own_cleared_maydays());
@@ -377,7 +377,7 @@ impl View<'_> {
 
     /// Those that this start has seen end come first.
     fn own_cleared_maydays(&self) -> Vec<ClearedMayday> {
-        let ended = self.replicator.mayday_watch().ended().map(|(at, id, clearing)| (Some(*at), *id, clearing.clone()));
+        let ended = self.replicator.maydays.ended().map(|(at, id, clearing)| (Some(*at), *id, clearing.clone()));
         // One whose clearing was a thief's opens again, and may then be cleared a second time.
         let mut seen = std::collections::BTreeSet::new();
         let mut last = Vec::from_iter(ended.filter(|&(_, id, _)| seen.insert(id)));

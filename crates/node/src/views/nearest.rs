@@ -14,7 +14,7 @@ impl View<'_> {
     /// A device has a crew-mate's from its crew, or from that mate's mayday.
     pub(super) fn last_fix(&self, device: NodeId) -> Option<Fix> {
         let held = self.replica.location(device).map(|sighting| sighting.fix);
-        held.into_iter().chain(self.replicator.mates.fix_of(device)).max_by_key(|fix| fix.at)
+        held.into_iter().chain(self.replicator.telemetry.mates.fix_of(device)).max_by_key(|fix| fix.at)
     }
 
     pub(super) fn nearest(&self, query: &NearestQuery) -> Outcome<Nearest> {

@@ -39,7 +39,7 @@ impl View<'_> {
     pub(super) fn staleness_of_commands(&self, node: NodeId) -> (bool, Vec<String>) {
         let (tree, unit, (mut stale, mut unheard)) =
             (&self.incident.tree, self.replica.unit_of(node), self.staleness(node));
-        for issuer in self.replicator.forgeries.withheld_issuers() {
+        for issuer in self.replicator.roster.forgeries.withheld_issuers() {
             if tree.contains(unit, issuer) || tree.contains(issuer, unit) {
                 stale = true;
                 unheard.extend(Some(self.name(issuer)).filter(|name| !unheard.contains(name)));

@@ -63,7 +63,7 @@ impl View<'_> {
         };
         let members = self.replica.members(self.me);
         let mut clashes = self.replica.clashing();
-        self.replicator.clashes().devices().for_each(|device| _ = clashes.insert(device.0));
+        self.replicator.telemetry.clashes().devices().for_each(|device| _ = clashes.insert(device.0));
         let clashes = clashes.intersection(&members);
         let clashes = BTreeSet::from_iter(clashes.iter().flat_map(|id| self.replica.names(NodeId(id))));
         Status {

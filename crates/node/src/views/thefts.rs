@@ -10,7 +10,7 @@ use crate::wire::{Evidence, Forgery};
 
 impl View<'_> {
     pub(super) fn doubts_of_thefts(&self) -> impl Iterator<Item = Doubt> {
-        self.replicator.forgeries.all().filter_map(|evidence| self.doubt_of(evidence))
+        self.replicator.roster.forgeries.all().filter_map(|evidence| self.doubt_of(evidence))
     }
 
     /// The alarms for the orders that a post's list about this node lacks, though others have taken them.
@@ -21,12 +21,12 @@ impl View<'_> {
             (tree.contains(unit, id.issuer()) || tree.may_command(id.issuer(), unit))
                 && self.replica.commands().get(id).is_none_or(|entry| entry.body.is_none())
         };
-        self.replicator.forgeries.all().filter(is_lacking).filter_map(|evidence| self.doubt_of(evidence))
+        self.replicator.roster.forgeries.all().filter(is_lacking).filter_map(|evidence| self.doubt_of(evidence))
     }
 
     /// On a post, an order's alarm. On a node that took the thief's word before it had the news, a warning.
     pub(super) fn doubt_of_theft(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
-        if let Some(evidence) = self.replicator.forgeries.of(id).filter(|_| !entry.is_dead()) {
+        if let Some(evidence) = self.replicator.roster.forgeries.of(id).filter(|_| !entry.is_dead()) {
             return self.doubt_of(evidence);
         }
         let (statement, unit, signature, code, deed) = match (&entry.cancel, entry.body.as_deref()) {

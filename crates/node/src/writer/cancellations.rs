@@ -28,7 +28,7 @@ impl Drafting<'_> {
             {
                 // The first frame on a link that has been idle can't be dated, and the next can.
                 if kind == LineKind::CancelledAlone
-                    && self.replicator.awaits_closer_date(id, entry, self.started_at, self.now)
+                    && self.replicator.orders.awaits_closer_date(id, entry, self.started_at, self.now)
                 {
                     continue;
                 }

@@ -132,7 +132,7 @@ impl Drafting<'_> {
 
     /// Those of this start's track, once these are saved.
     fn peaks_after(&self, effects: &[Effect]) -> Peaks {
-        let (id, held) = (self.own_track, &self.replicator.recent().peaks);
+        let (id, held) = (self.own_track, &self.replicator.telemetry.recent().peaks);
         let mut peaks = self.replica.tracks().get(&id).map(|track| held.get(id, track)).unwrap_or_default();
         for effect in effects {
             if let Effect::Track(Update { track, .. }) = effect {

@@ -297,7 +297,7 @@ impl Drafting<'_> {
         let enrolled_in = self.replica.amendments.of(heir).find_map(|enrolment| enrolment.start());
         let earlier_start = open.starts.0.as_mut().filter(|(revoked_in, _)| *revoked_in != self.incarnation);
         if let Some(((revoked_in, later), enrolled_in)) = earlier_start.zip(enrolled_in) {
-            match self.replicator.post_starts.are_in_order([*revoked_in, enrolled_in]) {
+            match self.replicator.roster.post_starts.are_in_order([*revoked_in, enrolled_in]) {
                 _ if later.contains(&enrolled_in) => return,
                 None => {
                     return self.own.starts_to_order.extend([[*revoked_in, enrolled_in], [enrolled_in, *revoked_in]]);

@@ -83,13 +83,13 @@ impl Drafting<'_> {
             self.own.inbox.take_back(id);
             self.own.unshown.remove(&id);
         }
-        self.replicator.set_awaited(self.lookup.now, self.lookup.replica.path_period, awaited);
+        self.replicator.orders.set_awaited(self.lookup.now, self.lookup.replica.path_period, awaited);
     }
 
     /// Has the replicator ask about the hearsay that is due. A reassignment in the inbox may have yet to move the device.
     fn await_hearsay(&mut self) {
         let (replica, inbox, me) = (self.lookup.replica, &self.own.inbox, self.me);
-        self.replicator.await_hearsay(|id| {
+        self.replicator.orders.await_hearsay(|id| {
             let is_due = |entry: &Entry| (entry.is_reassignment() || !inbox.has(id)) && replica.binds(id, entry, me);
             replica.commands().get(&id).is_some_and(is_due)
         });
@@ -133,7 +133,7 @@ impl Drafting<'_> {
         }
         let entry = &self.replica.commands()[&id];
         (doubt.is_some() || entry.is_reassignment())
-            && self.replicator.awaits_closer_date(id, entry, self.started_at, self.now)
+            && self.replicator.orders.awaits_closer_date(id, entry, self.started_at, self.now)
     }
 
     /// Whatever move its disk has lost: the command binds it anywhere, or its holder has said where it is. A reassignment needs
@@ -158,7 +158,7 @@ impl Drafting<'_> {
         (self.progress.may_apply || self.surely_binds(id))
             && can_go
             && !lacks_card
-            && !self.replicator.hearsay().bars(id)
+            && !self.replicator.orders.hearsay().bars(id)
     }
 
     fn draft_delivery(&mut self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {
@@ -187,7 +187,7 @@ impl Drafting<'_> {
 
     /// Whether an earlier command that it has walked away from may turn out to bind it still.
     fn may_pass_one_over(&self, id: CommandId) -> bool {
-        let Some(crew) = self.replicator.may_not_have_left() else { return false };
+        let Some(crew) = self.replicator.orders.may_not_have_left() else { return false };
         let mut earlier = self.replica.commands().range(*CommandId::all_of(id.issuer()).start()..id);
         earlier.any(|(&id, entry)| {
             let is_owed = entry.standing().is_some() && !self.own.inbox.has(id) && entry.header.target != crew;

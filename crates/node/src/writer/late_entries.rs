@@ -66,7 +66,7 @@ impl Writing<'_> {
         let (late, sync) = (&mut self.own.late, &mut self.sync);
         let before = late.ids.len();
         late.ids.retain(|&id| {
-            let entry = sync.replica.commands().get(&id).filter(|_| !sync.state.hearsay().has(id));
+            let entry = sync.replica.commands().get(&id).filter(|_| !sync.state.orders.hearsay().has(id));
             let stands = entry.is_some_and(|entry| !entry.is_dead() && !entry.may_have_expired(sync.now));
             if stands {
                 sync.saver.mark(sync.now, Row::Receipts(id));

@@ -76,7 +76,7 @@ impl Drafting<'_> {
     /// The device's own disk is then taken to say which crew it is in. But a unit must have said that the command stands, and
     /// a reassignment can't be taken back. A guest's wait for its card has a deadline of its own.
     fn may_show_overdue(&self, id: CommandId) -> bool {
-        let is_own_old_copy = self.replicator.hearsay().is_own_old_copy(id);
+        let is_own_old_copy = self.replicator.orders.hearsay().is_own_old_copy(id);
         let lacks_card = self.progress.awaits_own_card() && !self.surely_binds(id);
         self.may_show(id) || !(is_own_old_copy || lacks_card || self.replica.commands()[&id].is_reassignment())
     }

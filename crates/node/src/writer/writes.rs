@@ -196,7 +196,7 @@ impl Drafting<'_> {
         let follow = |last: CommandId| (last.stream.command(last.number + 1), Box::default());
         draft
             .last_issued
-            .map_or_else(|| self.replicator.issuing(self.replica, self.me, self.incarnation).next(), follow)
+            .map_or_else(|| self.replicator.orders.issuing(self.replica, self.me, self.incarnation).next(), follow)
     }
 
     /// `action` is for an order that has an audience, or that carries a mayday's clearing.
@@ -295,7 +295,8 @@ impl Drafting<'_> {
     }
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {
-        let forgery = self.parse_command_id(name).and_then(|id| self.replicator.forgeries.of(id)).map(|it| &it.forgery);
+        let forgery =
+            self.parse_command_id(name).and_then(|id| self.replicator.roster.forgeries.of(id)).map(|it| &it.forgery);
         // A stolen relay's order is kept nowhere here, but its cancellation finds those who have it.
         if let Some(crate::wire::Forgery::Command(id, header, signed)) = forgery
             && let (Some(body), None) = (signed.body(), self.in_full(*id))

@@ -20,7 +20,8 @@ fn maybe_unseen() -> Doubt {
 impl Sources<'_> {
     /// Those that are for this device, and that it keeps out of its inbox as no one in reach can vouch for them.
     pub(in crate::views) fn withheld_evacuations(&self) -> impl Iterator<Item = Listed<'_>> {
-        let held = self.replicator.hearsay().withheld(self.now).filter(|&id| self.is_device && !self.own.inbox.has(id));
+        let held =
+            self.replicator.orders.hearsay().withheld(self.now).filter(|&id| self.is_device && !self.own.inbox.has(id));
         held.filter_map(|id| self.in_full(id)).filter(|&(id, entry, body)| {
             body.action.is_evacuation()
                 && !entry.is_dead()

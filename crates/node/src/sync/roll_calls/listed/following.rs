@@ -1,0 +1,122 @@
+//! Sends an evacuation after the radios that it follows (`replica/commands/followed.rs`), and records what only some units can tell
+//! of them. Each such receipt is proved by what its writer holds, so any unit may write it at any time.
+
+use echelon_crdt::{CommandId, IdSet, Receipts};
+use echelon_incident::{Cause, Departure, NodeId, Tier, TreeChange};
+
+use crate::peer::Part;
+use crate::sync::Replicating;
+
+impl Replicating<'_> {
+    /// A departure is new here.
+    pub(in crate::sync) fn follow_departure(&mut self, departure: &Departure) {
+        self.add_unheard_newcomers(departure.crew);
+        let radios = IdSet::union([&departure.radios, &self.replica.amendments.successors_of(&departure.radios)]);
+        for id in Vec::from_iter(self.replica.evacuations().map(|(id, _)| id)) {
+            self.weigh_departures_from(id);
+            let followed = self.replica.followed(id).intersection(&radios);
+            followed.iter().for_each(|radio| self.send_after(NodeId(radio), id, Part::Body));
+        }
+    }
+
+    /// A move may have come after its departures, and a retirement may say that their radios have gone home.
+    pub(in crate::sync) fn review_departures_after(&mut self, change: &TreeChange) {
+        if change.is_move() {
+            let crews = self.replica.tree().units_of_tier(change.unit, Tier::Crew);
+            crews.iter().for_each(|crew| self.add_unheard_newcomers(NodeId(crew)));
+        } else if change.retirees().is_some() {
+            self.state.roll_calls.are_departures_weighed = false;
+        }
+    }
+
+    /// A radio may have come into its crew before a departure that leaves it out.
+    pub(in crate::sync) fn review_departures_of_crew_of(&mut self, radio: NodeId) {
+        let (replica, crew) = (&*self.replica, self.replica.crew_of(radio));
+        if replica.tree().departures_of(crew).iter().any(|departure| !departure.radios.contains(radio.0)) {
+            self.state.roll_calls.are_departures_weighed = false;
+            self.add_unheard_newcomers(crew);
+        }
+    }
+
+    /// At every tick.
+    pub(in crate::sync) fn review_departures(&mut self) {
+        let are_weighed = std::mem::replace(&mut self.state.roll_calls.are_departures_weighed, true);
+        let all = self.replica.evacuations().take_while(|_| !self.replica.tree().departures().is_empty());
+        for id in Vec::from_iter(all.map(|(id, _)| id)) {
+            if are_weighed { self.ask_names_in(id) } else { self.weigh_departures_from(id) }
+        }
+    }
+
+    /// Whenever an order has changed, and before any part of it is passed on.
+    pub(in crate::sync) fn weigh_departures_from(&mut self, id: CommandId) {
+        let replica = &*self.replica;
+        let later = if self.is_device { Vec::new() } else { replica.later_departures(id) };
+        if later.is_empty() {
+            return;
+        }
+        let holds_roll_call = self.route.interest.holds_roll_call(replica, id);
+        let (issued, known) = (id.earliest(replica.commands(), self.now), self.known_on_the_ground(id));
+        let [mut earlier, mut taken, mut others] = <[IdSet; 3]>::default();
+        for (departure, radios) in later {
+            let is_bound = !replica.may_go_unnamed(departure);
+            let owed = if holds_roll_call { self.also_owed(id, departure, &radios, &known) } else { IdSet::default() };
+            if (is_bound || !owed.is_empty()) && replica.held_departure_before(departure, issued) {
+                earlier.insert(Receipts::mark_of(departure.id()));
+            } else {
+                taken.insert_all(&if is_bound && holds_roll_call { radios } else { IdSet::default() });
+                others.insert_all(&owed);
+            }
+        }
+        // An order that has ended follows no one. Its cancellation or expiry follows all who are on its lists.
+        let (rung, radios) = match replica.commands()[&id].is_dead() {
+            true => {
+                let settled = IdSet::union([Receipts::LISTED, Receipts::LATE].map(|rung| replica.rung_of(id, rung)));
+                (Receipts::MAYBE, replica.yet_to_apply(id, &IdSet::union([taken, others])).minus(&settled))
+            }
+            false => (Receipts::CARRIED_OFF, replica.yet_to_apply(id, &others)),
+        };
+        self.merge_receipts(id, Receipts::EARLIER_DEPARTURES, &earlier, None);
+        self.merge_receipts(id, rung, &radios, None);
+        self.ask_names_in(id);
+    }
+
+    /// Those whom an order's issuer has listed, and those who are proved to have been retired only after it.
+    fn known_on_the_ground(&self, id: CommandId) -> IdSet {
+        let (replica, issued_by) = (&*self.replica, self.replica.issued_by(id, self.now));
+        let later = replica.tree_changed_at.iter().filter(|&(_, &at)| at > issued_by);
+        let retired = later.filter_map(|(&change, _)| replica.tree().change(change)?.change.retirees());
+        IdSet::union(retired.map(|it| &it.devices).chain([&replica.rung_of(id, Receipts::LISTED)]))
+    }
+
+    /// The radios that left with a crew and are owed an order, though the departure alone does not bind them.
+    fn also_owed(&self, id: CommandId, departure: &Departure, radios: &IdSet, known: &IdSet) -> IdSet {
+        let (replica, crew) = (&*self.replica, departure.crew);
+        if replica.tree().is_over(departure) {
+            radios.intersection(known)
+        } else if departure.cause == Cause::Converted {
+            // For a crew that has answered, the earlier release has recorded whom the order follows.
+            let has = |rung| replica.has_receipt(id, rung, crew);
+            let is_owed = (has(Receipts::CREWS_ASKED) || known.meets(radios)) && !has(Receipts::CREWS);
+            if is_owed { radios.clone() } else { IdSet::default() }
+        } else {
+            // The crew may not have heard of a radio's move into it. A restart loses the proof that a listed one came in time.
+            let (issued, issued_by) = (id.earliest(replica.commands(), self.now), replica.span_of(id, self.now).latest);
+            let is_owed = |&radio: &u32| {
+                let moved = replica.last_move(NodeId(radio));
+                Some(moved.by) < issued || (known.contains(radio) && moved.by <= issued_by.max(self.started_at))
+            };
+            let unheard = replica.members(crew).minus(&departure.radios).intersection(replica.travelled());
+            unheard.iter().filter(is_owed).collect()
+        }
+    }
+
+    /// A departure goes everywhere, but the enrolments of its radios do not.
+    fn ask_names_in(&mut self, id: CommandId) {
+        let replica = &*self.replica;
+        if self.route.interest.holds_roll_call(replica, id) {
+            let (taken, upstream) = (replica.taken_along(id), self.peers.live_upstreams().next().map(|(id, _)| id));
+            let unknown = taken.minus(&replica.on_roster(&taken)).minus(replica.amendments.retired());
+            unknown.iter().for_each(|radio| self.ask_name(NodeId(radio), upstream));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! An order goes ahead of all else, and would overtake a revocation. Two things keep it from the revoked radio.
+//!
+//! **An issuer that has the news signs that radio's id into each order,** for as long as the news can be on its way. A unit that gets a
+//! post's order ends the radio's session before it sends anything, and opens none until the revocation is due. A lower unit may be in a
+//! thief's hands, and must silence no one, so only that order is kept from the radio. Only the revocation lasts. If that is voided as a
+//! thief's it never comes, so news of a post's theft lifts every such bar.
+//!
+//! **For the other issuers, a revocation's reply waits until the radio's team has it.** Each unit says when it and those below it do.
+
+use std::collections::BTreeSet;
+
+use echelon_crdt::{Body, CommandId, SECOND, Time};
+use echelon_incident::NodeId;
+
+use crate::change::Change;
+use crate::disk::Row;
+use crate::peer::{Class, Cue, Source};
+use crate::period::Timer;
+use crate::sync::Replicating;
+use crate::wire::Message;
+
+/// The promised time for a record to reach every unit.
+const SPREADS_WITHIN: Timer = Timer::new(60 * SECOND, 6);
+
+/// Each radio that has just been shut out, with each neighbour that has said that it has that news, and with this node once it has said so.
+pub type HeardBy = BTreeSet<(NodeId, NodeId)>;
+
+impl Replicating<'_> {
+    /// Before an amendment that retires them is joined. One that is fetched again after a lost disk is of radios that are long silent.
+    pub(super) fn name_in_next_orders(&mut self, radios: &[NodeId], source: Source) {
+        for &radio in radios.iter().filter(|_| !self.is_device) {
+            let (tree, replica) = (&self.incident.tree, &*self.replica);
+            let is_near = tree.contains(tree.team_of(self.me), replica.crew_of(radio));
+            let is_news = source.is_none() || self.progress.ready || replica.is_present(radio);
+            if is_near && is_news && !replica.amendments.shut_out().contains(radio.0) {
+                let named = &mut self.replica.notes.just_shut_out;
+                named.insert(0, (radio, self.now));
+                named.truncate(Body::SHUTS_OUT_MAX);
+                self.saver.mark(self.now, Row::JustShutOut);
+            }
+        }
+    }
+
+    /// For a body that is new here, and genuine. It was given no earlier than `given_from`.
+    pub(in crate::sync) fn bar_as_ordered(&mut self, id: CommandId, body: &Body, given_from: Time) {
+        let may_be_void = self.replica.post_distrusted_at.is_some_and(|at| at > given_from);
+        for &radio in body.shuts_out.iter().filter(|_| !self.is_device && !may_be_void) {
+            if self.incident.tree.is_post(id.issuer()) {
+                self.replica.amendments.barred.insert(radio, self.now);
+                self.changes.push_back(Change::Barred(radio));
+            } else if self.incident.tree.is_crew(self.me) {
+                self.replica.amendments.withheld.insert((id, radio), self.now);
+            }
+        }
+    }
+
+    /// The orders that were given until now may name a thief's victims too.
+    pub(super) fn lift_bars(&mut self) {
+        self.replica.post_distrusted_at = Some(self.now);
+        self.lift_bars_set_by(self.now);
+    }
+
+    fn lift_bars_set_by(&mut self, time: Time) {
+        self.replica.amendments.barred.retain(|_, at| *at > time);
+        for ((_, radio), _) in self.replica.amendments.withheld.extract_if(.., |_, at| *at <= time) {
+            self.peers.exchange_mut(radio).into_iter().for_each(|with| with.resync.note(self.now, Cue::MayDiffer));
+        }
+    }
+
+    /// Whether each neighbour below this unit through which the radio's team is served has said that it has the news.
+    pub(in crate::sync) fn is_shut_out_below(&self, radio: NodeId) -> bool {
+        let (tree, crew) = (&self.incident.tree, self.replica.crew_of(radio));
+        let is_below = |id| tree.is_unit(id) && tree.tier(id) > tree.tier(self.me);
+        let mut below = self.peers.iter().filter(|&(&id, peer)| peer.is_alive && is_below(id));
+        self.replica.notes.just_shut_out.iter().all(|&(other, _)| other != radio)
+            || below.all(|(&id, peer)| {
+                let leads_there =
+                    peer.exchange.as_ref().is_some_and(|with| with.interest.holds_commands_of(tree, crew));
+                !leads_there || self.state.roster.shut_out_by.contains(&(radio, id))
+            })
+    }
+
+    pub(in crate::sync) fn receive_shut_out(&mut self, radio: NodeId, from: NodeId) {
+        if self.replica.notes.just_shut_out.iter().any(|&(other, _)| other == radio) {
+            self.state.roster.shut_out_by.insert((radio, from));
+            self.tell_of_shut_out();
+        }
+    }
+
+    pub(in crate::sync) fn tell_of_shut_out(&mut self) {
+        let (tree, radios) = (&self.incident.tree, self.replica.notes.just_shut_out.iter().map(|&(radio, _)| radio));
+        let is_due = |&radio: &NodeId| {
+            !self.state.roster.shut_out_by.contains(&(radio, self.me)) && self.is_shut_out_below(radio)
+        };
+        for radio in Vec::from_iter(radios.filter(is_due)) {
+            self.state.roster.shut_out_by.insert((radio, self.me));
+            let above = self.peers.iter().filter(|&(&id, peer)| peer.is_alive && tree.tier(id) < tree.tier(self.me));
+            for id in Vec::from_iter(above.map(|(&id, _)| id)) {
+                self.peers.post(self.now, id, Class::Urgent, Message::ShutOut(radio), |_| true);
+            }
+        }
+    }
+
+    /// At every tick. The news is still on its way while the radio's crew is out of reach.
+    pub(in crate::sync) fn review_just_shut_out(&mut self) {
+        let since = self.now - SPREADS_WITHIN.at(self.replica.path_period);
+        self.lift_bars_set_by(since);
+        let mut named = std::mem::take(&mut self.replica.notes.just_shut_out);
+        let (tree, replica) = (&self.incident.tree, &*self.replica);
+        let is_over = |(radio, at): &mut (NodeId, Time)| {
+            let crew = replica.crew_of(*radio);
+            if tree.contains(self.me, crew) && !replica.reach().contains(crew.0) && !tree.is_retired(crew) {
+                *at = self.now;
+            }
+            *at <= since || !replica.amendments.shut_out().contains(radio.0)
+        };
+        if named.extract_if(.., is_over).count() > 0 {
+            self.saver.mark(self.now, Row::JustShutOut);
+        }
+        self.state.roster.shut_out_by.retain(|(radio, _)| named.iter().any(|(other, _)| other == radio));
+        self.replica.notes.just_shut_out = named;
+        self.tell_of_shut_out();
+    }
+}

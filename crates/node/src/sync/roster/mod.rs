@@ -1,0 +1,26 @@
+//! Spreads who is enrolled and where, the changes to the tree, and what follows from a theft.
+
+mod amend;
+mod bans;
+mod berths;
+mod cards;
+mod early_cards;
+mod enrolment_ages;
+mod heard_at;
+mod just_shut_out;
+mod move_ages;
+mod post_starts;
+mod thefts;
+pub(super) mod tree;
+
+pub use heard_at::last_heard_at;
+
+#[derive(Default)]
+pub struct Roster {
+    pub forgeries: thefts::Forgeries,
+    pub post_starts: post_starts::Inquiries,
+    shut_out_by: just_shut_out::HeardBy,
+    /// Whether the clearings that it holds have been checked against every theft that it knows of.
+    has_weighed_thefts: bool,
+    early_cards: early_cards::EarlyCards,
+}
