@@ -124,6 +124,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The shared medium, and judging runs on it](medium.md)
 - [Taking turns on a shared net](nets.md)
 - [KISS modems](kiss.md)
+- [The modems of LoRa boards](lora-modems.md)
 - [Nets between real processes, and the peer on them](net-emulator.md)
 - [Turns and broadcasts on a net](turns.md)
 - [Timers on a net](net-timers.md)

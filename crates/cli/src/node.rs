@@ -29,7 +29,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "FILE")]
     addresses: Option<PathBuf>,
     /// A radio on a net, in place of node.toml's. ROLE is parent, own or standby. ADDRESS is kiss+tcp://HOST:PORT or
-    /// kiss:///dev/NAME?baud=N
+    /// kiss:///dev/NAME?baud=N. For MeshCore's modem, add its tuning: mhz, khz, sf, cr and dbm
     #[arg(long = "radio", value_name = "ROLE=ADDRESS", value_parser = radio)]
     radios: Vec<(Role, ModemAddress)>,
     /// On a device, report its own fixes from this gpsd, once a second

@@ -116,6 +116,7 @@ impl Driver {
                 return Ok(None);
             }
             self.modems.flush(now());
+            self.modems.key_ups().for_each(|(role, for_each_frame)| node.set_key_ups(role, for_each_frame));
             if let Some(hosting) = &mut self.hosting {
                 hosting.follow(node.tree(), &self.switch, &self.addresses)?;
             }

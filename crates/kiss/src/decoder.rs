@@ -9,7 +9,7 @@ use std::ops::Add;
 
 use slip_codec::{SlipDecoder, SlipError};
 
-use crate::{DATA, Frame, KEY_UP, PERSISTENCE, SLOT_TIME, TAIL};
+use crate::{DATA, DETECT, Frame, HARDWARE, KEY_UP, PERSISTENCE, SLOT_TIME, TAIL};
 
 const DELIMITER: u8 = 0xC0;
 
@@ -100,6 +100,8 @@ impl Decoder {
             [SLOT_TIME, units] => return Some(Frame::SlotTime(units)),
             [KEY_UP, units] => return Some(Frame::KeyUp(units)),
             [TAIL, units] => return Some(Frame::Tail(units)),
+            [HARDWARE, ref bytes @ ..] => return Some(Frame::Hardware(bytes.to_vec())),
+            [DETECT, byte] => return Some(Frame::Detect(byte)),
             [KEY_UP..=TAIL, ..] => &mut self.dropped.garbled,
             _ => &mut self.dropped.other_command,
         };

@@ -12,8 +12,11 @@
 //! ```
 
 mod decoder;
+mod host;
+pub mod meshcore;
 
 pub use decoder::{Decoder, Dropped};
+pub use host::{Host, Kind};
 use slip_codec::SlipEncoder;
 
 const DATA: u8 = 0;
@@ -21,6 +24,11 @@ const KEY_UP: u8 = 1;
 const PERSISTENCE: u8 = 2;
 const SLOT_TIME: u8 = 3;
 const TAIL: u8 = 4;
+const HARDWARE: u8 = 6;
+const DETECT: u8 = 8;
+
+/// Microseconds on the owner's clock.
+pub type Micros = u64;
 
 /// The unit of the times in a [`Frame`], in microseconds.
 pub const TIME_UNIT_US: u64 = 10_000;
@@ -37,6 +45,10 @@ pub enum Frame {
     KeyUp(u8),
     /// The TX tail: how long it stays keyed after the last.
     Tail(u8),
+    /// Its meaning depends on the modem. [`meshcore`] has one modem's.
+    Hardware(Vec<u8>),
+    /// Not of KISS: the question whether a modem is an RNode, or its answer.
+    Detect(u8),
 }
 
 impl Frame {
@@ -48,6 +60,8 @@ impl Frame {
             Self::SlotTime(units) => vec![SLOT_TIME, *units],
             Self::KeyUp(units) => vec![KEY_UP, *units],
             Self::Tail(units) => vec![TAIL, *units],
+            Self::Hardware(bytes) => [&[HARDWARE], &bytes[..]].concat(),
+            Self::Detect(byte) => vec![DETECT, *byte],
         };
         let mut bytes = Vec::new();
         SlipEncoder::new(true).encode(&body, &mut bytes).expect("a Vec takes every write");

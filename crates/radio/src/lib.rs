@@ -20,7 +20,7 @@ mod noise;
 pub use conditions::{LinkConditions, LinkOverride};
 pub use link::{Direction, Link};
 pub use net::{
-    Access, Medium, NetConditions, RadioId, Reception, Role, Sides, Transceiver, Tuning, Uplink, Use, Voice,
+    Access, Medium, Modem, NetConditions, RadioId, Reception, Role, Sides, Transceiver, Tuning, Uplink, Use, Voice,
 };
 pub use noise::{Arrival, Loss};
 

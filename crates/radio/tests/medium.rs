@@ -1,7 +1,7 @@
 //! The shared medium, against exact timings and against arithmetic.
 
 use echelon_radio::{
-    Access, LinkConditions, Loss, Medium, Micros, NetConditions, RadioId, Reception, Role, Tuning, Uplink, Voice,
+    Access, LinkConditions, Loss, Medium, Micros, Modem, NetConditions, RadioId, Reception, Role, Tuning, Uplink, Voice,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::SplitMix64;
@@ -68,6 +68,18 @@ fn what_is_queued_when_the_key_up_ends_shares_it_and_a_later_frame_needs_another
     [0, 9, 11].into_iter().for_each(|ms| say(&mut medium, ms * MS, HEAD));
     assert_eq!(heard(&all(&mut medium, SECOND), child(1)), [(HEAD, 70), (HEAD, 110), (HEAD, 160)]);
     assert_eq!(medium.used(SECOND, HEAD).unwrap().sending, 140 * MS);
+}
+
+#[test]
+fn a_modem_that_holds_one_frame_refuses_others_until_it_says_that_it_is_empty() {
+    let mut medium = calm(NetConditions { modem: Modem::MeshCore, ..clear() }, 1);
+    say(&mut medium, 0, HEAD);
+    for at in [0, 5 * MS, 49 * MS] {
+        assert_eq!((medium.send(at, HEAD, vec![0; 72], 0), medium.emptied(at)), (Err(Loss::QueueFull), vec![]));
+    }
+    assert_eq!(medium.emptied(51 * MS), [HEAD]);
+    say(&mut medium, 51 * MS, HEAD);
+    assert_eq!(heard(&all(&mut medium, SECOND), child(1)), [(HEAD, 70), (HEAD, 121)]);
 }
 
 #[test]

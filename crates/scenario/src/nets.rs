@@ -27,6 +27,7 @@ impl Nets {
         let usual = NetConditions::beside(link);
         let mtu = take(&mut keys, "mtu")?.unwrap_or(usual.pair.mtu);
         let conditions = NetConditions {
+            modem: take(&mut keys, "modem")?.unwrap_or_default(),
             key_up_ms: take(&mut keys, "key_up_ms")?.unwrap_or(usual.key_up_ms),
             hidden: take(&mut keys, "hidden")?.unwrap_or(usual.hidden),
             standby_hidden: take(&mut keys, "standby_hidden")?.unwrap_or(usual.standby_hidden),

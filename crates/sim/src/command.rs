@@ -29,6 +29,9 @@ pub struct Args {
     /// Put every seed's crews or strike teams on shared channels
     #[arg(long, conflicts_with_all = ["RunArgs", "bad_links"])]
     pub nets: bool,
+    /// Give those nets the radios that crews carry: slow rates, long key-ups, modems that hold one frame, and crews of up to 20
+    #[arg(long, requires = "nets")]
+    pub radios: bool,
     /// Give every seed's orders to lists and areas
     #[arg(long, conflicts_with = "RunArgs")]
     pub audiences: bool,
@@ -69,6 +72,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let draw = |seed| if args.audiences { swarm::with_audiences(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.extras { swarm::with_extras(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.nets { swarm::on_nets(seed, &draw(seed)) } else { draw(seed) };
+    let draw = |seed| if args.radios { swarm::with_radios(seed, &draw(seed)) } else { draw(seed) };
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => {
             let (history, telemetry_cap_kib) = (run_args.history.clone(), args.telemetry_cap_kib);

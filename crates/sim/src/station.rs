@@ -146,6 +146,8 @@ pub(crate) struct Provision {
     pub(crate) ids: Ids,
     /// Whether nodes are now and then given the tree that they have, which must change nothing.
     pub(crate) retrees: bool,
+    /// What a daemon would find out about its modems.
+    pub(crate) keys_up_for_each_frame: bool,
 }
 
 impl Provision {
@@ -286,7 +288,10 @@ impl Station {
         // A daemon tries again before it gives up on a store.
         let node = open().or_else(|_| self.read_errors.suspend(open));
         let mut node = node.unwrap_or_else(|error| panic!("it refused a disk that it wrote itself: {error}"));
-        as_node(self.slot, || Role::ALL.into_iter().for_each(|role| node.attach_radio(role)));
+        for role in Role::ALL {
+            as_node(self.slot, || node.attach_radio(role));
+            node.set_key_ups(role, provision.keys_up_for_each_frame);
+        }
         self.process = Some(Process {
             node,
             started: now,

@@ -87,6 +87,7 @@ impl World {
                 ids,
                 chart: chart.clone(),
                 retrees: false,
+                keys_up_for_each_frame: false,
             },
             shards: seating.shards.iter().map(shard).collect(),
             air: Air::new(seed),
@@ -109,6 +110,7 @@ impl World {
 
     /// Before the first window.
     pub(crate) fn add_nets(&mut self, nets: Nets, seed: u64) {
+        self.provision.keys_up_for_each_frame = nets.conditions.modem == echelon_radio::Modem::MeshCore;
         let nets = self.nets.insert(NetAir::new(nets, seed));
         self.window = self.window.min(nets.delay()).max(WINDOW_MIN);
     }

@@ -46,6 +46,13 @@ fn an_order_crosses_both_nets_and_nothing_goes_by_the_links_that_they_replace() 
 }
 
 #[test]
+fn long_orders_cross_modems_that_hold_one_frame() {
+    let text = "shape = '1x1x2x10'\nduration_s = 60\nnet = { tiers = ['crew', 'strike'], modem = 'meshcore' }
+        step = [{ at_s = 5, every_s = 20, times = 3, do = 'command', nodes = 'ic', text_bytes = 300, label = 'everyone' }]";
+    under_four_seeds(text, |report| report.ok && report.nets.values().all(|net| net.collided < 0.03));
+}
+
+#[test]
 fn hidden_stations_that_all_knock_at_once_are_reported_to_collide() {
     // Two crews often never meet at a door, but six do.
     let everyone = "{ at_s = 5, every_s = 9, times = 10, do = 'burst', nodes = 'd1', over_s = 0 }";

@@ -231,6 +231,12 @@ impl Access {
         self.incidents.ours = mark;
     }
 
+    /// Whether the modem keys up for each frame, and not once for all that it is given together.
+    pub fn set_key_ups(&mut self, for_each_frame: bool) {
+        self.timing.between = if for_each_frame { self.timing.key_up } else { 0 };
+        self.roll.timing = self.timing;
+    }
+
     /// For a relay that has replaced another.
     pub fn set_initial(&mut self, initial: Initial) {
         self.initial = initial;
@@ -546,7 +552,7 @@ impl Access {
             1 if goes_twice => (1, (bytes - RADIO_HEADER_BYTES) / 2),
             _ => (frames >> u8::from(goes_twice), bytes),
         };
-        let load = Load::new(frames, bytes, self.frame().length());
+        let load = Load::new(frames, bytes, self.frame().length()).with_gaps(self.timing.between_bytes());
         let (caller, is_blind) = (caller.unwrap_or(self.net), caller.is_none());
         Some(Grant {
             load,
@@ -589,9 +595,9 @@ impl Access {
 
     /// Has each frame say how long after it the first turn begins, and the round ends.
     fn stamp(&self, now: Time, frames: Vec<Frame>, first_turn: Time, until: Time) -> Vec<Vec<u8>> {
-        let mut heard_at = now + self.timing.key_up + self.timing.delay;
+        let mut heard_at = now + self.timing.shared_key_up() + self.timing.delay;
         let stamp = |mut frame: Frame| {
-            heard_at += self.timing.air(frame.length().max(Frame::BYTES_MIN));
+            heard_at += self.timing.between + self.timing.air(frame.length().max(Frame::BYTES_MIN));
             let steps = (until - heard_at + self.timing.step() - 1) / self.timing.step();
             frame.taken = steps.clamp(0, u8::MAX.into()) as u8;
             if let Some(call) = &mut frame.call {

@@ -39,6 +39,11 @@ impl Load {
         }
     }
 
+    /// For a modem that leaves the air of so many bytes dead between two frames.
+    pub(crate) fn with_gaps(self, bytes: usize) -> Self {
+        Self { granted_bytes: self.granted_bytes + bytes, overhead_bytes: self.overhead_bytes + bytes, ..self }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.passes[0].is_empty()
     }

@@ -123,7 +123,7 @@ impl Station {
 }
 
 pub(crate) struct Roll {
-    timing: Timing,
+    pub timing: Timing,
     /// How often a station that has asked for nothing has a turn.
     routine: Time,
     stations: BTreeMap<NodeId, Station>,

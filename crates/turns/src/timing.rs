@@ -25,6 +25,9 @@ impl Size {
 pub(crate) struct Timing {
     byte_us: f64,
     pub key_up: Time,
+    /// The dead air between two frames of one transmission. A modem that holds one frame keys up again for each. Turns are as long
+    /// as with any other modem, so one net may have both kinds, and such a station puts less in its turn.
+    pub between: Time,
     pub delay: Time,
     /// The longest frame, without the radio's header.
     pub frame_bytes: usize,
@@ -38,6 +41,7 @@ impl Timing {
         Self {
             byte_us: 8_000.0 / net.kbps,
             key_up: (net.key_up_ms * 1e3) as Time,
+            between: 0,
             delay: (net.delay_ms * 1e3) as Time,
             frame_bytes: (usize::from(net.mtu) - RADIO_HEADER_BYTES).min(Self::FRAME_BYTES_MAX),
         }
@@ -45,6 +49,21 @@ impl Timing {
 
     pub fn air(&self, frame_bytes: usize) -> Time {
         ((frame_bytes + RADIO_HEADER_BYTES) as f64 * self.byte_us).ceil() as Time
+    }
+
+    /// How long frames of these lengths take, if they are handed to the modem together.
+    pub fn transmission(&self, lengths: impl Iterator<Item = usize>) -> Time {
+        self.shared_key_up() + lengths.map(|bytes| self.between + self.air(bytes.max(Frame::BYTES_MIN))).sum::<Time>()
+    }
+
+    /// What a frame saves by following another at once.
+    pub fn shared_key_up(&self) -> Time {
+        self.key_up - self.between
+    }
+
+    /// How many bytes could have gone between two frames.
+    pub fn between_bytes(&self) -> usize {
+        (self.between as f64 / self.byte_us).ceil() as usize
     }
 
     /// How many frames a turn holds, and of what length.
@@ -57,8 +76,10 @@ impl Timing {
 
     /// The shortest turn for so many bytes of frames. It has room for a second copy if that is asked for, or costs little beside the key-up.
     pub fn size_for(&self, bytes: usize, goes_twice: bool) -> Size {
-        let goes_twice = bytes <= self.frame_bytes && (goes_twice || 2 * self.air(bytes) < self.key_up);
+        let goes_twice = bytes <= self.frame_bytes && (goes_twice || 2 * self.air(bytes) < self.shared_key_up());
+        let gaps = if goes_twice { 1 } else { bytes.saturating_sub(1) / self.frame_bytes };
         let bytes = if goes_twice { (2 * bytes + RADIO_HEADER_BYTES).min(2 * self.frame_bytes) } else { bytes };
+        let bytes = bytes + gaps * self.between_bytes();
         let holds = |&size: &Size| self.frames(size).0 * self.frames(size).1 >= bytes;
         (0..Size::MAX.0).map(Size).find(holds).unwrap_or(Size::MAX)
     }

@@ -1,8 +1,10 @@
 //! The node's radios on nets, each behind a KISS modem. The node runs without one for as long as it is unplugged.
 //!
-//! The node times its turns, so a frame goes at once or never. All that it hands over together is one write, and so one key-up.
+//! The node times its turns, so a frame goes at once or never. All that it hands over together is one write, and so one key-up,
+//! unless the modem holds only one frame. `echelon_kiss::Host` knows what to say to each kind.
 
 mod address;
+mod fitness;
 mod line;
 mod usage;
 
@@ -14,9 +16,10 @@ use std::thread;
 use std::time::Duration;
 
 pub use address::ModemAddress;
+use address::Place;
 use echelon_api::{Doubt, Status};
 use echelon_incident::{NetSettings, Role, SettingError, Settings, Tier};
-use echelon_kiss::{Decoder, Frame, TIME_UNIT_US};
+use echelon_kiss::{Decoder, Frame, Host, Kind, TIME_UNIT_US};
 use echelon_node::Micros;
 use line::{Line, PATIENCE};
 use tokio::io::Interest;
@@ -29,8 +32,6 @@ use crate::clock::now;
 use crate::monitor::Hush;
 
 const RETRY_EVERY: Duration = Duration::from_millis(500);
-/// A modem that restarts forgets its settings. On a socket they also show whether the cable is still in.
-const SETTINGS_EVERY: Micros = 5_000_000;
 /// What `mtu` counts besides a frame's payload.
 const HEADER_BYTES: usize = 28;
 
@@ -49,6 +50,11 @@ impl Modems {
 
     pub fn roles(&self) -> impl Iterator<Item = Role> {
         self.0.iter().map(|modem| modem.role)
+    }
+
+    /// Whether each modem keys up for every frame, as far as is known.
+    pub fn key_ups(&self) -> impl Iterator<Item = (Role, bool)> {
+        self.0.iter().filter_map(|modem| Some((modem.role, modem.kind? == Kind::MeshCore)))
     }
 
     /// It leaves with the next [`Self::flush`].
@@ -82,6 +88,8 @@ impl Modems {
                     format!("The radio for the net of {} does not answer. Check its cable and its power.", net.head);
                 status.doubts.push(Doubt::new("radio_unplugged", text));
             }
+            let doubt = |fault| Doubt::new("radio_unfit", format!("The radio for the net of {} {fault}", net.head));
+            status.doubts.extend(modem.fault().map(doubt));
         }
     }
 
@@ -99,7 +107,7 @@ impl Modems {
 
 fn check(settings: &Settings, tier: Tier, addresses: &ModemAddresses) -> Result<(), String> {
     for role in Role::ALL {
-        let twin = |address| addresses.range(..role).find(|&(_, other)| other == address);
+        let twin = |address: &ModemAddress| addresses.range(..role).find(|&(_, other)| other.place == address.place);
         match (addresses.get(&role), settings.allows_radio(tier, role)) {
             (Some(_), _) if settings.net.is_none() => {
                 return Err(
@@ -128,8 +136,9 @@ fn check(settings: &Settings, tier: Tier, addresses: &ModemAddresses) -> Result<
 struct Modem {
     role: Role,
     address: ModemAddress,
-    key_up_units: u8,
-    payload_max: usize,
+    net: NetSettings,
+    /// What it was when it was last recognised.
+    kind: Option<Kind>,
     state: State,
     queued: Vec<Vec<u8>>,
     usage: Usage,
@@ -142,7 +151,7 @@ struct Modem {
 
 enum State {
     Opening(oneshot::Receiver<Line>),
-    Open(Connection),
+    Open(Box<Connection>),
     /// The system had no thread or descriptor to spare, so the next flush tries again.
     Closed,
 }
@@ -153,7 +162,7 @@ struct Connection {
     /// The end of a write that the kernel had no room for. Frames that come meanwhile are dropped whole.
     tail: Vec<u8>,
     written_at: Micros,
-    settings_due: Micros,
+    host: Host,
 }
 
 impl State {
@@ -168,7 +177,7 @@ impl State {
                 if std::mem::replace(&mut is_retry, true) {
                     thread::sleep(RETRY_EVERY);
                 }
-                match Line::open(&address) {
+                match Line::open(&address.place) {
                     Ok(line) => {
                         if is_logged || last_problem.is_some() {
                             info!(%role, %address, "the radio is connected");
@@ -189,16 +198,15 @@ impl State {
 impl Modem {
     fn open(role: Role, address: ModemAddress, net: &NetSettings) -> Self {
         // A byte takes ten bits on the line.
-        if matches!(address, ModemAddress::Serial { baud, .. } if f64::from(baud.get()) < net.kbps * 1250.0) {
+        if matches!(address.place, Place::Serial { baud, .. } if f64::from(baud.get()) < net.kbps * 1250.0) {
             warn!(%role, %address, "the serial line is slower than the radio, so turns will overrun unless the modem ignores the baud");
         }
         Self {
             state: State::opening(role, address.clone(), None, true),
             role,
             address,
-            // With none, no receiver would find the start of a frame.
-            key_up_units: ((net.key_up_ms * 1e3 / TIME_UNIT_US as f64) as u8).max(1),
-            payload_max: usize::from(net.mtu) - HEADER_BYTES,
+            net: net.clone(),
+            kind: None,
             queued: Vec::new(),
             usage: Usage::new(net),
             outages: 0,
@@ -210,6 +218,11 @@ impl Modem {
 
     fn is_open(&self) -> bool {
         matches!(self.state, State::Open(_))
+    }
+
+    fn fault(&self) -> Option<String> {
+        let State::Open(connection) = &self.state else { return None };
+        fitness::fault(&connection.host, &self.net)
     }
 
     fn flush(&mut self, now: Micros) -> io::Result<()> {
@@ -225,18 +238,15 @@ impl Modem {
             let has_stalled = now - connection.written_at > PATIENCE.as_micros() as Micros;
             return if has_stalled { Err(io::Error::other("the modem takes no more bytes")) } else { Ok(()) };
         }
-        self.usage.sent(queued.iter().map(Vec::len));
-        let mut frames = Vec::from_iter(queued.into_iter().map(Frame::Data));
-        if now >= connection.settings_due {
-            connection.settings_due = now + SETTINGS_EVERY;
-            // The modem must not wait by chance, and its usual tail would cover the next station's turn.
-            let settings =
-                [Frame::Persistence(u8::MAX), Frame::SlotTime(0), Frame::KeyUp(self.key_up_units), Frame::Tail(1)];
-            frames.splice(..0, settings);
-        }
+        let frames = connection.host.write(now, queued);
+        self.usage
+            .sent(frames.iter().filter_map(|it| if let Frame::Data(bytes) = it { Some(bytes.len()) } else { None }));
         (connection.tail, connection.written_at) = (frames.iter().flat_map(Frame::encode).collect(), now);
         connection.write_tail()?;
-        self.unsent -= count;
+        self.unsent = self.unsent - count + connection.host.take_unsent();
+        if let Some(kind) = connection.host.kind().filter(|&kind| self.kind.replace(kind) != Some(kind)) {
+            info!(role = %self.role, address = %self.address, ?kind, "recognised the modem");
+        }
         Ok(())
     }
 
@@ -245,8 +255,10 @@ impl Modem {
             State::Closed => return Poll::Pending,
             State::Opening(found) => {
                 let line = ready!(Pin::new(found).poll(context)).map_err(io::Error::other);
-                self.state =
-                    line.and_then(|line| Connection::new(line, self.payload_max)).map_or(State::Closed, State::Open);
+                self.state = line
+                    .and_then(|line| Connection::new(line, &self.address, &self.net))
+                    .map(Box::new)
+                    .map_or(State::Closed, State::Open);
                 Ok(0)
             }
             State::Open(connection) => ready!(connection.poll_receive(context, |bytes| {
@@ -271,9 +283,9 @@ impl Modem {
     }
 
     fn reopen(&mut self, error: &io::Error) {
-        let State::Open(Connection { line, decoder, .. }) = std::mem::replace(&mut self.state, State::Closed) else {
-            return;
-        };
+        let State::Open(connection) = std::mem::replace(&mut self.state, State::Closed) else { return };
+        let Connection { line, decoder, host, .. } = *connection;
+        self.unsent += host.finish();
         self.count_garbled(decoder.finish().total());
         self.outages += 1;
         let is_logged = self.logs[0].admits(now());
@@ -285,10 +297,14 @@ impl Modem {
 }
 
 impl Connection {
-    fn new(line: Line, payload_max: usize) -> io::Result<Self> {
+    fn new(line: Line, address: &ModemAddress, net: &NetSettings) -> io::Result<Self> {
         // SAFETY: the line owns its descriptor, and is never closed or replaced while it is registered.
         let line = unsafe { AsyncFd::register_with_interest(line, Interest::READABLE) }?;
-        Ok(Self { line, decoder: Decoder::new(payload_max), tail: Vec::new(), written_at: 0, settings_due: 0 })
+        // With none, no receiver would find the start of a frame.
+        let key_up_units = ((net.key_up_ms * 1e3 / TIME_UNIT_US as f64) as u8).max(1);
+        let (decoder, host) =
+            (Decoder::new(usize::from(net.mtu) - HEADER_BYTES), Host::new(net.kbps, key_up_units, address.tuning));
+        Ok(Self { line, decoder, tail: Vec::new(), written_at: 0, host })
     }
 
     /// Returns whether all of it has gone.
@@ -303,14 +319,10 @@ impl Connection {
     fn poll_receive(&mut self, context: &mut Context, mut take: impl FnMut(&[u8])) -> Poll<io::Result<u64>> {
         let (mut ready, mut buffer) = (ready!(self.line.poll_read_ready(context))?, [0; 2048]);
         let length = ready.try_io(|line| line.get_ref().read(&mut buffer)).unwrap_or(Ok(0))?;
-        let mut settings = 0;
-        for frame in self.decoder.feed(&buffer[..length]) {
-            match frame {
-                Frame::Data(bytes) => take(&bytes),
-                _ => settings += 1,
-            }
-        }
-        Poll::Ready(Ok(settings + self.decoder.take_dropped().total()))
+        let frames = self.decoder.feed(&buffer[..length]);
+        let (heard, garbled) = self.host.read(now(), frames, self.decoder.take_dropped());
+        heard.iter().for_each(|bytes| take(bytes));
+        Poll::Ready(Ok(garbled))
     }
 }
 

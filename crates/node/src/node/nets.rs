@@ -43,6 +43,13 @@ impl Node {
             .for_each(|net| net.invite_children(&self.replica));
     }
 
+    /// Says whether the modem in this role keys up for each frame, as one that holds only one frame does.
+    pub fn set_key_ups(&mut self, role: Role, for_each_frame: bool) {
+        if let Some(net) = self.peers.nets.as_mut().and_then(|nets| nets.get_mut(role)) {
+            net.access.set_key_ups(for_each_frame);
+        }
+    }
+
     /// For whatever the radio in this role has heard.
     pub fn handle_frame(&mut self, now: Micros, role: Role, bytes: &[u8]) {
         self.advance(now);

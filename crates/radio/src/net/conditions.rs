@@ -7,8 +7,19 @@ use crate::conditions::WAIT_MS_MAX;
 use crate::noise::air_time;
 use crate::{HEADER_BYTES, LinkConditions, Micros};
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Modem {
+    /// It has a queue, and all that is in it shares a key-up.
+    #[default]
+    Plain,
+    /// It holds one frame, and refuses others until that has gone.
+    MeshCore,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct NetConditions {
+    pub modem: Modem,
     /// Between each pair of stations. `duplex` means nothing here.
     pub pair: LinkConditions,
     /// The dead air before each transmission, during which no one senses it.
@@ -41,6 +52,7 @@ impl NetConditions {
         let &NetSettings { kbps, mtu, key_up_ms, delay_ms, .. } = told;
         Self {
             pair: LinkConditions { kbps, mtu, delay_ms, ..link },
+            modem: Modem::Plain,
             key_up_ms,
             hidden: 0.3,
             standby_hidden: 0.0,

@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::channel::Channel;
 use super::transceiver::Frame;
 use super::tuning::Terrain;
-use super::{Access, NetConditions, RadioId, Transceiver, Tuning, Use};
+use super::{Access, Modem, NetConditions, RadioId, Transceiver, Tuning, Use};
 use crate::noise::cross;
 use crate::{Arrival, Loss, Micros};
 
@@ -68,12 +68,14 @@ pub struct Medium {
     channels: HashMap<u32, Channel>,
     agenda: BTreeSet<(Micros, Due, RadioId)>,
     receptions: Vec<Reception>,
+    /// The modems that hold one frame, and are rid of it.
+    emptied: Vec<RadioId>,
 }
 
 impl Medium {
     pub fn new(seed: u64, conditions: NetConditions) -> Self {
-        let (seats, channels, agenda, receptions) = Default::default();
-        Self { terrain: Terrain { seed, conditions }, seats, channels, agenda, receptions }
+        let (seats, channels, agenda, receptions, emptied) = Default::default();
+        Self { terrain: Terrain { seed, conditions }, seats, channels, agenda, receptions, emptied }
     }
 
     pub fn conditions(&self) -> &NetConditions {
@@ -101,11 +103,14 @@ impl Medium {
         self.run_until(now);
         let used = self.used(now, id)?;
         self.plan(id, None);
-        let Seat { mut radio, tuning, .. } = self.seats.remove(&id)?;
+        let Seat { mut radio, tuning, state, .. } = self.seats.remove(&id)?;
         radio.used = used;
         let channel = self.channel(tuning.channel);
         channel.radios.remove(&id);
         channel.key_down(now, id);
+        if matches!(state, State::Sending { .. }) {
+            self.note_emptied(id);
+        }
         self.rouse(now, tuning.channel);
         Some(radio)
     }
@@ -128,8 +133,11 @@ impl Medium {
     /// Queues a frame on a radio that has been tuned. It can't be taken back. `label` is the caller's own, and takes no air.
     pub fn send(&mut self, now: Micros, id: RadioId, bytes: Vec<u8>, label: u32) -> Result<(), Loss> {
         self.run_until(now);
-        let conditions = self.terrain.conditions.pair;
+        let NetConditions { pair: conditions, modem, .. } = self.terrain.conditions;
         let seat = self.seat(id);
+        if modem == Modem::MeshCore && !matches!(seat.state, State::Idle) {
+            return Err(Loss::QueueFull);
+        }
         seat.radio.push(&conditions, bytes, label)?;
         if matches!(seat.state, State::Idle) {
             self.rest(now, id);
@@ -146,6 +154,16 @@ impl Medium {
     pub fn receptions(&mut self, now: Micros) -> impl Iterator<Item = Reception> {
         self.run_until(now);
         self.receptions.drain(..)
+    }
+
+    /// The modems that hold one frame, and have got rid of one before `now`. Each tells its node so.
+    pub fn emptied(&mut self, now: Micros) -> Vec<RadioId> {
+        self.run_until(now);
+        std::mem::take(&mut self.emptied)
+    }
+
+    fn note_emptied(&mut self, id: RadioId) {
+        self.emptied.extend((self.terrain.conditions.modem == Modem::MeshCore).then_some(id));
     }
 
     pub fn used(&mut self, now: Micros, id: RadioId) -> Option<Use> {
@@ -195,6 +213,7 @@ impl Medium {
             let channel = self.seat(id).tuning.channel;
             let took = self.channel(channel).key_down(now, id);
             self.seat(id).radio.used.sending += took;
+            self.note_emptied(id);
             self.rest(now, id);
             return self.rouse(now, channel);
         };

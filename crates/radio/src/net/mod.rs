@@ -9,7 +9,7 @@ mod medium;
 mod transceiver;
 mod tuning;
 
-pub use conditions::{NetConditions, Voice};
+pub use conditions::{Modem, NetConditions, Voice};
 pub use medium::{Medium, Reception};
 pub use transceiver::{Access, Transceiver, Use};
 pub use tuning::{RadioId, Role, Sides, Tuning, Uplink};

@@ -99,7 +99,8 @@ impl Access {
         }
         let slot = if self.burst.is_under_way() { Slot::Sequel } else { Slot::Burst };
         let frames = if is_order || (slot == Slot::Burst && !self.is_hushed()) { BURST_FRAMES } else { 0 };
-        let load = Load::new(frames, self.timing.frame_bytes, self.frame().length());
+        let load =
+            Load::new(frames, self.timing.frame_bytes, self.frame().length()).with_gaps(self.timing.between_bytes());
         Grant {
             load,
             caller: self.me,
@@ -161,8 +162,7 @@ impl Access {
     }
 
     fn length_of(&self, frames: &[Frame]) -> Time {
-        let air = frames.iter().map(|frame| self.timing.air(frame.length().max(Frame::BYTES_MIN)));
-        self.timing.key_up + air.sum::<Time>()
+        self.timing.transmission(frames.iter().map(Frame::length))
     }
 
     fn count_doors(&mut self, now: Time, is_thin: bool) -> u8 {

@@ -121,7 +121,7 @@ impl Access {
         let (bytes, header) = (self.backlog_bytes + likely_lost, self.frame().length());
         let bytes = bytes + header * bytes.div_ceil(self.timing.frame_bytes - header);
         self.wishes_twice = self.period > LONG_PERIOD
-            && self.timing.air(bytes) < 2 * self.timing.key_up
+            && self.timing.air(bytes) < 2 * self.timing.shared_key_up()
             && (Frame::BYTES_MIN..=self.timing.frame_bytes).contains(&bytes);
         let wish = self.timing.size_for(
             bytes,
@@ -156,7 +156,7 @@ impl Access {
         }));
         // Others take a round's end for a sign that this net has a caller.
         let until = if is_blind { now } else { self.floor.taken_until };
-        let has_room_for_two = length >= self.timing.door() + self.timing.air(Frame::BYTES_MIN);
+        let has_room_for_two = length >= self.timing.transmission([Frame::BYTES_MIN; 2].into_iter());
         let frames = if frames.is_empty() { vec![frame; 1 + usize::from(has_room_for_two)] } else { frames };
         self.stamp(now, frames, 0, until)
     }

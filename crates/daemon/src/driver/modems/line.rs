@@ -11,7 +11,7 @@ use nix::libc::{CLOCAL, CREAD};
 use serial2::{KeepSettings, SerialPort};
 use socket2::SockRef;
 
-use super::ModemAddress;
+use super::address::Place;
 
 /// A modem that takes nothing for this long is opened afresh.
 pub const PATIENCE: Duration = Duration::from_secs(2);
@@ -22,10 +22,10 @@ pub struct Line {
 }
 
 impl Line {
-    pub fn open(address: &ModemAddress) -> io::Result<Self> {
-        Ok(match address {
-            ModemAddress::Tcp(place) => Self { file: dial(place.as_str())?, is_socket: true },
-            ModemAddress::Serial { path, baud } => Self { file: open_port(path, baud.get())?, is_socket: false },
+    pub fn open(place: &Place) -> io::Result<Self> {
+        Ok(match place {
+            Place::Tcp(place) => Self { file: dial(place.as_str())?, is_socket: true },
+            Place::Serial { path, baud } => Self { file: open_port(path, baud.get())?, is_socket: false },
         })
     }
 

@@ -57,6 +57,7 @@ fn expect(radio: &mut File, frames: &[Frame]) {
 /// The radio comes late, sends noise, and goes in the middle of a frame, twice over.
 async fn comes_and_goes(mut modems: Modems, mut plug_in: impl FnMut() -> File) {
     let settings = [Frame::Persistence(255), Frame::SlotTime(0), Frame::KeyUp(15), Frame::Tail(1)];
+    let first = [Frame::Detect(0x73), Frame::Persistence(255), Frame::KeyUp(15)];
     // A line that is not raw would change or swallow some of these.
     let payload = Vec::from_iter(0..228);
     for round in 1..=2 {
@@ -64,8 +65,9 @@ async fn comes_and_goes(mut modems: Modems, mut plug_in: impl FnMut() -> File) {
         let mut radio = plug_in();
         modems.until_open_is(true).await;
         modems.send(0, &payload);
-        modems.flush(SETTINGS_EVERY);
-        expect(&mut radio, &[&settings[..], &[Frame::Data(payload.clone())], &settings].concat());
+        expect(&mut radio, &[&first[..], &[Frame::Data(payload.clone())]].concat());
+        (1..10).for_each(|second| modems.flush(second * 1_000_000));
+        expect(&mut radio, &[&vec![Frame::Detect(0x73); 3][..], &settings, &settings].concat());
         radio.write_all(&[&b"cmd: KISS ON\r\n"[..], &Frame::Data(payload.clone()).encode(), &[0, 1]].concat()).unwrap();
         assert_eq!(modems.hear().await, payload);
         drop(radio);
@@ -115,10 +117,40 @@ async fn a_modem_that_takes_nothing_holds_up_no_one_and_is_opened_afresh() {
     modems.until_open_is(true).await;
 }
 
+#[tokio::test]
+async fn the_status_says_which_modems_are_unfit() {
+    let (rnode, meshcore) = (Frame::Detect(0x46), Frame::from(echelon_kiss::meshcore::Report::Signal([20, 170])));
+    let cases = [
+        (&rnode, 20.0, 300.0, 256, "is an RNode"),
+        (&rnode, 10.9, 10.0, 256, "is an RNode"),
+        (&rnode, 10.9, 300.0, 256, ""),
+        (&meshcore, 20.0, 10.0, 284, "is a MeshCore"),
+        (&meshcore, 20.0, 10.0, 283, ""),
+    ];
+    for (report, kbps, key_up_ms, mtu, fault) in cases {
+        let (mut modems, mut plug_in) = on_tcp();
+        modems.0[0].net = NetSettings { kbps, key_up_ms, mtu, ..NetSettings::default() };
+        let mut radio = plug_in();
+        radio.write_all(&[report.encode(), Frame::Data(vec![1]).encode()].concat()).unwrap();
+        modems.hear().await;
+        modems.flush(0);
+        assert_eq!(Vec::from_iter(modems.key_ups()), [(Role::Child, *report == meshcore)]);
+        let said = modems.0[0].fault().unwrap_or_default();
+        assert!(said.starts_with(fault) && said.is_empty() == fault.is_empty(), "{said}");
+    }
+}
+
 #[test]
 fn an_address_is_refused_with_what_is_wrong_with_it() {
-    for good in ["kiss+tcp://radio.local:8001", "kiss+tcp://[::1]:8001", "kiss:///dev/serial/by-path/pci-0:1?baud=9600"]
-    {
+    let tuned = ["kiss+tcp://radio:8001?", "kiss:///dev/ttyACM0?baud=115200&"]
+        .map(|place| format!("{place}mhz=910.525&khz=62.5&sf=7&cr=5&dbm=22"));
+    for good in [
+        &tuned[0],
+        &tuned[1],
+        "kiss+tcp://radio.local:8001",
+        "kiss+tcp://[::1]:8001",
+        "kiss:///dev/serial/by-path/pci-0:1?baud=9600",
+    ] {
         assert_eq!(good.parse::<ModemAddress>().unwrap().to_string(), good);
     }
     let cases = [
@@ -131,7 +163,11 @@ fn an_address_is_refused_with_what_is_wrong_with_it() {
         ("kiss://dev/ttyUSB0?baud=9600", "three slashes"),
         ("kiss:///dev/ttyUSB0", "has no baud"),
         ("kiss:///dev/ttyUSB0?baud=0", "a baud above 0"),
-        ("kiss:///dev/ttyUSB0?baud=9600&parity=even", "must end in a baud"),
+        ("kiss:///dev/ttyUSB0?baud=9600&parity=even", "has `parity`"),
+        ("kiss:///dev/ttyUSB0?baud=9600&baud=1200", "twice"),
+        ("kiss+tcp://radio:8001?mhz=915&khz=500&sf=7&cr=5", "has no `dbm`"),
+        ("kiss+tcp://radio:8001?mhz=915000&khz=500&sf=7&cr=5&dbm=22", "`mhz` from 137 to 2500"),
+        ("kiss+tcp://radio:8001?mhz=915&khz=500&sf=7.5&cr=5&dbm=22", "`sf` from 5 to 12"),
     ];
     for (bad, problem) in cases {
         let error = bad.parse::<ModemAddress>().unwrap_err();

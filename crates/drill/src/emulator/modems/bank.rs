@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use echelon_incident::NodeId;
+use echelon_kiss::meshcore::{self, Report, Request};
 use echelon_kiss::{Frame, TIME_UNIT_US};
 use echelon_radio::{Access, HEADER_BYTES, Medium, Micros, NetConditions, RadioId, Reception, Tuning};
 use echelon_scenario::NetReading;
@@ -17,10 +18,15 @@ use super::client::Client;
 use crate::emulator::port::Buffers;
 use crate::{Addresses, EmulatorStats, Stopwatch};
 
+/// What MeshCore's modem reports of each frame: 5 dB above the noise, at -86 dBm.
+const SIGNAL: [u8; 2] = [20, 170];
+
 /// A radio is a box of its own, so its settings and its queue outlive its clients.
 struct Modem {
     radio: RadioId,
     access: Access,
+    /// What MeshCore's modem has been set to. The scenario sets the channel.
+    tuning: meshcore::Tuning,
     listener: TcpListener,
     /// The latest to dial. A restarted node may dial before its old connection is seen to end.
     client: Option<Client>,
@@ -48,6 +54,17 @@ pub(in crate::emulator) struct Bank {
     pub(super) stats: EmulatorStats,
 }
 
+fn answer(tuning: &mut meshcore::Tuning, request: Request) -> Report {
+    match request {
+        Request::Ping => return Report::Pong,
+        Request::GetRadio => return Report::Radio(tuning.radio),
+        Request::GetPower => return Report::Power(tuning.power_dbm),
+        Request::SetRadio(radio) => tuning.radio = radio,
+        Request::SetPower(dbm) => tuning.power_dbm = dbm,
+    }
+    Report::Done
+}
+
 impl Bank {
     pub(super) fn new(
         addresses: Addresses,
@@ -69,7 +86,13 @@ impl Bank {
             // Its connections inherit this.
             setsockopt(&listener, sockopt::ReceiveTimestampns, &true)?;
             self.epoll.add(&listener, EpollEvent::new(EpollFlags::EPOLLIN, place as u64))?;
-            self.modems.push(Modem { radio, access: Access::default(), listener, client: None });
+            self.modems.push(Modem {
+                radio,
+                access: Access::default(),
+                tuning: Default::default(),
+                listener,
+                client: None,
+            });
             self.places.insert(radio, place);
             self.events.resize(2 * self.modems.len(), EpollEvent::empty());
         }
@@ -106,6 +129,9 @@ impl Bank {
             self.sequence += 1;
             self.due.insert((reception.at, self.sequence), reception);
         }
+        for radio in self.medium.emptied(self.now) {
+            self.report(self.places[&radio], Report::Sent);
+        }
         self.hand_over_due();
         Ok(())
     }
@@ -141,18 +167,31 @@ impl Bank {
 
     fn obey(&mut self, (at, place, frame): Written) {
         self.now = self.now.max(at);
-        let Modem { radio, access, .. } = &mut self.modems[place];
+        let (Modem { radio, access, tuning, .. }, mut report) = (&mut self.modems[place], None);
         match frame {
             Frame::Data(bytes) => match self.medium.send(self.now, *radio, bytes, 0) {
                 Ok(()) => self.stats.modems.queued += 1,
-                Err(_) => self.stats.modems.refused += 1,
+                Err(_) => {
+                    self.stats.modems.refused += 1;
+                    report = Some(Report::Busy);
+                }
             },
             Frame::Persistence(persistence) => access.persistence = persistence,
             Frame::SlotTime(units) => access.slot = Micros::from(units) * TIME_UNIT_US,
             // The scenario sets the key-up.
-            Frame::KeyUp(_) | Frame::Tail(_) => {}
+            Frame::KeyUp(_) | Frame::Tail(_) | Frame::Detect(_) => {}
+            Frame::Hardware(bytes) => report = Request::read(&bytes).map(|request| answer(tuning, request)),
         }
         self.medium.set_access(self.now, *radio, *access);
+        report.into_iter().for_each(|report| self.report(place, report));
+    }
+
+    /// A plain modem makes no reports.
+    fn report(&mut self, place: usize, report: Report) {
+        let reports = self.medium.conditions().modem == echelon_radio::Modem::MeshCore;
+        if let Some(client) = self.modems[place].client.as_mut().filter(|_| reports) {
+            client.write(&report.into());
+        }
     }
 
     fn hand_over_due(&mut self) {
@@ -160,6 +199,7 @@ impl Bank {
             let Reception { at, to, bytes, .. } = due.remove();
             let client = self.modems[self.places[&to]].client.as_mut();
             if client.is_some_and(|client| client.write(&Frame::Data(bytes))) {
+                self.report(self.places[&to], Report::Signal(SIGNAL));
                 self.stats.lateness_us.saturating_record(self.clock.now().saturating_sub(at));
             } else {
                 self.stats.modems.unread += 1;

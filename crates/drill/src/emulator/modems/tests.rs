@@ -5,8 +5,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
+use echelon_kiss::meshcore::{Report, Request};
 use echelon_kiss::{Decoder, Dropped, Frame};
-use echelon_radio::{LinkConditions, NetConditions, RadioId, Role, Tuning};
+use echelon_radio::{LinkConditions, Modem, NetConditions, RadioId, Role, Tuning};
 use echelon_scenario::{ChannelUsage, NetReading, NetUsage};
 
 use crate::{Emulator, ModemStats};
@@ -43,6 +44,11 @@ impl Station {
     }
 
     fn hear(&mut self) -> Vec<u8> {
+        let Frame::Data(payload) = self.read() else { panic!("a plain modem sends only data") };
+        payload
+    }
+
+    fn read(&mut self) -> Frame {
         let mut buffer = [0; 4096];
         while self.heard.is_empty() {
             let length = self.stream.read(&mut buffer).expect("a frame comes");
@@ -50,8 +56,7 @@ impl Station {
             self.heard.extend(self.decoder.feed(&buffer[..length]));
         }
         assert_eq!(self.decoder.take_dropped(), Dropped::default());
-        let Some(Frame::Data(payload)) = self.heard.pop_front() else { panic!("a modem sends only data") };
-        payload
+        self.heard.pop_front().unwrap()
     }
 }
 
@@ -124,6 +129,19 @@ fn a_broadcast_reaches_every_other_station_and_is_counted_once() {
     assert_eq!(bench.usage(1), Some(NetUsage { sent_bytes: 75, own: None }));
     assert_eq!(bench.usage(2), Some(NetUsage { sent_bytes: 0, own: None }));
     assert_eq!(bench.usage(5), None);
+}
+
+#[test]
+fn meshcores_modem_answers_refuses_a_second_frame_and_reports_the_first() {
+    let mut bench = Bench::new(NetConditions { modem: Modem::MeshCore, ..clean(20.0) });
+    let [mut head, mut other] = [HEAD, child(1)].map(|radio| bench.join(radio, 0));
+    let requests = [Request::Ping, Request::SetPower(22), Request::GetPower].map(Frame::from);
+    let frames = requests.into_iter().chain([1, 2].map(|byte| Frame::Data(vec![byte; 72])));
+    head.stream.write_all(&Vec::from_iter(frames.flat_map(|frame| frame.encode()))).unwrap();
+    for report in [Report::Pong, Report::Done, Report::Power(22), Report::Busy, Report::Sent] {
+        assert_eq!(head.read(), report.into());
+    }
+    assert_eq!([other.read(), other.read()], [Frame::Data(vec![1; 72]), Report::Signal([20, 170]).into()]);
 }
 
 #[test]
