@@ -22,6 +22,8 @@ impl Doubt {
     pub const WORST_IS_BOUND: &str = "worst_is_bound";
     /// The code on a picture in which some crews are empty only as far as the node knows. It names them.
     pub const MAYBE_MANNED: &str = "maybe_manned";
+    /// The code on the status of a device whose alarm's program is missing, has failed or has hung.
+    pub const ALARM_FAILING: &str = "alarm_failing";
 
     pub fn new(code: &str, text: impl Into<String>) -> Self {
         Self { code: code.to_owned(), text: text.into(), names: Vec::new() }

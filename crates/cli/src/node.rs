@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use echelon_daemon::folder::NodeFolder;
-use echelon_daemon::{GpsAddress, MapFiles, ModemAddress, Overrides};
+use echelon_daemon::{AlarmCommand, GpsAddress, MapFiles, ModemAddress, Overrides};
 use echelon_incident::Role;
 
 use crate::logging::LogArgs;
@@ -35,6 +35,10 @@ pub struct NodeArgs {
     /// On a device, report its own fixes from this gpsd, once a second
     #[arg(long, value_name = "gpsd://HOST:PORT")]
     gps: Option<GpsAddress>,
+    /// On a device, run this program over and over while an evacuation is unanswered or a team-mate's mayday is new. It gets no
+    /// shell, and has the facts in its environment
+    #[arg(long, value_name = "COMMAND")]
+    alarm: Option<AlarmCommand>,
     /// Terrain for the console's map: an MBTiles file of images
     #[arg(long, value_name = "FILE")]
     tiles: Option<PathBuf>,
@@ -53,7 +57,7 @@ fn radio(text: &str) -> Result<(Role, ModemAddress), String> {
 }
 
 pub fn run(
-    NodeArgs { folder, listen, api, peers, addresses, radios, gps, tiles, overlay, log }: NodeArgs,
+    NodeArgs { folder, listen, api, peers, addresses, radios, gps, alarm, tiles, overlay, log }: NodeArgs,
 ) -> Result<()> {
     for role in Role::ALL {
         ensure!(radios.iter().filter(|(given, _)| *given == role).count() < 2, "--radio {role}= is given twice");
@@ -61,7 +65,7 @@ pub fn run(
     let _log = log.start();
     Ok(echelon_daemon::run(
         &folder,
-        &Overrides { listen, api, addresses, peers, radios, gps, map: MapFiles { tiles, overlay } },
+        &Overrides { listen, api, addresses, peers, radios, gps, alarm, map: MapFiles { tiles, overlay } },
     )?)
 }
 

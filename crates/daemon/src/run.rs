@@ -11,6 +11,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
+use crate::alarm::{self, AlarmCommand, Runner};
 use crate::boot::Boot;
 use crate::driver::{Driver, Hosting, ModemAddress, Modems, Radio, Room, Switch, is_not_up};
 use crate::folder::{AddressBook, Bound, FolderError, NodeFolder};
@@ -31,6 +32,7 @@ pub struct Overrides {
     pub radios: Vec<(Role, ModemAddress)>,
     pub map: MapFiles,
     pub gps: Option<GpsAddress>,
+    pub alarm: Option<AlarmCommand>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +45,8 @@ pub enum RunError {
     Map(#[from] MapError),
     #[error("only a device has a position, and this node is a unit; give the GPS to one of its devices")]
     GpsOnUnit,
+    #[error("an alarm sounds until its holder answers, and this node is a unit; give the alarm to one of its devices")]
+    AlarmOnUnit,
     #[error("can't listen on {address}: {cause}; give another address with --{name}, or as `{name}` in node.toml")]
     Bind { name: &'static str, address: SocketAddr, cause: io::Error },
     #[error(transparent)]
@@ -94,6 +98,10 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     if gps.is_some() && tier != Tier::Device {
         return Err(RunError::GpsOnUnit);
     }
+    let alarm = overrides.alarm.clone().or(config.alarm.map(|own| own.from_folder(folder.path())));
+    if alarm.is_some() && tier != Tier::Device {
+        return Err(RunError::AlarmOnUnit);
+    }
     // One that works directly for a higher unit has a private link to it, and so needs no radio for a parent's net.
     let (mut settings, tree) =
         (incident.settings.clone(), incident.tree.with_changes(credentials.tree_changes.clone()));
@@ -131,6 +139,11 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     }
     if let Some(address) = gps {
         tokio::spawn(gps::follow(address, handle.clone(), folder.data()));
+    }
+    let start_alarm = |command| Runner::start(command, std::path::absolute(folder.path())?, handle.alarm_fault.clone());
+    let alarm = alarm.map(start_alarm).transpose()?;
+    if let Some(runner) = &alarm {
+        tokio::spawn(alarm::follow(handle.clone(), runner.remote.clone()));
     }
     tokio::spawn(http::server::serve(listener, handle.clone(), token, tier, map));
     announce(bound.listen);

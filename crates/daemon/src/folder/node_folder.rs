@@ -35,6 +35,7 @@ pub(crate) struct Config {
     pub listen: SocketAddr,
     pub api: SocketAddr,
     pub gps: Option<crate::GpsAddress>,
+    pub alarm: Option<crate::AlarmCommand>,
     /// The files of the console's map, from the node's folder.
     pub tiles: Option<std::path::PathBuf>,
     pub overlay: Option<std::path::PathBuf>,
@@ -44,7 +45,7 @@ pub(crate) struct Config {
 
 impl From<Endpoints> for Config {
     fn from(Endpoints { listen, api }: Endpoints) -> Self {
-        Self { listen, api, gps: None, tiles: None, overlay: None, radio: ModemAddresses::new() }
+        Self { listen, api, gps: None, alarm: None, tiles: None, overlay: None, radio: ModemAddresses::new() }
     }
 }
 
