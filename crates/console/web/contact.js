@@ -1,6 +1,6 @@
 // Whether this page has its node, and whether the node has the units above it.
 
-import { Alarm } from "./alarm.js";
+import { Alarm, Siren } from "./alarm.js";
 import { get, Refusal, signOut } from "./api.js";
 import { button, h, quoted } from "./dom.js";
 import { doubtKey, doubtWords, isOfEvacuation, names, whyStale } from "./doubt.js";
@@ -19,14 +19,30 @@ export class Contact {
   /** @type {Moment | undefined} When the node was first seen to be cut off, this time. */
   #lostCommand;
   #alarm = new Alarm();
+  #siren = new Siren("lost");
+  /** Whether the page has been touched since it lost its node. */
+  #isLossNoticed = false;
 
   /** @param {Status} status */
   constructor(status) {
     this.status = status;
+    const notice = () => {
+      this.#isLossNoticed = this.isLost;
+      this.#siren.sound(false);
+    };
+    for (const touch of ["click", "keydown"]) addEventListener(touch, notice);
   }
 
   async #read() {
-    this.status = await get("/v1/status");
+    try {
+      this.status = await get("/v1/status");
+    } catch (error) {
+      // Silence alone would not do, as a phone that wakes has heard nothing either.
+      this.#siren.sound(this.isLost && !this.#isLossNoticed);
+      throw error;
+    }
+    this.#isLossNoticed = false;
+    this.#siren.sound(false);
     this.#lostCommand = this.isCutOff ? (this.#lostCommand ?? new Moment()) : undefined;
     this.#alarm.check(this.doubtedEvacuations.map(doubtKey));
     return this.status;

@@ -31,6 +31,8 @@ async function unlessOvertaken({ path, fields, answerVersion, at }) {
 export class Answers {
   /** @type {Map<string, {why: string, answer?: string}>} By path, why the last answer was not saved. */
   #problems = new Map();
+  /** @type {Set<string>} The paths of the answers that this page has seen saved. */
+  #saved = new Set();
   /** @type {Unsent} */
   #unsent;
 
@@ -42,6 +44,7 @@ export class Answers {
     this.#unsent = new Unsent("answers", status, unlessOvertaken, ({ path, fields }, refusal) => {
       if (refusal && !this.#unsent.all.some((later) => later.path === path))
         this.#problems.set(path, { why: explain(refusal), answer: fields.reply });
+      if (!refusal) this.#saved.add(path);
       onSaved();
     });
   }
@@ -54,6 +57,14 @@ export class Answers {
   /** @param {string} id */
   unsaved(id) {
     return this.#waiting(id)?.fields.reply;
+  }
+
+  /**
+   * Whether the holder has answered on this page, though the radio may not show it yet.
+   * @param {string} id
+   */
+  isGiven(id) {
+    return this.unsaved(id) !== undefined || this.#saved.has(replyPath(id));
   }
 
   /**

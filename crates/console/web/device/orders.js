@@ -1,7 +1,7 @@
 // The orders in a device's inbox, and the person's answers.
 
-import { Alarm } from "../alarm.js";
-import { commandPath, get } from "../api.js";
+import { Alarm, Siren } from "../alarm.js";
+import { commandPath, get, onlyReads } from "../api.js";
 import { formerUnit, withAllChains } from "../chain.js";
 import { h } from "../dom.js";
 import { doubtsOf, isWhole, unlistedNote } from "../doubt.js";
@@ -33,6 +33,9 @@ const answerKey = ({ id, answer_version }) => `${id} ${answer_version}`;
 
 export class Orders {
   #alarm = new Alarm();
+  #siren = new Siren("evacuation");
+  /** @type {Set<string>} The evacuations that a touch has silenced, as this page can't answer them. */
+  #silenced = new Set();
   #cursor = "";
   /** @type {Map<string, Inbox["entries"][number]>} By order, the inbox's last entry. */
   #entries = new Map();
@@ -57,6 +60,12 @@ export class Orders {
     this.contact = contact;
     this.device = contact.status.node;
     this.#answers = new Answers(contact.status, () => this.#feed.refresh());
+    const touched = () => {
+      if (contact.status.revoked || onlyReads()) this.#silenced = new Set(this.#feed.value?.map(({ id }) => id));
+      this.#sound(this.#feed.value);
+    };
+    // This comes after a button's own action, so the tap on an answer ends the sound at once.
+    for (const touch of ["click", "keydown"]) addEventListener(touch, touched);
     // The inbox says at once when there is news. It needs no timer, so it works in a hidden tab.
     new Feed(
       async () => {
@@ -92,9 +101,25 @@ export class Orders {
     this.#sort(orders);
     const isNews = this.#alarm.check(orders.filter(({ state }) => state !== "expired").map(version));
     if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
-    const isEvacuating = orders.some((order) => rank(order) === 0) || this.contact.doubtedEvacuations.length > 0;
-    document.title = `${isEvacuating ? "EVACUATE · " : ""}${this.device} · Echelon`;
+    this.#sound(orders);
+    document.title = `${this.#mustLeave(orders) ? "EVACUATE · " : ""}${this.device} · Echelon`;
     return orders;
+  }
+
+  /** @param {Order[]} orders */
+  #sound(orders = []) {
+    const isUnanswered = (/** @type {Order} */ { id, kind, state, answer_version }) =>
+      kind === "evacuate" && state === "standing" && answer_version === undefined && !this.#answers.isGiven(id);
+    this.#siren.sound(orders.some((order) => isUnanswered(order) && !this.#silenced.has(order.id)));
+  }
+
+  /** @param {Order[]} orders */
+  #mustLeave(orders = []) {
+    return orders.some((order) => rank(order) === 0) || this.contact.doubtedEvacuations.length > 0;
+  }
+
+  get isEvacuating() {
+    return this.#mustLeave(this.#feed.value);
   }
 
   /**

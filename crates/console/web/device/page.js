@@ -1,5 +1,6 @@
 // A firefighter's page: whether they are in contact, their orders, their team's maydays, and the mayday button.
 
+import { soundSwitch } from "../alarm.js";
 import { put } from "../api.js";
 import { banner } from "../contact.js";
 import { ask, dialogs, heading, mayInterrupt } from "../dialog.js";
@@ -22,10 +23,11 @@ export function devicePage(contact) {
     const isShiftUnsure = doubts?.some(({ code }) => code === "maybe_off_shift");
     const bar = h(
       "header.bar",
-      {},
+      { class: orders.isEvacuating && "evacuating" },
       h(
         "div.who",
         {},
+        orders.isEvacuating && h("strong", {}, "EVACUATE"),
         h("h1", {}, quoted(node)),
         h("small", {}, "Crew ", quoted(parent ?? ""), off_shift && " · off shift"),
       ),
@@ -70,7 +72,7 @@ export function devicePage(contact) {
       h(
         "div.device",
         { class: contact.isLost && "lost" },
-        h("div.reading", {}, bar, warnings, main, news.view()),
+        h("div.reading", {}, bar, warnings, main, soundSwitch(), news.view()),
         h("div.calling", {}, h("div.callers", {}, calls), h("footer", {}, isLent ? h("div.mayday-room") : call)),
       ),
       ...dialogs(news.overQuestion(), isLent && call),

@@ -1,5 +1,6 @@
 // A unit's page: its tree, its map, and its orders.
 
+import { soundSwitch } from "../alarm.js";
 import { get, onlyReads } from "../api.js";
 import { dialogs } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
@@ -67,6 +68,7 @@ export function unitPage(contact) {
           ),
         ),
       ),
+      soundSwitch(),
       ...dialogs(desk.news.overQuestion()),
       recordDialog(desk.news.overQuestion()),
     ];
