@@ -12,6 +12,7 @@ from pathlib import Path
 ROOT = Path(__file__).parent.parent
 PAGES = [
     "docs/areas.md",
+    "docs/routes.md",
     "docs/messages.md",
     "docs/record.md",
     "README.md",

@@ -36,6 +36,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Departures, and moves that are kept](departure-records.md)
 - [Whom an evacuation follows](departures.md)
 - [Orders to a list or an area](areas.md)
+- [Changing an evacuation's route](changed-routes.md)
 
 ## Maydays and events
 

@@ -81,6 +81,10 @@ pub enum Recorded {
     Order,
     /// The polygon of the order before it.
     Area,
+    /// The point that the evacuation before it is to make for.
+    Zone,
+    /// An evacuation's route was changed. The text is the id of the order that replaced it.
+    Replaced,
     Outside,
     Targeted,
     MaybeTargeted,

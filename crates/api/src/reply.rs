@@ -333,6 +333,9 @@ pub struct Issued {
     /// For an area: those that the issuer last saw there, and that the order is not for, as they are not in its target.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub others_inside: Option<Vec<String>>,
+    /// For a replacement: the other routes of that evacuation, which it does not name and which still stand.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<String>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -341,6 +344,8 @@ pub enum CommandState {
     Standing,
     Cancelled,
     Expired,
+    /// An evacuation whose route has been changed.
+    Replaced,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -365,6 +370,18 @@ pub struct Command {
     pub target_names: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub area: Option<Area>,
+    /// The point to make for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Position>,
+    /// Every earlier order of this evacuation. The one that began it is first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<String>,
+    /// The latest orders that replace it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced_by: Vec<String>,
+    /// The other routes of this evacuation that stand.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<String>,
     pub text: String,
     pub to: Option<String>,
     pub state: CommandState,
@@ -533,6 +550,12 @@ pub struct InboxEntry {
     pub to: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub area: Option<Area>,
+    /// The point to make for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Position>,
+    /// Every earlier order of this evacuation. The one that began it is first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<String>,
     /// What the node can't know of it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<Doubt>,

@@ -111,6 +111,9 @@ pub struct Position {
     pub lon: f64,
 }
 
+/// JSON has no number that differs from itself.
+impl Eq for Position {}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewEvent {
@@ -199,6 +202,14 @@ pub struct NewCommand {
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "given_area")]
     #[schemars(with = "Area")]
     pub area: Option<Area>,
+    /// For an evacuation, the order whose route it changes, or several rival routes of one evacuation. It is then for those whom
+    /// that order binds, and takes no `target`, `targets` or `area`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "given_replaces")]
+    #[schemars(with = "OneOrMore")]
+    pub replaces: Vec<String>,
+    /// For an evacuation, the point to make for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Position>,
     #[serde(default)]
     #[schemars(length(max = TEXT_BYTES_MAX))]
     pub text: String,
@@ -228,11 +239,35 @@ fn given_area<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Area>, D::Err
     given(Option::deserialize(from)?, "the area is null")
 }
 
+#[derive(Deserialize, JsonSchema)]
+#[serde(untagged, expecting = "`replaces` must be an order's id, or a list of them")]
+enum OneOrMore {
+    One(String),
+    More(Vec<String>),
+}
+
+fn given_replaces<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    match OneOrMore::deserialize(from)? {
+        OneOrMore::One(id) => given(id, "`replaces` is empty").map(|id| vec![id]),
+        OneOrMore::More(ids) => given(ids, "`replaces` is empty"),
+    }
+}
+
 impl NewCommand {
     /// One that stands until it is cancelled.
     pub fn new(kind: CommandKind, target: impl Into<String>, text: impl Into<String>) -> Self {
         let (target, text) = (target.into(), text.into());
-        Self { kind, target, targets: Vec::new(), area: None, text, to: None, expires_s: None }
+        Self {
+            kind,
+            target,
+            targets: Vec::new(),
+            area: None,
+            replaces: Vec::new(),
+            zone: None,
+            text,
+            to: None,
+            expires_s: None,
+        }
     }
 }
 

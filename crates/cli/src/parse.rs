@@ -36,7 +36,10 @@ pub fn marking_texts(cli: fn() -> clap::Command, arguments: Vec<OsString>) -> Ve
     verb.build();
     let wants_value = |word: &OsString| {
         let name = word.to_str().and_then(|word| word.strip_prefix("--"));
-        name.is_some() && verb.get_arguments().any(|it| it.get_long() == name && it.get_action().takes_values())
+        name.is_some()
+            && verb
+                .get_arguments()
+                .any(|it| it.get_long() == name && it.get_action().takes_values() && !it.is_require_equals_set())
     };
     let text_at = verb.get_positionals().position(|argument| argument.get_id() == TEXT_ID);
     let (mut marked, mut rest, mut positionals) = (arguments[..2].to_vec(), arguments[2..].iter().peekable(), 0);

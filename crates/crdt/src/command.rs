@@ -1,14 +1,18 @@
 //! Commands, their cancellations and their receipts.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use echelon_incident::{DepartureId, NodeId, Topology};
 use ed25519_dalek::Signature;
-use serde::{Deserialize, Serialize};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Area, Audience, IdSet, Incarnation, Join, Movers, OrderToken, SECOND, Seal, Time, load_version, raise};
+use crate::{
+    Area, Audience, IdSet, Incarnation, Join, Movers, OrderToken, Point, Route, SECOND, Seal, Time, load_version, raise,
+};
 
 /// An unbroken run of one issuer's commands. Every start opens a new one, so that an old disk can't reuse an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -96,20 +100,34 @@ pub enum Action {
         is_evacuation: bool,
         audience: Arc<Audience>,
     },
+    Routed(Arc<Route>),
 }
 
 impl Action {
     pub fn fits(&self, tree: &Topology) -> bool {
         self.destination().is_none_or(|to| tree.is_crew(to))
             && self.audience().is_none_or(|audience| audience.fits(tree))
+            && self.route().is_none_or(|route| route.fits(tree))
     }
 
     pub fn is_evacuation(&self) -> bool {
-        matches!(self, Self::Evacuate | Self::Narrowed { is_evacuation: true, .. })
+        matches!(self, Self::Evacuate | Self::Narrowed { is_evacuation: true, .. } | Self::Routed(_))
     }
 
     pub fn audience(&self) -> Option<&Audience> {
-        if let Self::Narrowed { audience, .. } = self { Some(audience) } else { None }
+        if let Self::Narrowed { audience, .. } = self { Some(audience) } else { self.route()?.audience.as_ref() }
+    }
+
+    fn route(&self) -> Option<&Route> {
+        if let Self::Routed(route) = self { Some(route) } else { None }
+    }
+
+    pub fn zone(&self) -> Option<Point> {
+        self.route()?.zone
+    }
+
+    pub fn replaces(&self) -> &[CommandId] {
+        self.route().map_or(&[], |route| &route.replaces)
     }
 
     /// The crew that a reassignment leads to.
@@ -149,11 +167,56 @@ impl Body {
     pub const SHUTS_OUT_MAX: usize = 32;
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Cancel {
     pub by: NodeId,
-    /// Over the id and the header.
+    /// For a replacement, the rivals that its writer knew to stand.
+    pub rivals: Box<[CommandId]>,
+    /// Over the id, the header and the rivals.
     pub signature: Signature,
+}
+
+impl Cancel {
+    /// No node has this id. It goes first, with the rivals, in a cancellation that has any, so the others spend no byte on saying so.
+    pub const HAS_RIVALS: NodeId = NodeId(u32::MAX);
+
+    pub fn new(by: NodeId, signature: Signature) -> Self {
+        Self { by, rivals: Box::default(), signature }
+    }
+}
+
+impl Serialize for Cancel {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.rivals[..] {
+            [] => (self.by, self.signature).serialize(serializer),
+            rivals => (Self::HAS_RIVALS, (rivals, self.by, self.signature)).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Cancel {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Fields;
+        impl<'de> Visitor<'de> for Fields {
+            type Value = Cancel;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("a cancellation")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Cancel, A::Error> {
+                let cancel = match fields.next_element()? {
+                    Some(Cancel::HAS_RIVALS) => {
+                        fields.next_element()?.map(|(rivals, by, signature)| Cancel { by, rivals, signature })
+                    }
+                    Some(by) => fields.next_element()?.map(|signature| Cancel::new(by, signature)),
+                    None => None,
+                };
+                cancel.ok_or_else(|| de::Error::missing_field("signature"))
+            }
+        }
+        deserializer.deserialize_tuple(2, Fields)
+    }
 }
 
 /// When a command was issued, on the local clock.
@@ -210,6 +273,9 @@ pub struct Entry {
     pub header: Header,
     pub issued: IssuedAt,
     pub expired: bool,
+    /// Whether a replacement names it. That follows from the other records, so it is neither saved nor sent.
+    #[serde(skip)]
+    pub replaced: bool,
     pub body: Option<Arc<Body>>,
     pub cancel: Option<Arc<Cancel>>,
     /// Release 0.2 signed this for a number that stood for no command. It is only ever read from a disk.
@@ -218,11 +284,26 @@ pub struct Entry {
 
 impl Entry {
     pub fn new(header: Header, issued: IssuedAt) -> Self {
-        Self { header, issued, expired: false, body: None, cancel: None, release: None }
+        Self { header, issued, expired: false, replaced: false, body: None, cancel: None, release: None }
     }
 
     pub fn is_dead(&self) -> bool {
-        self.expired || self.cancel.is_some()
+        self.replaced || self.expired || self.cancel.is_some()
+    }
+
+    /// The earlier orders of its evacuation.
+    pub fn replaces(&self) -> &[CommandId] {
+        self.body.as_ref().map_or(&[], |body| body.action.replaces())
+    }
+
+    /// The unit within which it binds. For a replacement, that is the issuer of the order which began the evacuation.
+    pub fn first_issuer(&self, id: CommandId) -> NodeId {
+        self.replaces().first().unwrap_or(&id).issuer()
+    }
+
+    /// The orders that its cancellation has left standing in its place.
+    pub fn rivals_left(&self) -> &[CommandId] {
+        self.cancel.as_ref().map_or(&[], |cancel| &cancel.rivals)
     }
 
     /// The body, while the command stands.

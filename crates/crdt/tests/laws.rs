@@ -114,7 +114,7 @@ fn issued_at_news(issued: &IssuedAt) -> bool {
 
 /// That a part is held is news. Which of two cancellations is held is not.
 fn entry_news(entry: &Entry) -> (Header, [bool; 4]) {
-    let Entry { header, issued, expired, body, cancel, release: _ } = entry;
+    let Entry { header, issued, expired, replaced: _, body, cancel, release: _ } = entry;
     (header.clone(), [issued_at_news(issued), *expired, body.is_some(), cancel.is_some()])
 }
 
@@ -219,7 +219,7 @@ fn entry() -> impl Strategy<Value = Entry> {
                     signature: signature(n),
                 })
             }),
-            cancel: cancel.map(|n| Arc::new(Cancel { by: NodeId(n.into()), signature: signature(n) })),
+            cancel: cancel.map(|n| Arc::new(Cancel::new(NodeId(n.into()), signature(n)))),
             ..Entry::new(header, issued)
         }
     })

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Audience, Body, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, Movers, Note, OrderToken,
-    Point, Proof, Sample, Seal, Stamp, StreamId, TrackId,
+    Action, Audience, Body, Cancel, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, Movers, Note,
+    OrderToken, Point, Proof, Route, Sample, Seal, Stamp, StreamId, TrackId,
 };
 use echelon_incident::layout::{self, Encode, Tail, layouts};
 use echelon_incident::{Credentials, Incident, NodeId, RadioSignature, TreeChange};
@@ -26,7 +26,9 @@ layouts! { Signed:
         5 = LiteralNotice,
         6 = ClearSealed { 0: Box<([u8; 8], Signature)> },
         7 = Narrowed { is_evacuation: bool, audience: Arc<Audience> },
+        8 = Routed { 0: Arc<Route> },
     }
+    struct Route { audience: Option<Audience>, zone: Option<Point>, replaces: Box<[CommandId]> }
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }
     struct Point { lat: i32, lon: i32 }
@@ -60,6 +62,8 @@ pub enum Statement<'a> {
     ShuttingOut(CommandId, &'a Header, &'a Body),
     /// An evacuation that names departures.
     AfterDepartures(CommandId, &'a Header, &'a Body),
+    /// A cancellation that leaves these rivals standing.
+    Withdraw(CommandId, &'a Header, &'a [CommandId]),
 }
 
 impl<'a> Statement<'a> {
@@ -70,6 +74,10 @@ impl<'a> Statement<'a> {
             Some(token) => Self::Keyed(id, header, &body.action, &body.text, token),
             None => Self::Command(id, header, &body.action, &body.text),
         }
+    }
+
+    pub fn of_cancel(id: CommandId, header: &'a Header, cancel: &'a Cancel) -> Self {
+        if cancel.rivals.is_empty() { Self::Cancel(id, header) } else { Self::Withdraw(id, header, &cancel.rivals) }
     }
 
     fn bytes(&self) -> Vec<u8> {
@@ -86,6 +94,7 @@ impl<'a> Statement<'a> {
             Self::ClearedOwn(id) => numbered(6, id),
             Self::Keyed(id, header, action, text, token) => numbered(7, (id, header, action, text, token)),
             Self::ClearSealed(id, seal, reason) => numbered(8, (id, seal, reason)),
+            Self::Withdraw(id, header, rivals) => numbered(11, (id, header, rivals.to_vec())),
             Self::ShuttingOut(id, header, Body { action, text, token, shuts_out, .. }) => {
                 numbered(9, (id, header, action, text, (token, shuts_out)))
             }
@@ -141,19 +150,22 @@ pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Opti
     let known = known.filter(|known| known.header == *header);
     let body_holds = body.as_ref().is_none_or(|part| {
         known.is_some_and(|known| known.body == *body)
-            || Statement::of_command(id, header, part).is_by(incident, id.issuer(), &part.signature)
+            || (part.action.replaces().iter().all(|old| incident.tree.has_ever_commanded(id.issuer(), old.issuer()))
+                && Statement::of_command(id, header, part).is_by(incident, id.issuer(), &part.signature))
     });
     let cancel_holds = cancel.as_ref().is_none_or(|part| {
         known.is_some_and(|known| known.cancel == *cancel)
             || (incident.tree.has_ever_commanded(part.by, id.issuer())
-                && Statement::Cancel(id, header).is_by(incident, part.by, &part.signature))
+                && Statement::of_cancel(id, header, part).is_by(incident, part.by, &part.signature))
     });
     body_holds && cancel_holds
 }
 
 pub fn is_cancelled_by_thief(incident: &Incident, id: CommandId, entry: &Entry) -> bool {
-    let statement = Statement::Cancel(id, &entry.header);
-    entry.cancel.as_ref().is_some_and(|cancel| statement.is_by_thief(incident, cancel.by, &cancel.signature))
+    let is_stolen = |cancel: &Cancel| {
+        Statement::of_cancel(id, &entry.header, cancel).is_by_thief(incident, cancel.by, &cancel.signature)
+    };
+    entry.cancel.as_deref().is_some_and(is_stolen)
 }
 
 /// A hash that only this key can make.

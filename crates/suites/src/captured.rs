@@ -115,7 +115,7 @@ impl Captured {
     /// Signed with the captured key, in the name of `by`.
     pub fn cancellation(&self, id: CommandId, header: &Header, by: NodeId) -> Item {
         let signature = Statement::Cancel(id, header).sign(&self.credentials.signing_key());
-        command_item(id, header.clone(), Signed::Cancel(Arc::new(Cancel { by, signature })))
+        command_item(id, header.clone(), Signed::Cancel(Arc::new(Cancel::new(by, signature))))
     }
 
     fn seal(&mut self, now: Time, to: NodeId, payload: &[u8]) -> Vec<u8> {

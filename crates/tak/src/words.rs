@@ -1,18 +1,26 @@
 //! What the gateway says in chat, and the answers that it understands.
 
-use echelon_api::{Answer, Command, CommandKind, CommandState, Mayday, RepeatReason, Unmoved};
+use echelon_api::{Answer, Command, CommandKind, CommandState, Mayday, Position, RepeatReason, Unmoved};
 
 use crate::feeds::{Book, End, Order, Reach};
 
 /// Four digits for a gloved hand to type. They come from the order's id, so no restart gives them to another order.
 pub fn number(order: &Command) -> String {
-    let hash = blake3::hash(order.id.as_bytes());
+    number_of(&order.id)
+}
+
+fn number_of(id: &str) -> String {
+    let hash = blake3::hash(id.as_bytes());
     let head = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
     (1000 + u32::from_le_bytes(*head) % 9000).to_string()
 }
 
 pub fn area_label(order: &Command) -> String {
     format!("{} {}", if order.kind == CommandKind::Evacuate { "EVACUATE" } else { "NOTICE" }, number(order))
+}
+
+pub fn zone_label(order: &Command) -> String {
+    format!("SAFETY ZONE {}", number(order))
 }
 
 /// It never says that none stands. An end may overtake a new order by any time, and no node can tell that one is on its way.
@@ -54,7 +62,16 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         None if !can_answer && all.unit.is_none() && !order.target_names.is_empty() => order.target_names.join(", "),
         None => order.audience(),
     };
+    let text = match order.zone {
+        Some(Position { lat, lon }) => {
+            &format!("{text}\nMake for \"{}\" on your map, at {lat}, {lon}.", zone_label(order))
+        }
+        None => text,
+    };
     let kind = match order.kind {
+        CommandKind::Evacuate if !order.replaces.is_empty() && order.state == CommandState::Standing => {
+            "EVACUATE, ROUTE CHANGED".to_owned()
+        }
         CommandKind::Evacuate => "EVACUATE".to_owned(),
         CommandKind::Notice => "NOTICE".to_owned(),
         CommandKind::Reassign => format!("REASSIGN to {}", order.to.as_deref().unwrap_or_default()),
@@ -66,6 +83,10 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
             ended("CANCELLED") + " This moves no one back."
         }
         CommandState::Cancelled => ended("CANCELLED"),
+        CommandState::Replaced => {
+            let by = Vec::from_iter(order.replaced_by.iter().map(|id| number_of(id))).join(" and ");
+            format!("OLD ROUTE: order {number} from {issuer} was replaced by order {by}. {}", numbers_standing(all))
+        }
         CommandState::Expired if is_left => {
             let (how, moved) = match (&all.unit, can_answer) {
                 (Some(_), _) => ("NO LONGER FOR THIS UNIT", "The unit has"),

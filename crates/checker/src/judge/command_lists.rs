@@ -120,7 +120,7 @@ fn judge_states(truth: &Truth, findings: &mut Findings) {
                     format!("{}, having known it cancelled at {}", what(), Secs(since))
                 });
             }
-            (CommandState::Standing, _) => {}
+            (CommandState::Standing | CommandState::Replaced, _) => {}
         }
     }
 }

@@ -164,6 +164,7 @@ fn a_command_id_used_twice() {
         issuer: "ic".into(),
         devices: None,
         others_inside: None,
+        rivals: Vec::new(),
     }));
     history.breaks(&[CaughtUp, Saved], "the used id o1");
 }
@@ -195,8 +196,13 @@ fn a_target_goes_by_a_code_only_if_that_may_be_its_radio_and_only_before_the_che
         history.add(write(s(155), "ic", Request::Enrol { device, key: None }, Outcome::Unknown));
         let InboxEntry { id, issuer, kind, text, .. } = entry(Applied, "o5");
         let command = NewCommand { expires_s: Some(30), ..NewCommand::new(kind, target, text.clone()) };
-        let issued =
-            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None, others_inside: None });
+        let issued = Reply::Issued(Issued {
+            id: id.clone(),
+            issuer: issuer.clone(),
+            devices: None,
+            others_inside: None,
+            rivals: Vec::new(),
+        });
         history.add(write(s(160), "ic", Request::Issue { command, key: None }, Outcome::Reply(issued)));
         let state = CommandState::Expired;
         let command = Command {
@@ -212,6 +218,10 @@ fn a_target_goes_by_a_code_only_if_that_may_be_its_radio_and_only_before_the_che
             doubts: Vec::new(),
             area: None,
             spared: false,
+            zone: None,
+            replaces: Vec::new(),
+            replaced_by: Vec::new(),
+            rivals: Vec::new(),
             target_names: Vec::new(),
         };
         for at in [s(200), s(220)] {

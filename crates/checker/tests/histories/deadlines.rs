@@ -113,6 +113,7 @@ fn an_order_counts_once_on_a_net_however_many_of_its_children_need_it() {
                 issuer: team.into(),
                 devices: Some(4),
                 others_inside: None,
+                rivals: Vec::new(),
             });
             history.add(write(s(110) + number, team, Request::Issue { command, key: None }, Outcome::Reply(issued)));
         }
@@ -150,6 +151,7 @@ fn commands_that_expired_behind_a_cut_extend_no_link_beyond_it() {
                 issuer: team.into(),
                 devices: None,
                 others_inside: None,
+                rivals: Vec::new(),
             });
             history.add(write(s(110) + number, team, Request::Issue { command, key: None }, Outcome::Reply(issued)));
         }
@@ -247,6 +249,7 @@ fn other_peoples_commands_extend_a_deadline_only_on_links_that_they_cross() {
                 issuer: "ic".into(),
                 devices: None,
                 others_inside: None,
+                rivals: Vec::new(),
             });
             history.add(write(s(149) + number, "ic", Request::Issue { command, key: None }, Outcome::Reply(issued)));
         }

@@ -150,8 +150,13 @@ impl History {
         let InboxEntry { id, issuer, kind, text, to, .. } = entry.clone();
         let command =
             NewCommand { to: to.clone(), expires_s: Some(expires_s), ..NewCommand::new(kind, target, text.clone()) };
-        let issued =
-            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None, others_inside: None });
+        let issued = Reply::Issued(Issued {
+            id: id.clone(),
+            issuer: issuer.clone(),
+            devices: None,
+            others_inside: None,
+            rivals: Vec::new(),
+        });
         self.add(model::write(at, &issuer, Request::Issue { command, key: None }, Outcome::Reply(issued)));
         Command {
             id,
@@ -166,6 +171,10 @@ impl History {
             doubts: Vec::new(),
             area: None,
             spared: false,
+            zone: None,
+            replaces: Vec::new(),
+            replaced_by: Vec::new(),
+            rivals: Vec::new(),
             target_names: Vec::new(),
         }
     }

@@ -51,6 +51,8 @@ pub fn write(at: Micros, node: &str, request: Request, outcome: Outcome) -> [Rec
 
 pub fn entry(entry_type: EntryType, id: &str) -> InboxEntry {
     InboxEntry {
+        zone: None,
+        replaces: Vec::new(),
         entry_type,
         id: id.into(),
         issuer: "ic".into(),
@@ -317,7 +319,13 @@ impl Model {
             at,
             &issuer,
             Request::Issue { command, key: None },
-            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None, others_inside: None }),
+            Reply::Issued(Issued {
+                id: id.clone(),
+                issuer: issuer.clone(),
+                devices: None,
+                others_inside: None,
+                rivals: Vec::new(),
+            }),
         );
         self.deliver(at, target, &applied);
         let command = Command {
@@ -333,6 +341,10 @@ impl Model {
             doubts: Vec::new(),
             area: None,
             spared: false,
+            zone: None,
+            replaces: Vec::new(),
+            replaced_by: Vec::new(),
+            rivals: Vec::new(),
             target_names: Vec::new(),
         };
         let polls = [at + CROSSING / 2, at + 2 * CROSSING, RIDGE.end + 2 * CROSSING, CHECK + s(1)];

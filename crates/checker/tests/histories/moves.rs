@@ -13,7 +13,14 @@ const HERE: &str = "d2-s2-c1";
 const THERE: &str = "d2-s2-c2";
 
 fn reassign(kind: EntryType, id: &str, to: &str) -> InboxEntry {
-    InboxEntry { kind: CommandKind::Reassign, issuer: "d2".into(), to: Some(to.into()), ..entry(kind, id) }
+    InboxEntry {
+        zone: None,
+        replaces: Vec::new(),
+        kind: CommandKind::Reassign,
+        issuer: "d2".into(),
+        to: Some(to.into()),
+        ..entry(kind, id)
+    }
 }
 
 /// Each reassignment of `MOVER`: its issue, its entry into the inbox, and its crew.

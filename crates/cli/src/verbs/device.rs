@@ -69,7 +69,11 @@ fn tuning(status: Option<&Status>, crew: &str) -> Option<String> {
 
 fn row(entry: &InboxEntry, held: Option<&Tallies>, status: Option<&Status>) -> [String; 5] {
     let fate = held.filter(|_| entry.entry_type != EntryType::Cancelled).and_then(|held| fate(entry, held));
-    let mut text = order_text(&entry.text, entry.to.as_deref(), fate.or(remark(entry)));
+    let mut text = order_text(
+        &super::route_text(&entry.text, &entry.replaces, entry.zone),
+        entry.to.as_deref(),
+        fate.or(remark(entry)),
+    );
     text.extend(entry.to.iter().filter_map(|crew| tuning(status, crew)).map(|words| format!(" {words}")));
     [word(entry.entry_type), entry.id.clone(), entry.issuer.clone(), word(entry.kind), text]
 }
@@ -85,6 +89,7 @@ fn fate<'a>(entry: &InboxEntry, held: &'a Tallies) -> Option<&'a str> {
         CommandState::Standing => order.note.as_deref(),
         CommandState::Cancelled => Some("It has been cancelled."),
         CommandState::Expired => Some("It has expired."),
+        CommandState::Replaced => Some("Do not take this route: it has been changed."),
     }
 }
 

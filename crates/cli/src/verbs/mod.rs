@@ -66,6 +66,12 @@ fn order_text(text: &str, to: Option<&str>, remark: Option<&str>) -> String {
     to.map(|crew| format!("[to {crew}] ")).unwrap_or_default() + &remarked(text, remark)
 }
 
+/// An evacuation's text, with whether it changes the route, and the point to make for.
+fn route_text(text: &str, replaces: &[String], zone: Option<echelon_api::Position>) -> String {
+    let changed = if replaces.is_empty() { "" } else { "[CHANGED ROUTE] " };
+    changed.to_owned() + &remarked(text, zone.map(|zone| format!("zone at {},{}", zone.lat, zone.lon)).as_deref())
+}
+
 fn remarked(text: &str, remark: Option<&str>) -> String {
     remark.map_or_else(|| text.to_owned(), |remark| format!("{text} [{remark}]"))
 }

@@ -8,11 +8,13 @@ use std::slice;
 
 use anyhow::{Context, Result};
 use audience::AudienceArgs;
-use echelon_api::{Command, CommandKind, CommandState, CommandsQuery, Issued, NewCommand, Request, StateFilter};
+use echelon_api::{
+    Command, CommandKind, CommandState, CommandsQuery, Issued, NewCommand, Position, Request, StateFilter,
+};
 
 use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_partial, warn_if_stale, within};
 use super::roll_call::{self, Goal, WaitArgs};
-use super::{KeyArg, StaleArg, TextArg, order_text};
+use super::{KeyArg, StaleArg, TextArg, order_text, route_text};
 use crate::output::{line, table, word};
 use crate::parse;
 use crate::session::{SessionArgs, call};
@@ -21,14 +23,21 @@ use crate::session::{SessionArgs, call};
 pub struct OrderArgs {
     #[arg(value_parser = parse::one_of::<CommandKind>(&["evacuate", "reassign", "notice"]))]
     kind: CommandKind,
-    /// The issuing unit, or a unit or device below it. `ic` is everyone
-    target: String,
+    /// The issuing unit, or a unit or device below it. `ic` is everyone. Leave it out with --replaces
+    #[arg(required_unless_present = "replaces")]
+    target: Option<String>,
     #[command(flatten)]
     layout: stray_names::Layout,
     #[command(flatten)]
     text: TextArg,
     #[command(flatten)]
     audience: AudienceArgs,
+    /// Change the route of this evacuation, for those whom it binds. Give it once for each of two rival routes
+    #[arg(long, value_name = "ID", conflicts_with_all = ["and", "area"])]
+    replaces: Vec<String>,
+    /// The point to make for, in an evacuation
+    #[arg(long, value_name = "LAT,LON", value_parser = |text: &str| parse::position(text, false))]
+    zone: Option<Position>,
     /// The crew to join, for reassign
     #[arg(long, value_name = "CREW", required_if_eq("kind", "reassign"))]
     to: Option<String>,
@@ -43,11 +52,15 @@ pub struct OrderArgs {
     session: SessionArgs,
 }
 
-pub fn order(args: OrderArgs) -> Result<ExitCode> {
+pub fn order(mut args: OrderArgs) -> Result<ExitCode> {
+    // A replacement has no target, so its first word stands where that would.
+    args.text.words.splice(..0, args.target.take_if(|_| !args.replaces.is_empty()));
     stray_names::refuse_misplaced(&args.layout, &args.text.words)?;
     let session = args.session.open()?;
-    let (kind, target, text) = (args.kind, args.target, args.text.text());
-    let command = NewCommand { to: args.to, expires_s: args.expires, ..NewCommand::new(kind, &target, text) };
+    let (kind, target, text) = (args.kind, args.target.unwrap_or_default(), args.text.text());
+    let (replaces, zone) = (args.replaces, args.zone);
+    let command =
+        NewCommand { to: args.to, expires_s: args.expires, replaces, zone, ..NewCommand::new(kind, &target, text) };
     let command = args.audience.narrow(command)?;
     stray_names::refuse(&session, &command, &args.text.words)?;
     if args.audience.preview {
@@ -55,15 +68,21 @@ pub fn order(args: OrderArgs) -> Result<ExitCode> {
         session.show(&preview, |preview| audience::show(preview, &command))?;
         return Ok(ExitCode::SUCCESS);
     }
-    let whom = echelon_api::audience_in_words(&target, &command.targets, command.area.is_some());
+    let whom = match command.replaces.is_empty() {
+        true => echelon_api::audience_in_words(&target, &command.targets, command.area.is_some()),
+        false => "the old order's target".to_owned(),
+    };
     let issued = call!(session, Request::Issue { command, key: args.key.key } => Issued)?;
     let id = &issued.id;
     // A program that waits gets one JSON value: the roll call, which has the id too.
     if !(args.wait.is_asked() && session.json) {
-        session.show(&issued, |Issued { issuer, devices, others_inside, .. }| {
+        session.show(&issued, |Issued { issuer, devices, others_inside, rivals, .. }| {
             line(format_args!("{issuer} issued {id}"))?;
             if *devices == Some(0) {
                 line(format_args!("NO ONE gets it now: {issuer} knows of no device in {whom}."))?;
+            }
+            for rival in rivals {
+                line(format_args!("TWO ROUTES STAND: {rival} does too. Replace both, or cancel one."))?;
             }
             audience::warn_of_others(others_inside.as_deref().unwrap_or_default(), &target)
         })?;
@@ -115,7 +134,7 @@ pub struct OrdersArgs {
     /// List the orders that bind this unit or anything in it [default: the node itself, or a device's crew]
     #[arg(long, conflicts_with = "id")]
     unit: Option<String>,
-    /// Also list recent cancelled and expired orders
+    /// Also list recent orders that were cancelled, have expired or were replaced
     #[arg(long, conflicts_with = "id")]
     all: bool,
     #[command(flatten)]
@@ -162,7 +181,10 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
 
 fn list(commands: &[Command]) -> Result<()> {
     let rows = commands.iter().map(|command @ Command { id, issuer, kind, text, to, state, note, .. }| {
-        let text = order_text(text, to.as_deref(), note.as_deref());
+        let replaced =
+            (*state == CommandState::Replaced).then(|| format!("Replaced by {}.", command.replaced_by.join(" and ")));
+        let text = route_text(text, &command.replaces, command.zone);
+        let text = order_text(&text, to.as_deref(), note.as_deref().or(replaced.as_deref()));
         [id.clone(), word(state), issuer.clone(), word(kind), command.audience(), text]
     });
     table(["ID", "STATE", "FROM", "KIND", "TARGET", "TEXT"], rows)

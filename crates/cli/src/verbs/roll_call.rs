@@ -89,6 +89,8 @@ impl Goal {
                 .all(|doubt| !["stolen_cancellation", "left_behind"].contains(&&*doubt.code))
             && (!is_cancelled || roll_call.released.iter().all(|released| released.had_cancellation));
         match self {
+            // Those who have it have the wrong route.
+            _ if roll_call.command.state == CommandState::Replaced => false,
             Self::Delivery => is_known && roll_call.targets > 0 && roll_call.applied == roll_call.targets,
             Self::Acceptance => Self::Delivery.is_met(roll_call) && roll_call.accepted == roll_call.targets,
             Self::End => is_known && is_cancelled,
@@ -125,7 +127,8 @@ pub fn follow(session: &Session, id: &str, goal: Goal, args: &WaitArgs) -> Resul
     loop {
         let roll_call = ask(session, id, query.clone())?;
         let state = roll_call.command.state;
-        let has_ended = *first_state.get_or_insert(state) != state || state == CommandState::Expired;
+        let has_ended = *first_state.get_or_insert(state) != state
+            || [CommandState::Expired, CommandState::Replaced].contains(&state);
         let left_s = deadline.saturating_duration_since(Instant::now()).as_secs_f64();
         if !session.json {
             progress.show(&roll_call)?;
@@ -281,6 +284,12 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
         CommandState::Standing => {}
         CommandState::Cancelled if pending.is_empty() && released.iter().all(|it| it.had_cancellation) => {
             line(format_args!("The order is cancelled, and no device{known} is missing the cancellation."))?;
+        }
+        CommandState::Replaced => {
+            line(format_args!(
+                "The order was replaced by {}, whose roll call counts now.",
+                command.replaced_by.join(" and ")
+            ))?;
         }
         state => line(format_args!("The order no longer stands: it is {}.", word(state)))?,
     }

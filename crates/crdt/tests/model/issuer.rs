@@ -78,7 +78,7 @@ impl Issuer {
     }
 
     pub fn cancel(&mut self, id: CommandId) {
-        self.store.log.get_mut(&id).unwrap().cancel = Some(Arc::new(Cancel { by: ISSUER, signature: signature() }));
+        self.store.log.get_mut(&id).unwrap().cancel = Some(Arc::new(Cancel::new(ISSUER, signature())));
     }
 
     pub fn sweepable(&self, bug: Option<Bug>) -> BTreeMap<StreamId, IdSet> {

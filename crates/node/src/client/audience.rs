@@ -1,7 +1,5 @@
 //! Whom a new order names, and which devices that is as far as this node knows.
 
-use std::sync::Arc;
-
 use echelon_api::{self as api, ApiError, CommandKind, ErrorCode, NewCommand, Position, TARGETS_MAX};
 use echelon_crdt::{Action, Area, Audience, Ground, IdSet, Point};
 use echelon_incident::{NodeId, Topology};
@@ -9,23 +7,11 @@ use geo::algorithm::validation::InvalidPolygon;
 use geo::{Area as _, Validation};
 
 use super::names::parse_position;
+use super::routes::{action_of, parse_zone};
 use super::{Lookup, Outcome, bad_request, position};
 
 /// Less than this is a line, but for rounding.
 const SQUARE_METRES_MIN: f64 = 1.0;
-
-pub struct Addressees {
-    /// One command goes to each. There are several only if the target's name was given to several, and the last is the latest.
-    pub targets: Vec<NodeId>,
-    pub audience: Option<Arc<Audience>>,
-}
-
-impl Addressees {
-    /// `None` if the order is for all of its target.
-    pub fn action(&self, kind: CommandKind) -> Option<Action> {
-        Some(Action::Narrowed { is_evacuation: kind == CommandKind::Evacuate, audience: self.audience.clone()? })
-    }
-}
 
 /// By the last position that this node has.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,11 +75,16 @@ fn parse_area(given: &api::Area) -> Outcome<Area> {
 }
 
 impl Lookup<'_> {
-    /// A name that was given to several radios means each of them that this unit may command.
-    pub fn addressees(&self, command: &NewCommand) -> Outcome<Addressees> {
+    /// The target of each command that an order takes, and its action unless that is a plain one. A name that was given to several
+    /// radios means each of them that this unit may command, and the last is the latest.
+    pub fn addressees(&self, command: &NewCommand) -> Outcome<Vec<(NodeId, Option<Action>)>> {
         if self.is_device {
             let message = "a device can't issue commands; call the node of a unit above the target";
             return Err(ApiError::new(ErrorCode::WrongTier, message));
+        }
+        let zone = parse_zone(command)?;
+        if !command.replaces.is_empty() {
+            return self.replacing(command, zone);
         }
         let NewCommand { kind, target, targets: names, area, .. } = command;
         let own_unit = vec![self.incident.tree.place(self.me)];
@@ -109,7 +100,8 @@ impl Lookup<'_> {
             (_, _, None) => return Err(bad_request("give `target` or `targets`, not both")),
             (_, _, Some(_)) => return Err(bad_request("an `area` takes one `target`, and no `targets`")),
         };
-        Ok(Addressees { targets, audience: audience.map(Arc::new) })
+        let action = action_of(*kind, audience, zone, Box::default());
+        Ok(targets.into_iter().map(|target| (target, action.clone())).collect())
     }
 
     fn parse_list(&self, names: &[String], kind: CommandKind) -> Outcome<IdSet> {
@@ -123,14 +115,22 @@ impl Lookup<'_> {
     }
 
     /// Whether a client's words name the audience of an order that this node has given, wherever those have gone since.
-    pub fn is_same_audience(&self, command: &NewCommand, target: NodeId, audience: Option<&Audience>) -> bool {
+    pub fn is_same_audience(&self, command: &NewCommand, target: NodeId, action: &Action) -> bool {
+        if parse_zone(command).ok() != Some(action.zone()) {
+            return false;
+        }
+        if !command.replaces.is_empty() || !action.replaces().is_empty() {
+            let is_replaced =
+                |name: &String| self.parse_command_id(name).is_some_and(|old| action.replaces().contains(&old));
+            return !command.replaces.is_empty() && command.replaces.iter().all(is_replaced);
+        }
         let name = |node| echelon_incident::name::lower(&self.name(node));
         let named = |given: &str| self.find(given).ok().map(|node| name(self.incident.tree.place(node)));
         let has_target = match &command.target[..] {
             "" => target == self.incident.tree.place(self.me),
             given => named(given) == Some(name(target)),
         };
-        let (list, area) = match audience {
+        let (list, area) = match action.audience() {
             Some(Audience::List(nodes)) => (nodes.iter().map(|node| Some(name(NodeId(node)))).collect(), None),
             Some(Audience::Area(area)) => (Default::default(), Some(area)),
             None => Default::default(),

@@ -6,6 +6,7 @@ mod ground;
 mod memos;
 mod names;
 pub mod record;
+mod routes;
 mod scope;
 mod units;
 

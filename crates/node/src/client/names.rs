@@ -3,7 +3,7 @@
 mod retired;
 
 use echelon_api::{
-    self as api, ApiError, Capabilities, CommandKind, CommandState, ErrorCode, EventClass, NewEvent, Position, Readings,
+    self as api, ApiError, Capabilities, CommandKind, ErrorCode, EventClass, NewEvent, Position, Readings,
 };
 use echelon_crdt::{Action, Body, CommandId, Entry, IdSet, MILLISECOND, Point, StreamId, Time, Values};
 use echelon_incident::{NodeId, ReadingKind, name};
@@ -153,11 +153,11 @@ impl Lookup<'_> {
         let note = to.as_ref().filter(|_| entry.cancel.is_some()).map(|to| {
             format!("Cancelling moves no one back. Those who have joined {to} stay there until they are reassigned.")
         });
-        let state = match entry {
-            Entry { cancel: Some(_), .. } => CommandState::Cancelled,
-            Entry { expired: true, .. } => CommandState::Expired,
-            _ => CommandState::Standing,
-        };
+        let (state, replaced_by) =
+            (self.state_of(id, entry), self.command_names(self.replica.routes().replaced_by(id)));
+        let rivals = self.command_names(self.replica.rivals_of(id));
+        let goes_on = || format!("This route is cancelled, but the evacuation goes on by {}.", rivals.join(" and "));
+        let note = note.or_else(|| (entry.cancel.is_some() && !rivals.is_empty()).then(goes_on));
         let (issuer, target) = (self.name(id.issuer()), self.name(entry.header.target));
         let (id, text) = (self.command_name(id), body.text.clone());
         let targets = entry.list().into_iter().flat_map(|list| list.iter().map(|node| self.name(NodeId(node))));
@@ -169,6 +169,10 @@ impl Lookup<'_> {
             target,
             target_names,
             area,
+            zone: body.action.zone().map(position),
+            replaces: self.command_names(entry.replaces().iter().copied()),
+            replaced_by,
+            rivals,
             text,
             to,
             state,

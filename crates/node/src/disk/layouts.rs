@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use echelon_crdt::{
     Action, Audience, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Guess, Header, IdSet, IssuedAt,
-    Lineage, Location, Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stamp, Stat,
+    Lineage, Location, Movers, Note, Point, Provenance, Receipts, Register, Route, Said, Sample, Snapshot, Stamp, Stat,
     StreamId, Sweep, Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
 use echelon_incident::layout::{Decode, Encode, Result, Tail, encode_list, layouts};
@@ -46,10 +46,6 @@ layouts! { Stored:
 
     struct StreamId { issuer: NodeId, epoch: u32, incarnation: [u8; 4] }
     struct CommandId { stream: StreamId, number: u32 }
-    struct Entry {
-        header: Header, issued: IssuedAt, expired: bool, body: Option<Arc<Body>>, cancel: Option<Arc<Cancel>>,
-        release: Option<Arc<Signature>>,
-    }
     struct Header { target: NodeId, expires_s: Option<u32>, after: Box<[CommandId]> }
     enum IssuedAt { 0 = Known { 0: i64 }, 1 = Before { 0: i64 }, 2 = Between { 0: i64, 1: i64 } }
     enum Action {
@@ -61,8 +57,9 @@ layouts! { Stored:
         5 = LiteralNotice,
         6 = ClearSealed { 0: Box<([u8; 8], Signature)> },
         7 = Narrowed { is_evacuation: bool, audience: Arc<Audience> },
+        8 = Routed { 0: Arc<Route> },
     }
-    struct Cancel { by: NodeId, signature: Signature }
+    struct Route { audience: Option<Audience>, zone: Option<Point>, replaces: Box<[CommandId]> }
     struct Sweep { numbers: IdSet, signature: Signature }
     struct InboxLine { kind: LineKind, id: CommandId, at: i64, action: Action, text: String }
     enum LineKind {
@@ -116,6 +113,39 @@ impl<T: Decode<Stored> + Default, const LEAD: u8> Decode<Stored> for Lead<T, LEA
         let Some(rest) = bytes.strip_prefix(&[LEAD]) else { return Ok(Self(T::default())) };
         *bytes = rest;
         T::decode(bytes).map(Self)
+    }
+}
+
+impl Encode<Stored> for Entry {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { header, issued, expired, replaced: _, body, cancel, release } = self;
+        Encode::<Stored>::encode(&((header, issued, expired), body, cancel, release), out);
+    }
+}
+
+impl Decode<Stored> for Entry {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let ((header, issued, expired), body, cancel, release) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { header, issued, expired, replaced: false, body, cancel, release })
+    }
+}
+
+impl Encode<Stored> for Cancel {
+    fn encode(&self, out: &mut Vec<u8>) {
+        if !self.rivals.is_empty() {
+            Encode::<Stored>::encode(&(Self::HAS_RIVALS, &self.rivals), out);
+        }
+        Encode::<Stored>::encode(&(self.by, self.signature), out);
+    }
+}
+
+impl Decode<Stored> for Cancel {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let (rivals, by) = match Decode::<Stored>::decode(bytes)? {
+            Self::HAS_RIVALS => Decode::<Stored>::decode(bytes)?,
+            by => (Box::default(), by),
+        };
+        Ok(Self { by, rivals, signature: Decode::<Stored>::decode(bytes)? })
     }
 }
 

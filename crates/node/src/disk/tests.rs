@@ -123,7 +123,7 @@ impl Dump {
             }));
             self.put(Row::Command(COMMAND).key(), (COMMAND, Entry { body, ..Entry::new(header.clone(), issued) }));
         }
-        let (cancel, release) = (Cancel { by: NodeId(1), signature: signature() }, Some(signature().into()));
+        let (cancel, release) = (Cancel::new(NodeId(1), signature()), Some(signature().into()));
         let ended = Entry { expired: true, cancel: Some(cancel.into()), release, ..Entry::new(header, dates[0]) };
         self.put(Row::Command(COMMAND).key(), (COMMAND, ended));
 

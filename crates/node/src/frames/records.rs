@@ -181,7 +181,7 @@ impl Records<'_> {
         // Among orders it would hold up those that stand, so a unit gets it with the next comparison.
         let is_for_roll_call = || {
             may_lead_to_issuer
-                || (entry.list().is_some()
+                || ((entry.list().is_some() || !entry.replaces().is_empty())
                     && exchange.interest.is_device()
                     && exchange.interest.wants_ended_body(self.replica, id))
                 || !(exchange.interest.is_device() || exchange.outbox.is_queued(Class::Orders, Key::Command(id, part)))
@@ -205,8 +205,9 @@ impl Records<'_> {
                 Signed::Ended(cancel.clone(), body.clone())
             }
             // In a dead command's place goes its header, so that later ones don't wait for it.
-            Part::Body if entry.cancel.is_some() || (entry.expired && !is_for_roll_call()) => Signed::Nothing,
-            Part::Body if self.hearsay.has(id) => Signed::Hearsay(entry.body.clone()?),
+            Part::Body if entry.cancel.is_some() || (entry.is_dead() && !is_for_roll_call()) => Signed::Nothing,
+            // A replaced order must not be shown by a node that its replacement has yet to reach.
+            Part::Body if self.hearsay.has(id) || entry.replaced => Signed::Hearsay(entry.body.clone()?),
             Part::Body => Signed::Body(entry.body.clone()?),
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
         };

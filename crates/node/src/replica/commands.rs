@@ -3,6 +3,7 @@
 mod followed;
 mod old_enrolments;
 mod old_reassignments;
+mod routes;
 mod said_expired;
 mod twins;
 
@@ -57,7 +58,7 @@ impl Replica {
     fn is_within_by(&self, contains: Contains, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, target) = (self.tree(), entry.header.target);
         if self.amendments.current_radio(target) == device {
-            tree.is_unit(id.issuer()) && contains(tree, id.issuer(), crew, crew)
+            tree.is_unit(id.issuer()) && contains(tree, entry.first_issuer(id), crew, crew)
         } else {
             self.names_crew_by(contains, id, entry, crew, self.amendments.with_predecessors(device))
         }
@@ -80,7 +81,7 @@ impl Replica {
         };
         tree.is_unit(target)
             && contains(tree, target, crew, crew)
-            && contains(tree, id.issuer(), target, crew)
+            && contains(tree, entry.first_issuer(id), target, crew)
             && entry.list().is_none_or(is_on)
     }
 
@@ -94,7 +95,7 @@ impl Replica {
     pub fn only_follows(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
         entry.is_evacuation()
             && !self.is_within(id, entry, device, self.crew_of(device))
-            && self.yet_to_apply(id, &self.taken_along(id)).contains(device.0)
+            && self.yet_to_apply(id, &self.to_follow(id, entry)).contains(device.0)
     }
 
     /// Whether a node that has only a command's header can tell that it is for this device.
@@ -145,8 +146,9 @@ impl Replica {
             Some(_) => IdSet::union(self.targets_of(entry).map(members)).intersection(&members(target)),
             None => members(target),
         };
-        if self.tree().is_unit(target) && !entry.is_reassignment() && self.tree().may_command(id.issuer(), target) {
-            let gone = self.tree().crews_not_brought_into(id.issuer());
+        let issuer = entry.first_issuer(id);
+        if self.tree().is_unit(target) && !entry.is_reassignment() && self.tree().may_command(issuer, target) {
+            let gone = self.tree().crews_not_brought_into(issuer);
             return gone.fold(members, |rest, crew| rest.minus(&self.members(crew)));
         }
         let candidates = IdSet::union([members, self.on_roster(&self.movers_of(entry))]);
@@ -214,6 +216,7 @@ impl Replica {
         {
             self.rollup.get_mut().add_command(&self.incident.tree, unit, fingerprint(&id).wrapping_neg());
         }
+        self.review_replacement(id);
         self.recount_command(id);
         changed
     }
@@ -247,6 +250,7 @@ impl Replica {
         before.expires_at().into_iter().for_each(|at| _ = self.expiries.remove(&(at, id)));
         self.commands.remove(&id);
         self.outsiders.orders.remove(&id);
+        self.replacements.forget(|id| self.commands.contains_key(id));
         Some(before)
     }
 
@@ -281,12 +285,16 @@ impl Replica {
         Some(ended.into_iter().map(|id| (id, self.remove_command(id))).collect())
     }
 
-    /// Whether a command that we hold, of those that `count`, may have to wait for one of this stream.
+    /// Whether a command that we hold, of those that `count`, may have to wait for one of this stream, or has a fate that depends on one.
     pub fn is_live(&self, stream: StreamId, counts: impl Fn(CommandId, &Entry) -> bool) -> bool {
         let mut later = self.commands.range(stream.command(0)..=*CommandId::all_of(stream.issuer).end());
+        let rests_on_it = |(&id, entry): (&CommandId, &Entry)| {
+            let mut named = entry.rivals_left().iter().chain(entry.replaces().first());
+            !entry.rivals_left().is_empty() && named.any(|other| other.stream == stream) && counts(id, entry)
+        };
         later.any(|(&id, entry)| {
             (id.stream == stream || entry.header.after.iter().any(|last| last.stream == stream)) && counts(id, entry)
-        })
+        }) || self.replacements.all().iter().filter_map(|id| self.commands.get_key_value(id)).any(rests_on_it)
     }
 
     pub fn drop_sweep(&mut self, stream: StreamId) {
@@ -298,6 +306,7 @@ impl Replica {
         let (_, id) = self.expiries.first().copied().filter(|&(at, _)| at <= now)?;
         self.expiries.pop_first();
         self.commands.get_mut(&id)?.expired = true;
+        self.review_replacement(id);
         self.recount_command(id);
         Some(id)
     }

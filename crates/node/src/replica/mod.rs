@@ -91,6 +91,7 @@ pub struct Replica {
     /// Whether this start found the disk of a release that had no departures.
     pub predates_departures: bool,
     taken_along: commands::TakenAlong,
+    replacements: echelon_crdt::Replacements,
     pub amendments: Amendments,
     cards: PackedMap<Card>,
     /// The crews of the devices that are not in their home crew.
@@ -162,6 +163,7 @@ impl Replica {
             departures_came_at: BTreeMap::new(),
             predates_departures: false,
             taken_along: Default::default(),
+            replacements: Default::default(),
             amendments: Amendments::default(),
             cards: PackedMap::default(),
             away: BTreeMap::new(),

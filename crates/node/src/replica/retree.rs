@@ -26,6 +26,7 @@ impl Replica {
     pub fn set_tree(&mut self, tree: Topology) {
         self.incident = Arc::new(self.incident.with_tree(tree));
         self.taken_along.get_mut().clear();
+        self.review_replacements();
         self.moves += 1;
     }
 

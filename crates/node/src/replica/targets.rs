@@ -50,7 +50,10 @@ impl Replica {
     /// All that a new order is for, with its twins, if they are in any area that it has.
     pub fn addressed_by(&self, id: CommandId, entry: &Entry) -> IdSet {
         let namesakes = entry.targets().map(|target| self.members_of_rivals(target));
-        IdSet::union(namesakes.chain([self.bound_by(id, entry), self.leaving_under(id, entry)]))
+        let of_old_route =
+            entry.replaces().iter().map(|&old| self.taken_along(old)).chain([self.holders_of_old_route(entry)]);
+        let of_old_route = self.on_roster(&IdSet::union(of_old_route));
+        IdSet::union(namesakes.chain([self.bound_by(id, entry), self.leaving_under(id, entry), of_old_route]))
     }
 
     /// No one can move out of the incident, so `ic` needs no list for the main order, nor for one to a device. It lists only the revoked.

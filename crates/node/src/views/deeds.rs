@@ -221,7 +221,7 @@ impl View<'_> {
                 ));
             }
             if let Some(cancel) = entry.cancel.as_ref().filter(|cancel| cancel.by == post)
-                && Statement::Cancel(id, &entry.header).is_under(key, &cancel.signature)
+                && Statement::of_cancel(id, &entry.header, cancel).is_under(key, &cancel.signature)
             {
                 deeds.push(self.deed(
                     &cancel.signature,

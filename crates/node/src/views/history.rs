@@ -68,7 +68,23 @@ impl View<'_> {
             let doubts = self.doubts_of_entry(&line);
             let area =
                 if let Some(Audience::Area(area)) = line.action.audience() { Some(show_area(area)) } else { None };
-            entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, area, reason, doubts });
+            let (zone, replaces) = (
+                line.action.zone().map(crate::client::position),
+                self.command_names(line.action.replaces().iter().copied()),
+            );
+            entries.push(InboxEntry {
+                entry_type,
+                id,
+                issuer,
+                kind,
+                text: line.text,
+                to,
+                area,
+                zone,
+                replaces,
+                reason,
+                doubts,
+            });
             entries.has_room()
         };
         let (mut from, mut skipped) = (first, None);

@@ -4,8 +4,8 @@ mod doubts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_api::{Command, Unmoved};
-use echelon_crdt::{Body, CommandId, Entry, turns};
+use echelon_api::{Command, CommandState, Unmoved};
+use echelon_crdt::{Body, CommandId, Entry, Fate, turns};
 
 use super::View;
 
@@ -39,8 +39,27 @@ impl View<'_> {
         unordered
     }
 
+    fn shows_old_route(&self, id: CommandId) -> bool {
+        self.is_device && self.own.inbox.has(id) && self.own.awaits_route(self.replica, self.me, id)
+    }
+
+    /// Its holder has been told of its cancellation, and is shown a rival. That holds even if the rival is then cancelled in its favour.
+    fn is_withdrawn_here(&self, id: CommandId) -> bool {
+        self.own.has_cancellation(id) && self.replica.routes().fate(id) == Fate::LostRivals
+    }
+
+    /// Whether lists have it as standing.
+    pub(super) fn is_in_force(&self, id: CommandId) -> bool {
+        (self.replica.routes().fate(id).is_in_force() && !self.is_withdrawn_here(id)) || self.shows_old_route(id)
+    }
+
     pub(super) fn show_command(&self, (id, entry, body): Listed) -> Command {
         let command = Command { doubts: self.doubts_of_order(id, entry), ..self.describe(id, entry, body) };
+        if self.shows_old_route(id) {
+            return Command { state: CommandState::Standing, note: None, ..command };
+        } else if self.is_withdrawn_here(id) {
+            return Command { state: CommandState::Cancelled, ..command };
+        }
         if self.is_device && entry.standing().is_some_and(|body| body.action.audience().is_some()) {
             let note = match self.own.is_spared(id, entry) {
                 _ if self.own.inbox.has(id) => None,

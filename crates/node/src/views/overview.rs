@@ -92,7 +92,7 @@ impl View<'_> {
         let is_cancelled_alone = |&id: &CommandId| self.own.has_cancellation(id) && !self.own.inbox.has(id);
         let entered = self.own.inbox.ids().chain(self.replica.cancelled().filter(is_cancelled_alone));
         let held = entered.filter(|id| !self.own.unshown.contains(id)).filter_map(|id| self.in_full(id));
-        held.filter(|(_, entry, _)| query.state == Some(StateFilter::All) || !entry.is_dead()).collect()
+        held.filter(|&(id, ..)| query.state == Some(StateFilter::All) || self.is_in_force(id)).collect()
     }
 
     /// `commands` are newest first. Each kind and state takes its turn, so that no flood of one hides another.
@@ -105,8 +105,8 @@ impl View<'_> {
         for &(id, entry, body) in commands.iter() {
             let (kind, _) = self.describe_action(&body.action);
             let may_be_obeyed = entry.cancel.is_some() && !self.roll(id, entry).pending.is_empty();
-            let count: &mut usize = counts.entry((kind, entry.is_dead(), may_be_obeyed)).or_default();
-            let lead = if kind == CommandKind::Evacuate && !entry.is_dead() { EVACUATIONS_FIRST } else { 0 };
+            let count: &mut usize = counts.entry((kind, !self.is_in_force(id), may_be_obeyed)).or_default();
+            let lead = if kind == CommandKind::Evacuate && self.is_in_force(id) { EVACUATIONS_FIRST } else { 0 };
             turns.insert(id, count.saturating_sub(lead));
             *count += 1;
         }
@@ -141,11 +141,11 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let mut commands = if self.is_device { self.commands_entered(query) } else { self.commands_listed(query)? };
         let (total, former) = (commands.len() as u64, self.former_evacuations(&commands));
-        let standing = commands.iter().filter(|(_, entry, _)| !entry.is_dead()).count() as u64;
+        let standing = commands.iter().filter(|&&(id, ..)| self.is_in_force(id)).count() as u64;
         let unordered = self.sort_newest_first(&mut commands);
         self.keep_a_share_of_each(&mut commands);
-        commands.sort_by_key(|(_, entry, body)| match body.action {
-            _ if body.action.is_evacuation() && !entry.is_dead() => 0,
+        commands.sort_by_key(|&(id, entry, body)| match body.action {
+            _ if body.action.is_evacuation() && self.is_in_force(id) => 0,
             Action::Reassign { .. } | Action::ReassignUnlisted { .. } if !entry.is_dead() => 1,
             _ => 2,
         });

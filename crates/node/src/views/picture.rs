@@ -119,12 +119,15 @@ impl View<'_> {
             let is_ours = (binds || (is_moving && binds_on_ground())) && view.wants_body(replica, id, entry);
             (is_named && (is_ours || follows)).then_some(command)
         };
-        let mut commands: Vec<_> = replica.standing().filter_map(listed).collect();
+        let is_withdrawn =
+            |id: &CommandId| replica.commands().get(id).is_some_and(|it| it.cancel.is_some()) && self.is_in_force(*id);
+        let withdrawn = replica.routes().replacements.all().into_iter().filter(is_withdrawn);
+        let mut commands: Vec<_> = replica.standing().chain(withdrawn).filter_map(listed).collect();
         if query.state == Some(StateFilter::All) {
             let mut past: Vec<_> = replica
                 .commands()
                 .iter()
-                .filter(|(_, entry)| entry.is_dead())
+                .filter(|(id, entry)| entry.is_dead() && !is_withdrawn(id))
                 .filter_map(|(&id, _)| listed(id))
                 .collect();
             past.sort_by_key(|(_, entry, body)| std::cmp::Reverse((body.action.is_evacuation(), entry.issued.time())));

@@ -37,18 +37,18 @@ impl Rows for PreviewRows {
 impl View<'_> {
     /// Like an order, it does not wait for the node to be ready.
     pub(super) fn preview(&self, command: &NewCommand) -> Outcome<Read> {
-        let addressees = self.addressees(command)?;
+        let (target, action) = self.addressees(command)?.pop().expect("an order has a target");
         let plain = if command.kind == CommandKind::Evacuate { Action::Evacuate } else { Action::Notice };
-        let action = addressees.action(command.kind).unwrap_or(plain);
+        let action = action.unwrap_or(plain);
+        let departures = self.replica.departures_to_sign(target, &action);
         let body = Body {
             action,
             text: String::new(),
             token: None,
             shuts_out: [].into(),
-            departures: [].into(),
+            departures,
             signature: [0; 64].into(),
         };
-        let target = *addressees.targets.last().expect("an order has a target");
         let header = Header { target, expires_s: None, after: Box::default() };
         let entry = Entry { body: Some(body.into()), ..Entry::new(header, IssuedAt::Known(self.now)) };
         let id = StreamId { issuer: self.me, epoch: 0, incarnation: self.incarnation }.command(0);

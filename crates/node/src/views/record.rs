@@ -73,6 +73,8 @@ fn what(fact: &Fact, is_of_unit: bool) -> Recorded {
         Fact::Shown { is_cancelled: true, .. } => Recorded::CancellationShown,
         Fact::Shown { .. } => Recorded::Shown,
         Fact::Area(..) => Recorded::Area,
+        Fact::Zone(..) => Recorded::Zone,
+        Fact::Replaced { .. } => Recorded::Replaced,
         Fact::Message { .. } => Recorded::Message,
         Fact::Mayday(..) => Recorded::Mayday,
         Fact::Cleared { .. } => Recorded::Cleared,
@@ -200,6 +202,7 @@ impl View<'_> {
         };
         let (kind, text) = match (fact, fact.wording()) {
             (&Fact::Gap { cause, since }, _) => Some(describe_gap(cause, since, self.saver.unread.is_some())).unzip(),
+            (&Fact::Replaced { by, .. }, _) => (None, Some(tree.has(by.issuer()).then(|| self.command_name(by))?)),
             (&Fact::Clock(by), _) => {
                 let way = if by < 0 { "back" } else { "forward" };
                 (None, Some(format!("The wall clock has jumped {way} by {} s.", (by.unsigned_abs() + 500) / 1_000)))

@@ -33,7 +33,13 @@ impl View<'_> {
             _ if entry.expired => return None,
             (Some(cancel), _) => {
                 let deed = "cancelled this order, which may still hold";
-                (Statement::Cancel(id, &entry.header), cancel.by, &cancel.signature, "stolen_cancellation", deed)
+                (
+                    Statement::of_cancel(id, &entry.header, cancel),
+                    cancel.by,
+                    &cancel.signature,
+                    "stolen_cancellation",
+                    deed,
+                )
             }
             (None, body) => {
                 let deed = "gave this order, and command has not confirmed it";

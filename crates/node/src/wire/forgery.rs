@@ -29,7 +29,7 @@ impl Forgery {
     fn signed(&self) -> Option<(Statement<'_>, NodeId, &Signature)> {
         Some(match self {
             Self::Command(id, header, signed) => match (signed.cancel(), signed.body()) {
-                (Some(cancel), _) => (Statement::Cancel(*id, header), cancel.by, &cancel.signature),
+                (Some(cancel), _) => (Statement::of_cancel(*id, header, cancel), cancel.by, &cancel.signature),
                 (None, body) => (Statement::of_command(*id, header, body?), id.issuer(), &body?.signature),
             },
             Self::Clearing(id, Clearing::SealedByUnit { unit, text, seal, signature, copied_from }) => {

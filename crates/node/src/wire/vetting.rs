@@ -61,7 +61,11 @@ impl Item {
                         && body.shuts_out.len() <= Body::SHUTS_OUT_MAX
                         && body.shuts_out.iter().all(|&radio| tree.is_device(radio))
                 };
-                header.fits(tree, *id) && signed.body().is_none_or(|body| is_sound(body))
+                let rivals = signed.cancel().map_or(&[][..], |cancel| &cancel.rivals);
+                header.fits(tree, *id)
+                    && rivals.len() <= echelon_crdt::Route::REPLACES_MAX
+                    && rivals.iter().all(|rival| rival.fits(tree))
+                    && signed.body().is_none_or(|body| is_sound(body))
             }
             Self::Receipts { id, rung, devices } => {
                 let are_few = *rung != Receipts::EARLIER_DEPARTURES || devices.len() <= Self::RUNS_MAX as u64;

@@ -41,6 +41,8 @@ impl Writing<'_> {
                 fixes.since.is_none() && has(Receipts::OUTSIDE) && now < self.sync.started_at + FIRST_FIX_WITHIN;
             let is_bound = was_bound
                 || self.own.inbox.has(id)
+                || entry.replaces().iter().any(|old| before.get(old) == Some(&true) || self.own.inbox.has(*old))
+                || replica.holders_of_old_route(entry).contains(me.0)
                 || has(Receipts::APPLIED)
                 || has(Receipts::SHOWN)
                 || !(awaits_fix || fixes.is_outside(area, now));

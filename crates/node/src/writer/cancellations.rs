@@ -19,10 +19,11 @@ impl Drafting<'_> {
             // Its holder is told by the cancellation of the twin that was shown, which the issuer gives as well.
             let twin =
                 self.own.shown_twin(replica, id).filter(|_| self.own.unshown.contains(&id) || !self.own.inbox.has(id));
-            if twin.is_some_and(|(_, twin)| twin.cancel.is_none()) {
+            if twin.is_some_and(|(_, twin)| twin.cancel.is_none()) || self.own.awaits_route(replica, self.me, id) {
                 continue;
             }
             if twin.is_none()
+                && !self.own.has_replacement(replica, id)
                 && !self.own.cancellations.contains(&id)
                 && let Some(kind) = self.line_for_cancellation(id, is_to_confirm)
             {

@@ -103,7 +103,10 @@ impl Drafting<'_> {
                 self.draft_receipts(&mut draft);
                 self.draft_inbox(&mut draft);
             }
-            true => self.cancel_twins_of_cancelled(&mut draft),
+            true => {
+                self.cancel_twins_of_cancelled(&mut draft);
+                self.end_replaced_orders(&mut draft);
+            }
             false => {}
         }
         if std::mem::take(&mut self.own.reviews_revocations) {

@@ -102,7 +102,9 @@ impl Drafting<'_> {
             let mut concerns: IdSet = replica.units_above().map(|unit| unit.0).collect();
             replica.amendments.with_predecessors(self.me).for_each(|radio| _ = concerns.insert(radio.0));
             let swept = replica.sweeps().get(&stream).map(|sweep| &sweep.numbers);
-            IdSet::union(swept.into_iter().chain([&replica.gaps.apart_from(stream, &concerns).numbers]))
+            let replaced = replica.routes().replacements.replaced().filter(|id| id.stream == stream);
+            let replaced: IdSet = replaced.map(|id| id.number).collect();
+            IdSet::union(swept.into_iter().chain([&replica.gaps.apart_from(stream, &concerns).numbers, &replaced]))
         };
         // They get no receipt either, so no roll call says that anyone obeys them.
         let void = replica.twins_of_cancelled(issuer);

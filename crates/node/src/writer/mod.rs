@@ -22,6 +22,7 @@ mod patience;
 mod questions;
 mod reassigned;
 mod relays;
+mod routes;
 mod stays;
 mod twins;
 mod units;

@@ -34,6 +34,8 @@ pub struct Own {
     pub unshown: BTreeSet<CommandId>,
     /// The commands whose cancellation is in the inbox.
     pub(super) cancellations: BTreeSet<CommandId>,
+    /// The commands in the inbox that a later entry replaces.
+    superseded: BTreeSet<CommandId>,
     /// Commands in the inbox that were swept before their cancellation came.
     pub(super) ended_unseen: BTreeMap<CommandId, Arc<Body>>,
     /// What has become of reassignments while the disk failed. Each is a rung of the order's receipts.
@@ -85,7 +87,10 @@ impl Own {
         match line.kind {
             LineKind::Cancelled if self.ended_unseen.remove(&line.id).is_some() => {}
             LineKind::Cancelled | LineKind::CancelledAlone => _ = self.cancellations.insert(line.id),
-            _ => self.inbox.enter(line.id, line.at),
+            _ => {
+                self.superseded.extend(line.action.replaces().iter().filter(|&&old| self.inbox.has(old)));
+                self.inbox.enter(line.id, line.at);
+            }
         }
     }
 
@@ -94,6 +99,7 @@ impl Own {
         self.owed_outcomes.retain(|&(other, _)| other != id);
         let is_unannounced = !self.cancellations.remove(&id) & !self.unshown.remove(&id) && self.inbox.has(id);
         let was_cancelled = |entry: &Entry| entry.cancel.is_some() || entry.header.expires_s.is_none();
+        let is_unannounced = !self.superseded.remove(&id) && is_unannounced;
         if let Some(entry) = entry.filter(|entry| is_unannounced && was_cancelled(entry)) {
             self.ended_unseen.extend(entry.body.map(|body| (id, body)));
         }

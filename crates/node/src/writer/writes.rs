@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use echelon_api::{
-    Answer, Answered, ApiError, CommandKind, Emitted, ErrorCode, EventClass, Issued, KIND_BYTES_MAX, MESSAGE_BYTES_MAX,
-    NewAnswer, NewCommand, NewEvent, Reply, Request, TEXT_BYTES_MAX, is_mayday_kind,
+    Answer, Answered, ApiError, CommandKind, CommandState, Emitted, ErrorCode, EventClass, Issued, KIND_BYTES_MAX,
+    MESSAGE_BYTES_MAX, NewAnswer, NewCommand, NewEvent, Reply, Request, TEXT_BYTES_MAX, is_mayday_kind,
 };
 use echelon_crdt::{
     Action, Area, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join, Movers,
-    Note, Receipts, Sample, Stamp, Track, fingerprint,
+    Note, Receipts, Route, Sample, Stamp, Track, fingerprint,
 };
 use echelon_incident::NodeId;
 
@@ -172,21 +172,20 @@ impl Drafting<'_> {
 
     /// If the name was given to several radios, the reply is for the latest.
     fn draft_order(&self, draft: &mut Draft, command: &NewCommand) -> Outcome<Issued> {
-        let addressees = self.addressees(command)?;
+        let mut orders = self.addressees(command)?;
         check_length("text", &command.text, TEXT_BYTES_MAX)?;
         if command.expires_s == Some(0) {
             return Err(bad_request(
                 "expires_s is 0; give at least 1, or leave it out for a command that stands until cancelled",
             ));
         }
-        let (action, mut targets) = (addressees.action(command.kind), addressees.targets);
-        let last = targets.pop().expect("an order has a target");
+        let (last, action) = orders.pop().expect("an order has a target");
         // With no key to make them twins, they take the id that the first will have.
-        if !targets.is_empty() && draft.write.is_empty() {
+        if !orders.is_empty() && draft.write.is_empty() {
             draft.write = fingerprint(&self.next_command(draft).0).to_be_bytes().into();
         }
-        for target in targets {
-            self.draft_command(draft, command, target, action.clone())?;
+        for (target, action) in orders {
+            self.draft_command(draft, command, target, action)?;
         }
         self.draft_command(draft, command, last, action)
     }
@@ -253,7 +252,11 @@ impl Drafting<'_> {
             let others = self.replica.members(self.me).minus(&in_target);
             others_inside = Some(self.sorted_names(&others.iter().filter(|&it| is(Whereabout::Inside, it)).collect()));
         }
-        Issued { id: self.command_name(id), issuer: self.name(self.me), devices: Some(devices), others_inside }
+        let first = entry.replaces().first().filter(|first| self.replica.commands().contains_key(first));
+        let rivals = first.map(|&first| self.replica.routes().in_force(first).collect::<Vec<_>>()).unwrap_or_default();
+        let rivals =
+            self.command_names(rivals.into_iter().filter(|rival| *rival != id && !entry.replaces().contains(rival)));
+        Issued { id: self.command_name(id), issuer: self.name(self.me), devices: Some(devices), others_inside, rivals }
     }
 
     /// Each device that is in the target now, with a version above its card's and above every reassignment known of it.
@@ -306,22 +309,27 @@ impl Drafting<'_> {
             return Ok(Reply::Cancelled(self.describe(*id, &entry, body)));
         }
         let (id, entry, body) = self.find_command(name)?;
-        if !self.incident.tree.may_command(self.me, id.issuer()) {
-            let above = if self.incident.tree.is_post(id.issuer()) { "" } else { " or a unit above it" };
-            let message = format!("only {}{above} can cancel this command", self.name(id.issuer()));
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        self.require_authority_over(id, "cancel")?;
+        if entry.replaced {
+            return Err(self.already_replaced(id, "cancel"));
         }
         self.keep_old_clearing(draft, entry)?;
-        for (id, entry) in self.replica.twins(id).chain([(id, entry)]) {
-            draft.add_entry(id, self.cancelled(id, entry));
-        }
-        Ok(Reply::Cancelled(self.describe(id, &self.cancelled(id, entry), body)))
+        let command = self.describe(id, &self.draft_end(draft, id, entry), body);
+        Ok(Reply::Cancelled(echelon_api::Command { state: CommandState::Cancelled, ..command }))
+    }
+
+    pub(super) fn valid_cancel(&self, id: CommandId, entry: &Entry) -> Option<Arc<Cancel>> {
+        entry.cancel.clone().filter(|_| !crate::signing::is_cancelled_by_thief(self.incident, id, entry))
     }
 
     pub(super) fn cancelled(&self, id: CommandId, entry: &Entry) -> Entry {
-        let sign = || Cancel { by: self.me, signature: Statement::Cancel(id, &entry.header).sign(self.signing_key) };
-        let held = entry.cancel.clone().filter(|_| !crate::signing::is_cancelled_by_thief(self.incident, id, entry));
-        Entry { cancel: Some(held.unwrap_or_else(|| Arc::new(sign()))), ..entry.clone() }
+        let sign = || {
+            let rivals = self.replica.rivals_of(id).into_iter().take(Route::REPLACES_MAX).collect();
+            let mut cancel = Cancel { by: self.me, rivals, signature: [0; 64].into() };
+            cancel.signature = Statement::of_cancel(id, &entry.header, &cancel).sign(self.signing_key);
+            Arc::new(cancel)
+        };
+        Entry { cancel: Some(self.valid_cancel(id, entry).unwrap_or_else(sign)), ..entry.clone() }
     }
 
     fn draft_answer(&self, draft: &mut Draft, name: &str, answer: &NewAnswer) -> Outcome<Answered> {

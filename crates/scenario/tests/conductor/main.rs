@@ -101,6 +101,8 @@ impl StandIns {
                     let (id, issuer, kind, text, to) =
                         (unique.clone(), name.clone(), command.kind, command.text, command.to);
                     let entries = vec![InboxEntry {
+                        zone: None,
+                        replaces: Vec::new(),
                         entry_type: EntryType::Applied,
                         id,
                         issuer,
@@ -115,7 +117,13 @@ impl StandIns {
                         Reply::Inbox(Inbox { entries, next: unique.clone(), rewound: false, doubts: Vec::new() });
                     outcomes.push((self.inbox_polls.remove(&target).unwrap(), Outcome::Reply(inbox)));
                 }
-                Reply::Issued(Issued { id: unique, issuer: name, devices: None, others_inside: None })
+                Reply::Issued(Issued {
+                    id: unique,
+                    issuer: name,
+                    devices: None,
+                    others_inside: None,
+                    rivals: Vec::new(),
+                })
             }
             Request::Enrol { device, .. } => {
                 let (device, crew, key) = (device.device, "d1-s2-c1".to_owned(), "secret".to_owned());

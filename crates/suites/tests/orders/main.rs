@@ -12,4 +12,5 @@ mod others_orders;
 mod passing_orders;
 mod reassignments;
 mod repeats;
+mod routes;
 mod sweeps;

@@ -11,9 +11,11 @@ use crate::fingerprint;
 const UNKNOWN: u32 = 9_999_999;
 const MEMBER: &str = "a-f-G-U-C";
 const SHAPE: &str = "u-d-f";
+const SPOT: &str = "b-m-p-s-m";
 /// Opacity, red, green and blue.
 const RED: u32 = 0xff_ff_00_00;
 const FAINT_RED: u32 = 0x40_ff_00_00;
+const GREEN: u32 = 0xff_00_ff_00;
 const CLEAR: u32 = 0;
 /// The type of an emergency, as ATAK gives it.
 pub const ALERT: &str = "911 Alert";
@@ -189,8 +191,41 @@ fn shape(order: &str, area: &Area, [line, fill]: [u32; 2], label: &str, text: &s
 }
 
 pub fn erase_area(order: &str, now: Timestamp) -> String {
-    let shape = Element::new("link").set("uid", area_uid(order)).set("type", SHAPE).set("relation", "none");
-    event(&area_uid(order), "t-x-d-d", lasting(now, FRESH), None, vec![shape, Element::new("__forcedelete")])
+    erase(&area_uid(order), SHAPE, now)
+}
+
+fn erase(uid: &str, kind: &str, now: Timestamp) -> String {
+    let item = Element::new("link").set("uid", uid).set("type", kind).set("relation", "none");
+    event(uid, "t-x-d-d", lasting(now, FRESH), None, vec![item, Element::new("__forcedelete")])
+}
+
+/// The point that an evacuation is to make for.
+pub fn zone(order: &str, at: Position, label: &str, text: &str, now: Timestamp) -> String {
+    spot(order, at, GREEN, label, text, lasting(now, DAY))
+}
+
+/// For a server, as `blank_area` is.
+pub fn blank_zone(order: &str, at: Position, now: Timestamp) -> String {
+    spot(order, at, CLEAR, "Removed", "", lasting(now, FRESH))
+}
+
+pub fn erase_zone(order: &str, now: Timestamp) -> String {
+    erase(&zone_uid(order), SPOT, now)
+}
+
+/// A coloured point, as an app drops one by hand.
+fn spot(order: &str, at: Position, colour: u32, label: &str, text: &str, times: [Timestamp; 3]) -> String {
+    let detail = vec![
+        Element::new("contact").set("callsign", label),
+        Element::new("color").set("argb", colour.cast_signed()),
+        Element::new("usericon").set("iconsetpath", format!("COT_MAPPING_SPOTMAP/{SPOT}/{}", colour.cast_signed())),
+        Element::new("remarks").text(text),
+    ];
+    event(&zone_uid(order), SPOT, times, Some(at), detail)
+}
+
+fn zone_uid(order: &str) -> String {
+    format!("echelon-{}-zone", fingerprint(order))
 }
 
 fn area_uid(order: &str) -> String {
@@ -201,10 +236,11 @@ fn alert_uid(mayday: &Mayday) -> String {
     format!("echelon-{}-9-1-1", fingerprint(&mayday.id))
 }
 
-/// Whether it is the uid of an alert, area, chat or contact that a gateway made, or of this device's marker.
+/// Whether it is the uid of an alert, area, zone, chat or contact that a gateway made, or of this device's marker.
 pub fn is_own_uid(uid: &str, device: &str) -> bool {
-    let alert =
-        uid.strip_prefix("echelon-").and_then(|rest| rest.strip_suffix("-9-1-1").or(rest.strip_suffix("-area")));
+    let alert = uid
+        .strip_prefix("echelon-")
+        .and_then(|rest| ["-9-1-1", "-area", "-zone"].iter().find_map(|end| rest.strip_suffix(end)));
     let contact = uid.trim_start_matches("GeoChat.").strip_prefix("Echelon-").and_then(|rest| rest.split('.').next());
     let is_fingerprint = |text: &str| text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
     alert.or(contact).is_some_and(is_fingerprint) || uid == device_uid(device)

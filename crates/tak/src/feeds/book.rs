@@ -202,6 +202,10 @@ pub mod tests {
             note: None,
             doubts: Vec::new(),
             area: None,
+            zone: None,
+            replaces: Vec::new(),
+            replaced_by: Vec::new(),
+            rivals: Vec::new(),
             spared: false,
             target_names: Vec::new(),
         }

@@ -74,6 +74,19 @@ impl<'a> States<'a> {
         self.listed.iter().any(|listed| listed.id == order.id)
     }
 
+    /// Whether an order has ended in favour of another route, which has yet to be read from the inbox. A handset gets both at once.
+    fn awaits_route(&self, ended: &Command, book: &Book) -> bool {
+        let is_next = |order: &&Command| {
+            order.state == CommandState::Standing
+                && !order.spared
+                && ended.replaced_by.iter().chain(&ended.rivals).any(|id| *id == order.id)
+        };
+        let next = Vec::from_iter(self.listed.iter().filter(is_next));
+        ended.state != CommandState::Standing
+            && !next.is_empty()
+            && next.iter().all(|order| book.find(&order.id).is_none())
+    }
+
     /// Whether a move has parted this node from an order that was for it.
     async fn has_left(&self, gateway: &Gateway, status: &Status, order: &Command) -> Result<bool, CallError> {
         if !chains::is_former(status, order) {
@@ -98,6 +111,7 @@ impl<'a> States<'a> {
         let would_hold = self.sight.rules_out_lost_orders() || order.arrived_in.as_ref() == Some(&self.sight.boot);
         book.set_unheld(id, false);
         match self.look_up(id).await? {
+            Some(command) if self.awaits_route(&command, book) => {}
             Some(command) if command.state != CommandState::Standing => book.take(command.into()),
             _ if order.is_left => {}
             Some(command) => {
@@ -130,7 +144,7 @@ impl<'a> States<'a> {
         }
         // A doubt about an order's end can come at any time after it.
         for ended in self.listed.iter().filter(|order| order.state != CommandState::Standing) {
-            if book.find(&ended.id).is_some() {
+            if book.find(&ended.id).is_some() && !self.awaits_route(ended, &book) {
                 book.take(ended.clone().into());
             }
         }
@@ -276,7 +290,7 @@ impl Inbox {
 }
 
 async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Result<Option<Command>, CallError> {
-    let InboxEntry { entry_type, id, issuer, kind, text, to, area, .. } = entry.clone();
+    let InboxEntry { entry_type, id, issuer, kind, text, to, area, zone, replaces, .. } = entry.clone();
     match entry_type {
         EntryType::Cancelled => {
             let (target, state) = (device.into(), CommandState::Cancelled);
@@ -287,6 +301,10 @@ async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Re
                 target,
                 target_names: Vec::new(),
                 area,
+                zone,
+                replaces,
+                replaced_by: Vec::new(),
+                rivals: Vec::new(),
                 spared: false,
                 text,
                 to,

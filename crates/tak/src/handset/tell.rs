@@ -238,8 +238,10 @@ impl<'a> Told<'a> {
         let mut chats = Vec::new();
         for order in in_turn(book.orders.iter().filter(is_news)) {
             let id = &order.command.id;
-            let left_on_server = order.command.area.as_ref().filter(|_| self.gateway.has_onlookers && !order.stands());
-            chats.extend(left_on_server.map(|area| write::blank_area(id, area, self.handset.now())));
+            if self.gateway.has_onlookers && !order.stands() {
+                chats.extend(order.command.area.as_ref().map(|area| write::blank_area(id, area, self.handset.now())));
+                chats.extend(order.command.zone.map(|zone| write::blank_zone(id, zone, self.handset.now())));
+            }
             chats.extend(self.order(order, &book));
             self.track(id, order.stands());
             self.shown.insert(id.clone());
@@ -250,7 +252,7 @@ impl<'a> Told<'a> {
 
     fn order(&self, order: &Order, book: &Book) -> Vec<String> {
         let chat = self.chat(&order.subject(), &words::order(order, book, self.gateway.is_device()));
-        [chat].into_iter().chain(self.area(order)).collect()
+        [chat].into_iter().chain(self.area(order)).chain(self.zone(order)).collect()
     }
 
     fn area(&self, order: &Order) -> Option<String> {
@@ -259,7 +261,13 @@ impl<'a> Told<'a> {
         Some(if order.stands() { write::area(id, area, &label, text, now) } else { write::erase_area(id, now) })
     }
 
-    /// A handset gets the standing areas again, as its holder can delete or drag one by accident. A server's users come and go
+    fn zone(&self, order: &Order) -> Option<String> {
+        let (Command { id, text, zone, .. }, now) = (&order.command, self.handset.now());
+        let (zone, label) = ((*zone)?, words::zone_label(&order.command));
+        Some(if order.stands() { write::zone(id, zone, &label, text, now) } else { write::erase_zone(id, now) })
+    }
+
+    /// A handset gets the standing areas and zones again, as its holder can delete or drag one by accident. A server's users come and go
     /// unseen, so it gets all that they may have missed. Each chat keeps its subject, and an app that has it adds nothing.
     fn again(&mut self) -> Vec<String> {
         if !self.gateway.has_onlookers {
@@ -274,7 +282,7 @@ impl<'a> Told<'a> {
     fn standing_areas(&self) -> Vec<String> {
         let book = self.gateway.feeds.orders.borrow();
         let shown = book.orders.iter().filter(|order| order.stands() && self.shown.contains(&order.command.id));
-        shown.filter_map(|order| self.area(order)).collect()
+        shown.flat_map(|order| self.area(order).into_iter().chain(self.zone(order))).collect()
     }
 
     /// All that stand, and the last that have ended.

@@ -28,7 +28,10 @@ fn read_area(file: &Path) -> Result<Area> {
 impl AudienceArgs {
     pub fn narrow(&self, mut command: NewCommand) -> Result<NewCommand> {
         // With an area, the node would take an empty target for the whole of the issuer's unit.
-        ensure!(!command.target.is_empty(), "no order was given, as its target is empty; name a unit or a device");
+        ensure!(
+            !command.target.is_empty() || !command.replaces.is_empty(),
+            "no order was given, as its target is empty; name a unit or a device"
+        );
         if !self.and.is_empty() {
             command.targets = [&[std::mem::take(&mut command.target)], &self.and[..]].concat();
         }

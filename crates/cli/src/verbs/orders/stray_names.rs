@@ -104,6 +104,12 @@ pub fn refuse(session: &Session, command: &NewCommand, words: &[String]) -> Resu
         beginnings.iter().map(String::as_str).chain([command.text.as_str()]).find(is_name)
     };
     let Some(name) = stray else { return Ok(()) };
+    if !command.replaces.is_empty() {
+        bail!(
+            "no order was given, as {name:?} is the name of a unit or a device, and a replacement takes no target. If it is part of \
+             what the order says, put all the words in one pair of quotes, and end them with a full stop"
+        );
+    }
     bail!(
         "no order was given, as {name:?} is the name of a unit or a device. If the order is for it too, write --and {name:?}. \
          If it is part of what the order says, put all the words in one pair of quotes, and end them with a full stop"

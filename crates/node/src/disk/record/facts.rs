@@ -60,6 +60,13 @@ pub enum Fact {
     },
     /// An order's polygon, as well-known text.
     Area(CommandId, String),
+    /// An evacuation's zone, likewise.
+    Zone(CommandId, String),
+    /// An evacuation's route was changed by that order.
+    Replaced {
+        id: CommandId,
+        by: CommandId,
+    },
     Message {
         to: NodeId,
         text: String,
@@ -156,6 +163,8 @@ layouts! { Stored:
         21 = Message { to: NodeId, text: String },
         22 = UnitRate { by: NodeId, kbps: String },
         23 = Voided { name: String, parent: NodeId },
+        32 = Zone { 0: CommandId, 1: String },
+        33 = Replaced { id: CommandId, by: CommandId },
     }
     enum GapCause {
         0 = EmptyDisk, 1 = Upgrade, 2 = Restart, 3 = OldDisk, 4 = FullDisk, 5 = Damage, 6 = Undated, 7 = Archived,
@@ -259,6 +268,7 @@ impl Fact {
             Self::Receipt(id, _) | Self::Area(id, _) | Self::Answer { id, .. } | Self::Cancelled { id, .. } => {
                 Some(Subject::Order(id))
             }
+            Self::Zone(id, _) | Self::Replaced { id, .. } => Some(Subject::Order(id)),
             Self::Mayday(id, _) | Self::Cleared { id, .. } => Some(Subject::Mayday(id)),
             _ => Some(Subject::Order(self.wording()?.id)),
         }
@@ -268,7 +278,7 @@ impl Fact {
         match self {
             Self::Answer { text, .. } | Self::Mayday(_, text) | Self::Cleared { text, .. } => Some(text),
             Self::UnitAddress { address: text, .. } | Self::UnitRate { kbps: text, .. } => Some(text),
-            Self::Area(_, text) | Self::Message { text, .. } => Some(text),
+            Self::Area(_, text) | Self::Zone(_, text) | Self::Message { text, .. } => Some(text),
             _ => Some(&self.wording()?.text),
         }
     }
@@ -284,6 +294,7 @@ impl Fact {
             | Self::Retired { by }
             | Self::RelayReplaced { by }
             | Self::RelayDistrusted { by } => Some(by),
+            Self::Replaced { by, .. } => Some(by.issuer()),
             _ => Some(self.wording()?.id.issuer()),
         }
     }

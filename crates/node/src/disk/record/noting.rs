@@ -59,6 +59,18 @@ impl Recorder {
             unsure.insert_all(&maybe_late.minus(&sure));
             facts.push((Fact::Order(order.clone()), named()));
             facts.extend(after.area().map(|area| (Fact::Area(id, area.to_string()), named())));
+            let zone = after.body.as_ref().and_then(|body| body.action.zone()).map(|zone| geo::Point::from(zone).x_y());
+            facts.extend(zone.map(|(lon, lat)| (Fact::Zone(id, format!("POINT ({lon} {lat})")), named())));
+            // Those that an earlier replacement names have their line from that one.
+            let is_earlier = |old| {
+                after
+                    .replaces()
+                    .iter()
+                    .filter_map(|it| replica.commands().get(it))
+                    .any(|it| it.replaces().contains(old))
+            };
+            let olds = after.replaces().iter().filter(|old| !is_earlier(old));
+            facts.extend(olds.map(|&old| (Fact::Replaced { id: old, by: id }, named())));
             facts.extend(self.target(id, Some(after), &sure));
             facts.push((Fact::Listed(order, Receipts::MAYBE), unsure));
         }

@@ -36,7 +36,19 @@ impl Replica {
     }
 
     /// For an order that this node is about to sign.
+    ///
+    /// A replacement follows the crews that its evacuation follows. So it names what the orders before it named, and what has been
+    /// proved to be earlier than those.
     pub fn departures_to_sign(&self, target: NodeId, action: &Action) -> Box<[DepartureId]> {
+        let olds = action.replaces().iter().filter_map(|&old| Some((old, self.commands.get(&old)?.body.as_ref()?)));
+        let spared = olds.flat_map(|(old, body)| {
+            let earlier =
+                self.tree().departures().iter().map(|it| it.id()).filter(move |&it| self.is_proved_earlier(old, it));
+            body.departures.iter().copied().chain(earlier)
+        });
+        if !action.replaces().is_empty() {
+            return std::collections::BTreeSet::from_iter(spared).into_iter().collect();
+        }
         let to = Addressed { issuer: self.me, named: &self.named_by(target, action) };
         let came_at = |id| self.departures_came_at.get(&id).copied();
         if action.is_evacuation() { self.tree().departures_to_sign(to, came_at).into() } else { Box::default() }
@@ -45,18 +57,30 @@ impl Replica {
     /// The departures from an evacuation's target that it does not name, each with its radios.
     fn unnamed_departures(&self, id: CommandId) -> Vec<(&Departure, IdSet)> {
         let entry = self.commands.get(&id).filter(|it| it.is_evacuation() && !self.tree().departures().is_empty());
-        let Some(Entry { header, body: Some(body), .. }) = entry else { return Vec::new() };
-        let to = Addressed { issuer: id.issuer(), named: &self.named_by(header.target, &body.action) };
+        let Some(entry @ Entry { header, body: Some(body), .. }) = entry else { return Vec::new() };
+        let to = Addressed { issuer: entry.first_issuer(id), named: &self.named_by(header.target, &body.action) };
         self.tree().followed_departures(to, |it| body.departures.binary_search(&it.id()).is_ok()).collect()
     }
 
     /// Those of them that are not proved to be earlier than the order.
     pub fn later_departures(&self, id: CommandId) -> Vec<(&Departure, IdSet)> {
-        let is_earlier =
-            |it: &Departure| self.has_receipt(id, Receipts::EARLIER_DEPARTURES, NodeId(Receipts::mark_of(it.id())));
         let mut all = self.unnamed_departures(id);
-        all.retain(|(departure, _)| !is_earlier(departure));
+        all.retain(|(departure, _)| !self.is_proved_earlier(id, departure.id()));
         all
+    }
+
+    fn is_proved_earlier(&self, id: CommandId, departure: DepartureId) -> bool {
+        self.has_receipt(id, Receipts::EARLIER_DEPARTURES, NodeId(Receipts::mark_of(departure)))
+    }
+
+    /// Those whom an order follows until they confirm it. A radio knows best whether it has shown the old route. The units learn that
+    /// from those who hold the roll call.
+    pub(super) fn to_follow(&self, id: CommandId, entry: &Entry) -> IdSet {
+        let mut radios = self.taken_along(id);
+        if self.is_of_device() && self.holders_of_old_route(entry).contains(self.me.0) {
+            radios.insert(self.me.0);
+        }
+        radios
     }
 
     /// The listed radios whose crews are out of an evacuation's target, though no departure here says so. A crew's next move takes it
@@ -105,8 +129,8 @@ impl Replica {
 
     /// The radios that an order binds wherever they are.
     pub fn followed(&self, id: CommandId) -> IdSet {
-        let stands = self.commands.get(&id).is_some_and(|entry| !entry.is_dead());
-        let taken = if stands { self.taken_along(id) } else { IdSet::default() };
+        let standing = self.commands.get(&id).filter(|entry| !entry.is_dead());
+        let taken = standing.map(|entry| self.to_follow(id, entry)).unwrap_or_default();
         let carried = self.rung_of(id, Receipts::CARRIED_OFF);
         if taken.is_empty() { carried } else { IdSet::union([carried, self.yet_to_apply(id, &taken)]) }
     }

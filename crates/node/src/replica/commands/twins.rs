@@ -45,11 +45,14 @@ impl Replica {
 
     /// A token is short, so it alone proves nothing.
     fn say_the_same(&self, one: &Entry, other: &Entry) -> bool {
-        let gist = |body: &Body| (body.token, std::mem::discriminant(&body.action), body.action.destination());
+        let gist = |body: &Body| {
+            (body.token, std::mem::discriminant(&body.action), body.action.destination(), body.action.zone())
+        };
         let name = |node| echelon_incident::name::lower(&self.name(node));
         let names = |entry: &Entry| BTreeSet::from_iter(entry.targets().map(name));
         one.body.as_deref().zip(other.body.as_deref()).is_some_and(|(a, b)| gist(a) == gist(b) && a.text == b.text)
             && (one.is_evacuation(), one.area()) == (other.is_evacuation(), other.area())
+            && one.replaces().is_empty() == other.replaces().is_empty()
             && (one.targets().eq(other.targets()) || names(one) == names(other))
     }
 

@@ -43,6 +43,7 @@ impl Interest {
         entry.is_some_and(|entry| {
             (!self.is_device() && self.wants_body(replica, id, entry))
                 || self.may_have_lost_entry(replica, id, entry)
+                || (replica.is_end_of_another(id) && self.wants_body(replica, id, entry))
                 // Only the list shows a device which of the receipts it shares.
                 || (entry.list().is_some() && self.has_leaver_of(replica, id))
         })

@@ -271,6 +271,15 @@ impl Replicating<'_> {
                 _ if !numbers.contains(id.number) || self.replica.is_only_said_expired(id) => {}
                 Some(Part::Body) if is_misled(id, entry) => {}
                 Some(Part::Body) => _ = standing.insert(id.number),
+                None if entry.replaced => {
+                    let held = self
+                        .replica
+                        .routes()
+                        .replaced_by(id)
+                        .filter(|new| self.replica.commands().contains_key(new))
+                        .collect::<Vec<_>>();
+                    ends.extend(held.into_iter().map(|new| Key::Command(new, Part::Body)));
+                }
                 end => ends.extend(end.map(|part| Key::Command(id, part))),
             }
             unknown.remove(id.number);

@@ -45,7 +45,9 @@ impl Replicating<'_> {
                 .or(self.replica.notes.settled_at.get(&id).copied())
                 .max(self.state.orders.outstanding.last_at(id))
         };
-        let is_long_over = |id, entry: &Entry| ended_at(id, entry).is_some_and(|at| self.now - at > KEPT_FOR);
+        let is_long_over = |id, entry: &Entry| {
+            ended_at(id, entry).is_some_and(|at| self.now - at > KEPT_FOR) && !self.replica.routes().must_keep(id)
+        };
         self.state.orders.issuing(self.replica, self.me, self.incarnation).sweepable(is_long_over)
     }
 

@@ -37,6 +37,7 @@ impl View<'_> {
         let unseen = is_cancelled_alone.then(maybe_unseen);
         [
             self.doubt_of_theft(id, entry),
+            self.doubt_of_route(id, entry).or_else(|| self.route_changing(id)),
             self.maybe_expired(id, entry),
             self.expiry_unconfirmed(id),
             self.unconfirmed(id, entry),
@@ -76,6 +77,12 @@ impl View<'_> {
             );
             Doubt::new("withheld_evacuation", text).about([self.command_name(id)])
         })
+    }
+
+    fn route_changing(&self, id: CommandId) -> Option<Doubt> {
+        let text = "This route has been changed, and this radio is about to show the new one. Go on leaving.";
+        let next = || self.command_names(self.replica.routes().in_force(id));
+        self.shows_old_route(id).then(|| Doubt::new("route_changing", text).about(next()))
     }
 
     /// No wall clock ends an order, so one of unknown age stands until its whole time has passed in this start.

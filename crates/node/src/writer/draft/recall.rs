@@ -77,7 +77,7 @@ impl Drafting<'_> {
         let same = marked.find(|(_, entry, body)| {
             (order.kind, &order.text, order.expires_s)
                 == (self.describe_action(&body.action).0, &body.text, entry.header.expires_s)
-                && self.is_same_audience(order, entry.header.target, body.action.audience())
+                && self.is_same_audience(order, entry.header.target, &body.action)
                 && order.to.as_deref().map(|to| self.find(to).ok()) == body.action.destination().map(Some)
         });
         Some(same.map(|(id, entry, _)| Reply::Issued(self.issued(id, entry))).ok_or_else(reused_key))

@@ -40,6 +40,7 @@ impl Replicating<'_> {
 
     /// At every tick.
     pub(in crate::sync) fn review_departures(&mut self) {
+        self.replica.routes().replacements.all().into_iter().for_each(|id| self.follow_old_route(id));
         let are_weighed = std::mem::replace(&mut self.state.roll_calls.are_departures_weighed, true);
         let all = self.replica.evacuations().take_while(|_| !self.replica.tree().departures().is_empty());
         for id in Vec::from_iter(all.map(|(id, _)| id)) {
@@ -47,15 +48,30 @@ impl Replicating<'_> {
         }
     }
 
+    /// A replacement also goes after those who show the old route outside its target, and those whom the old order follows.
+    fn follow_old_route(&mut self, id: CommandId) {
+        let replica = &*self.replica;
+        let entry = replica.commands().get(&id).filter(|entry| !entry.is_dead() && !entry.replaces().is_empty());
+        let Some(entry) = entry.filter(|_| self.route.interest.holds_roll_call(replica, id)) else { return };
+        let carried = entry.replaces().iter().map(|&old| replica.rung_of(old, Receipts::CARRIED_OFF));
+        let owed = replica.yet_to_apply(id, &IdSet::union(carried.chain([replica.holders_of_old_route(entry)])));
+        if !owed.is_empty() {
+            let radios = replica.on_roster(&owed).minus(&replica.bound_by(id, entry));
+            self.merge_receipts(id, Receipts::CARRIED_OFF, &radios, None);
+        }
+    }
+
     /// Whenever an order has changed, and before any part of it is passed on.
     pub(in crate::sync) fn weigh_departures_from(&mut self, id: CommandId) {
+        self.follow_old_route(id);
         let replica = &*self.replica;
         let later = if self.is_device { Vec::new() } else { replica.later_departures(id) };
         if later.is_empty() {
             return;
         }
         let holds_roll_call = self.route.interest.holds_roll_call(replica, id);
-        let (issued, known) = (id.earliest(replica.commands(), self.now), self.known_on_the_ground(id));
+        let first = replica.commands()[&id].replaces().first().unwrap_or(&id);
+        let (issued, known) = (first.earliest(replica.commands(), self.now), self.known_on_the_ground(id));
         let [mut earlier, mut taken, mut others] = <[IdSet; 3]>::default();
         for (departure, radios) in later {
             let is_bound = !replica.may_go_unnamed(departure);

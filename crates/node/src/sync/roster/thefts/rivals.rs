@@ -72,7 +72,7 @@ impl Replicating<'_> {
     fn is_by_suspect(&self, id: CommandId, entry: &Entry) -> bool {
         let body =
             entry.body.iter().map(|it| (Statement::of_command(id, &entry.header, it), id.issuer(), it.signature));
-        let cancel = entry.cancel.iter().map(|it| (Statement::Cancel(id, &entry.header), it.by, it.signature));
+        let cancel = entry.cancel.iter().map(|it| (Statement::of_cancel(id, &entry.header, it), it.by, it.signature));
         body.chain(cancel).any(|(statement, unit, signature)| {
             self.incident.tree.suspects_of(self.me, unit).any(|key| statement.is_under(key, &signature))
         })

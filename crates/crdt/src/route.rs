@@ -1,0 +1,192 @@
+//! An evacuation whose route is changed.
+//!
+//! A *replacement* is an ordinary evacuation that also names every earlier order of that evacuation. Whoever holds it takes those as
+//! replaced, so the change is one record, and it does not matter which of them a node has missed. Two replacements of which neither
+//! names the other are *rivals*, and both stand.
+//!
+//! A cancellation names the rivals that its writer knew to stand. One that names none calls the evacuation off. One that names some
+//! takes effect only where they are accounted for.
+//!
+//! [`Routes::fate`] is the whole rule, and depends only on the records that are held.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use echelon_incident::Topology;
+use serde::{Deserialize, Serialize};
+
+use crate::{Audience, CommandId, CommandLog, Entry, Point};
+
+/// An evacuation that has a zone, or replaces another.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// `None` if it is for all of its target.
+    pub audience: Option<Audience>,
+    /// The point to make for.
+    pub zone: Option<Point>,
+    /// Every earlier order of this evacuation that its issuer knew. The one that began the evacuation is first.
+    pub replaces: Box<[CommandId]>,
+}
+
+impl Route {
+    /// Each costs every hop of the replacement about 7 B.
+    pub const REPLACES_MAX: usize = 64;
+
+    pub fn fits(&self, tree: &Topology) -> bool {
+        self.replaces.len() <= Self::REPLACES_MAX && self.replaces.iter().all(|id| id.fits(tree))
+    }
+}
+
+/// What has become of an order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Standing,
+    Replaced,
+    /// It was cancelled in favour of a rival that has not come. The evacuation goes on.
+    AwaitsRival,
+    /// It and its rivals were each cancelled in favour of another. The evacuation goes on until its first order is cancelled.
+    LostRivals,
+    Cancelled,
+    Expired,
+}
+
+impl Fate {
+    /// Whether its holder must still leave.
+    pub fn is_in_force(self) -> bool {
+        matches!(self, Self::Standing | Self::AwaitsRival | Self::LostRivals)
+    }
+}
+
+/// For each order that is replaced, the replacements that name it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Replacements(BTreeMap<CommandId, BTreeSet<CommandId>>);
+
+impl Replacements {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Says whether a replacement counts.
+    pub fn set(&mut self, id: CommandId, replaces: &[CommandId], counts: bool) {
+        for old in replaces.iter().filter(|&&old| old != id) {
+            if counts {
+                self.0.entry(*old).or_default().insert(id);
+            } else if self.0.get_mut(old).is_some_and(|all| all.remove(&id) && all.is_empty()) {
+                self.0.remove(old);
+            }
+        }
+    }
+
+    /// Forgets the pairs of which neither order is held. An order stays replaced when its replacement is swept, as its own
+    /// cancellation may still be on the way.
+    pub fn forget(&mut self, is_held: impl Fn(&CommandId) -> bool) {
+        self.0.retain(|old, all| {
+            all.retain(|new| is_held(old) || is_held(new));
+            !all.is_empty()
+        });
+    }
+
+    pub fn of(&self, id: CommandId) -> impl Iterator<Item = CommandId> + '_ {
+        self.0.get(&id).into_iter().flatten().copied()
+    }
+
+    pub fn has_replaced(&self, id: CommandId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    pub fn replaced(&self) -> impl Iterator<Item = CommandId> + '_ {
+        self.0.keys().copied()
+    }
+
+    pub fn all(&self) -> BTreeSet<CommandId> {
+        self.0.values().flatten().copied().collect()
+    }
+}
+
+/// The records that the rule reads.
+#[derive(Clone, Copy)]
+pub struct Routes<'a> {
+    pub log: &'a CommandLog,
+    pub replacements: &'a Replacements,
+    pub sweeps: &'a crate::Sweeps,
+}
+
+impl Routes<'_> {
+    fn is_swept(&self, id: CommandId) -> bool {
+        self.sweeps.get(&id.stream).is_some_and(|sweep| sweep.numbers.contains(id.number))
+    }
+
+    fn replaces(&self, id: CommandId) -> &[CommandId] {
+        self.log.get(&id).map_or(&[], Entry::replaces)
+    }
+
+    /// The orders of this one's evacuation that nothing here replaces, whether or not they have ended.
+    fn latest(&self, id: CommandId) -> BTreeSet<CommandId> {
+        let known = self.replaces(id).iter().copied().chain([id]);
+        let all = known.flat_map(|old| self.replacements.of(old)).chain([id]);
+        all.filter(|&other| self.log.contains_key(&other) && !self.replacements.has_replaced(other)).collect()
+    }
+
+    /// Those that stand, apart from this one. They are its rivals, or have replaced it.
+    pub fn others_standing(&self, id: CommandId) -> impl Iterator<Item = CommandId> + '_ {
+        self.latest(id).into_iter().filter(move |&other| other != id && self.log[&other].standing().is_some())
+    }
+
+    /// The orders by which this one's evacuation is in force.
+    pub fn in_force(&self, id: CommandId) -> impl Iterator<Item = CommandId> + '_ {
+        self.latest(id).into_iter().filter(|&other| self.fate(other).is_in_force())
+    }
+
+    /// The latest of those that replace it.
+    pub fn replaced_by(&self, id: CommandId) -> impl Iterator<Item = CommandId> + '_ {
+        self.replacements.of(id).filter(|&new| !self.replacements.has_replaced(new))
+    }
+
+    /// The order must be in the log.
+    pub fn fate(&self, id: CommandId) -> Fate {
+        match &self.log[&id] {
+            _ if self.replacements.has_replaced(id) => Fate::Replaced,
+            entry @ Entry { cancel: Some(_), expired: false, .. } if !entry.rivals_left().is_empty() => {
+                self.fate_of_withdrawn(id)
+            }
+            Entry { cancel: Some(_), .. } => Fate::Cancelled,
+            Entry { expired: true, .. } => Fate::Expired,
+            _ => Fate::Standing,
+        }
+    }
+
+    /// Follows the orders that were to go on in its place, through their own replacements and cancellations.
+    fn fate_of_withdrawn(&self, id: CommandId) -> Fate {
+        let Some(&first) = self.replaces(id).first() else { return Fate::Cancelled };
+        if self.others_standing(id).next().is_some() {
+            return Fate::Cancelled;
+        }
+        let (mut seen, mut next, mut has_ended) = (BTreeSet::new(), vec![id], false);
+        while let Some(other) = next.pop() {
+            match self.log.get(&other) {
+                _ if !seen.insert(other) => {}
+                _ if self.replacements.has_replaced(other) => next.extend(self.replacements.of(other)),
+                Some(entry) if !entry.expired && !entry.rivals_left().is_empty() => next.extend(entry.rivals_left()),
+                Some(entry) if entry.expired || entry.cancel.is_some() => has_ended = true,
+                None if self.is_swept(other) => has_ended = true,
+                _ => return Fate::AwaitsRival,
+            }
+        }
+        let is_called_off = self.is_swept(first) || self.log.get(&first).is_some_and(|entry| entry.cancel.is_some());
+        if has_ended || is_called_off { Fate::Cancelled } else { Fate::LostRivals }
+    }
+
+    /// Those that this one replaces, and that only it keeps from standing again. They are cancelled once the evacuation is over, so that
+    /// the replacement can be swept.
+    pub fn left_open(&self, id: CommandId) -> impl Iterator<Item = CommandId> + '_ {
+        let is_open = |entry: &Entry| entry.cancel.is_none() && !entry.expired;
+        let olds = self.replacements.0.iter().filter(move |(_, all)| all.contains(&id)).map(|(&old, _)| old);
+        olds.filter(move |old| self.log.get(old).is_some_and(is_open))
+    }
+
+    /// The orders of an evacuation are kept while it is in force, as they hold its earlier answers, and a radio that finds an order swept
+    /// takes it as cancelled.
+    pub fn must_keep(&self, id: CommandId) -> bool {
+        let is_changed = self.replacements.has_replaced(id) || !self.replaces(id).is_empty();
+        is_changed && (self.in_force(id).next().is_some() || self.left_open(id).next().is_some())
+    }
+}
