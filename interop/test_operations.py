@@ -59,7 +59,8 @@ class OperationsTest(IncidentTest):
         call(DEVICE, "put", "/v1/placement", {"crew": CREW})
         order = call("ic", "post", "/v1/commands", {"kind": "evacuate", "target": "ic"})["id"]
         eventually(lambda: call(DEVICE, "get", "/v1/inbox")["entries"])
-        call(DEVICE, "post", "/v1/commands/{id}/reply", {"reply": "accepted"}, order)
+        call(DEVICE, "post", "/v1/commands/{id}/reply", {"reply": "safe", "people": 3}, order)
+        call("ic", "post", "/v1/commands/{id}/accounted", {"names": [DEVICE], "text": "by voice"}, order)
         eventually(lambda: call("ic", "get", "/v1/positions")["features"])
         message = call(DEVICE, "post", "/v1/messages", {"to": "ic", "text": "Spot fire"})["id"]
         eventually(lambda: call("ic", "get", "/v1/messages")["messages"])

@@ -15,6 +15,7 @@ mod posts;
 mod record;
 mod reply;
 mod request;
+mod safety;
 mod units;
 
 pub use area::{Area, Preview, audience_in_words, foreign_crs};
@@ -32,6 +33,7 @@ pub use posts::*;
 pub use record::*;
 pub use reply::*;
 pub use request::*;
+pub use safety::*;
 pub use units::*;
 
 /// The longest text of a command or event, in bytes of UTF-8.

@@ -72,6 +72,16 @@ pub struct Tally {
     pub applied: u64,
     pub accepted: u64,
     pub unable: u64,
+    /// This and the next two are for an evacuation, as in its roll call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safe: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accounted: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_safe: Option<u64>,
+    /// On a device, that it has taken back its holder's `safe`, as it has since moved inside the order's area.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withdrawn: bool,
     pub pending: u64,
     pub left: u64,
     /// For an area, how many say that they are outside it. They are in no other count.

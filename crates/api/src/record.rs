@@ -93,6 +93,12 @@ pub enum Recorded {
     ShownUnsaved,
     Accepted,
     Unable,
+    Safe,
+    /// What came with an earlier `safe` line's answer.
+    SafeDetails,
+    SafeWithdrawn,
+    Accounted,
+    AccountRemoved,
     Overruled,
     Cancelled,
     CancellationReceived,

@@ -53,6 +53,7 @@ pub enum Reply {
     Message(crate::Message),
     Record(crate::RecordPage),
     Archived(crate::Archived),
+    Accounted(crate::AccountSaved),
 }
 
 fn is_false(flag: &bool) -> bool {
@@ -437,6 +438,15 @@ pub struct RollCall {
     pub applied: u64,
     pub accepted: u64,
     pub unable: Vec<String>,
+    /// For an evacuation, how many say that they are safe. Each target is counted here, or is in one of the next two lists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safe: Option<u64>,
+    /// Those whom a unit or its leader says are safe.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accounted: Option<Vec<crate::Accounted>>,
+    /// In the order of `why`, and then of the names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_safe: Option<Vec<crate::NotSafe>>,
     /// By name, the reason that came with each last answer that has one.
     #[serde(default)]
     pub reasons: BTreeMap<String, String>,
@@ -467,6 +477,8 @@ pub struct RollCall {
     pub applied_names: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_names: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safe_answers: Option<Vec<crate::SafeAnswer>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outside_names: Option<Vec<String>>,
     /// For each of `outside_names`, the age of the last position that this node has. Null if it has none, or can't know.

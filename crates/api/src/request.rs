@@ -89,6 +89,8 @@ pub enum Request {
     Archive(crate::Archiving),
     /// `PUT /v1/duty`
     SetDuty(Duty),
+    /// `POST /v1/commands/{id}/accounted`
+    Account { id: String, account: crate::NewAccount, key: Option<String> },
 }
 
 pub type Capabilities = BTreeMap<String, i64>;
@@ -276,16 +278,28 @@ impl NewCommand {
 pub enum Answer {
     Accepted,
     Unable,
+    /// For an evacuation. It implies `accepted`.
+    Safe,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewAnswer {
     pub reply: Answer,
-    /// Why. It replaces any earlier answer's reason.
+    /// Why, or where. It replaces any earlier answer's reason.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(length(max = crate::MESSAGE_BYTES_MAX))]
     pub text: Option<String>,
+    /// With `safe`, how many people are there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(range(min = 1, max = crate::PEOPLE_MAX))]
+    pub people: Option<u32>,
+}
+
+impl From<Answer> for NewAnswer {
+    fn from(reply: Answer) -> Self {
+        Self { reply, text: None, people: None }
+    }
 }
 
 /// `stale=ok`: answer with what the node has, even while it is catching up.
@@ -351,10 +365,13 @@ pub struct RollCallQuery {
     #[schemars(range(min = 0, max = WAIT_S_MAX))]
     pub wait: Option<f64>,
     pub after: Option<String>,
-    /// Also list those who applied and accepted.
+    /// Also list those who applied, accepted and are safe.
     pub names: Option<bool>,
-    /// Also say where the unable, left and pending were last seen.
+    /// Also say where the unable, left, pending and not safe were last seen.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_seen: Option<bool>,
+    /// With `false`, an evacuation's roll call leaves out who is safe and who is not, and no read waits for a change in that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safety: Option<bool>,
     pub stale: Option<Stale>,
 }

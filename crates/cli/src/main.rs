@@ -130,8 +130,11 @@ enum Command {
     #[command(after_help = examples!("inbox --node d1-s1-c1-u1 --follow"))]
     Inbox(device::InboxArgs),
     /// Answer an order on a device
-    #[command(after_help = examples!("reply ID accepted --node d1-s1-c1-u1", "reply ID unable \"Road is cut\" --node d1-s1-c1-u1"))]
+    #[command(after_help = examples!("reply ID accepted --node d1-s1-c1-u1", "reply ID unable \"Road is cut\" --node d1-s1-c1-u1", "reply ID safe \"Zone 3\" --people 20 --node d1-s1-c1-u1"))]
     Reply(device::ReplyArgs),
+    /// Say that some of an evacuation's targets are safe, as when their radios have died
+    #[command(after_help = examples!("account ID d1-s1-c1-u1 d1-s1-c1-u2 --text \"by voice\"", "account ID --kind drone --text \"no one aboard\"", "account ID d1-s1-c1-u1 --remove"))]
+    Account(verbs::safety::AccountArgs),
     /// Send word to a unit above, or from a device to its whole crew or strike team
     #[command(after_help = examples!("say d1-s1-c1 \"Spot fire below you\" --node d1-s1-c1-u1 --wait", "say ic \"Road is blocked\" --node d1"))]
     Say(verbs::messages::SayArgs),
@@ -266,6 +269,7 @@ impl Command {
             Self::Say(args) => return verbs::messages::say(args),
             Self::Messages(args) => verbs::messages::messages(args),
             Self::Reply(args) => device::reply(args),
+            Self::Account(args) => verbs::safety::account(args),
             Self::Move(args) => device::move_to(args),
             Self::Enrol(args) => enrol::enrol(args),
             Self::Revoke(args) => enrol::revoke(args),

@@ -66,8 +66,9 @@ pub fn marking_texts(cli: fn() -> clap::Command, arguments: Vec<OsString>) -> Ve
 pub fn joining_wait(mut arguments: Vec<OsString>) -> Vec<OsString> {
     let mut pairs = arguments.windows(2).take_while(|pair| pair[0] != "--");
     let is_for_order = arguments.get(1).is_some_and(|verb| verb == "order" || verb == "orders");
-    if let Some(at) =
-        pairs.position(|pair| pair == ["--wait", "accepted"] || pair == ["--wait", "applied"]).filter(|_| is_for_order)
+    if let Some(at) = pairs
+        .position(|pair| ["applied", "accepted", "safe"].iter().any(|&until| pair == ["--wait", until]))
+        .filter(|_| is_for_order)
     {
         let value = arguments.remove(at + 1);
         arguments[at].extend(["=".into(), value]);

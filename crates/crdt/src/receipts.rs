@@ -1,20 +1,21 @@
 //! A command's roll call, as sets of devices that only grow.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use echelon_incident::{DepartureId, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, IdSet, Join, Said, fingerprint};
+use crate::{Account, AccountId, Entry, IdSet, Join, Said, fingerprint};
 
 /// Each set is a rung. Rung 0 is "applied", and the next two are first answers. Earlier releases went on up a ladder, whose odd
 /// rungs are "accepted" and even ones "unable". A device's highest counts, unless it has [`Said`] more. The other rungs follow the ladder.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipts(Vec<(u8, IdSet)>, Vec<(NodeId, Said)>);
+pub struct Receipts(Vec<(u8, IdSet)>, Vec<(NodeId, Said)>, Box<[Arc<Account>]>);
 
 impl From<Vec<IdSet>> for Receipts {
     fn from(all: Vec<IdSet>) -> Self {
-        Self((0..Self::RUNGS).zip(all).filter(|(_, devices)| !devices.is_empty()).collect(), Vec::new())
+        Self((0..Self::RUNGS).zip(all).filter(|(_, devices)| !devices.is_empty()).collect(), Vec::new(), Box::default())
     }
 }
 
@@ -76,7 +77,9 @@ impl Receipts {
     pub const CREWS_ASKED: u8 = 50;
     /// The [marks](Self::mark_of) of the departures that are proved to be earlier than an evacuation which does not name them.
     pub const EARLIER_DEPARTURES: u8 = 51;
-    pub const RUNGS: u8 = 52;
+    /// Those who have said "safe", knowing of no setback. Any later answer of theirs counts in its place.
+    pub const SAFE: u8 = 52;
+    pub const RUNGS: u8 = 53;
     /// No node has such an id.
     const MARKS: Range<u32> = 1 << 31..u32::MAX;
     /// The issuer's lists.
@@ -151,10 +154,11 @@ impl Receipts {
 
     /// Takes the place of whatever the device had said.
     pub fn record(&mut self, device: NodeId, said: Said) {
+        let said = said.knowing(&Default::default());
         match self.1.binary_search_by_key(&device, |&(other, _)| other) {
             Ok(place) => self.1[place].1 = said,
             Err(place) => {
-                self.1.reserve_exact(1);
+                self.1.reserve_exact(if self.1.len() < self.1.capacity() { 0 } else { 1 + self.1.len() / 8 });
                 self.1.insert(place, (device, said));
             }
         }
@@ -162,11 +166,28 @@ impl Receipts {
 
     /// Returns whether it is news.
     pub fn hear(&mut self, device: NodeId, said: &Said) -> bool {
-        let is_higher = Some(said) > self.said(device);
-        if is_higher {
-            self.record(device, said.clone());
+        let joined = self.said(device).unwrap_or(said).joined(said);
+        let is_news = Some(&joined) != self.said(device);
+        if is_news {
+            self.record(device, joined);
         }
-        is_higher
+        is_news
+    }
+
+    /// With the removals, by id.
+    pub fn accounts(&self) -> &[Arc<Account>] {
+        &self.2
+    }
+
+    pub fn account(&self, id: AccountId) -> Option<&Arc<Account>> {
+        self.2.binary_search_by_key(&id, |account| account.id()).ok().map(|place| &self.2[place])
+    }
+
+    /// Returns whether it is news.
+    pub fn add_account(&mut self, account: &Arc<Account>) -> bool {
+        let Err(place) = self.2.binary_search_by_key(&account.id(), |account| account.id()) else { return false };
+        self.2 = [&self.2[..place], std::slice::from_ref(account), &self.2[place..]].concat().into();
+        true
     }
 
     /// Whether any of these devices may have the command, and so must hear of its cancellation.
@@ -195,6 +216,7 @@ impl Receipts {
 impl Join for Receipts {
     fn join(&mut self, other: &Self) -> bool {
         let has_heard = other.later_answers().fold(false, |grew, (device, said)| self.hear(device, said) | grew);
+        let has_heard = other.accounts().iter().fold(has_heard, |grew, account| self.add_account(account) | grew);
         other.rungs().fold(has_heard, |grew, (rung, devices)| !self.add(rung, devices).is_empty() | grew)
     }
 }

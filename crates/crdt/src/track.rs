@@ -60,6 +60,10 @@ impl Point {
     /// The steps between the lines of a grid whose nearest point is never more than 9.5 m away.
     pub const GRID: i32 = 12;
 
+    pub fn is_on_earth(self) -> bool {
+        self.lat.unsigned_abs() <= 9_000_000 && self.lon.unsigned_abs() <= 18_000_000
+    }
+
     /// What a saturated link may send in its place. Rounding again changes nothing, so errors don't add up.
     pub fn rounded(self) -> Self {
         let round = |steps: i32| {

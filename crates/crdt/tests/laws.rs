@@ -245,7 +245,7 @@ fn receipts() -> impl Strategy<Value = Receipts> {
         for (device, version, is_unable, start) in answers {
             receipts.hear(
                 NodeId(device),
-                &Said { version, is_unable, by: Lineage::unnamed(&[[start; 4]]), reason: Default::default() },
+                &Said { version, is_unable, by: Lineage::unnamed(&[[start; 4]]), ..Said::default() },
             );
         }
         rungs.iter().for_each(|(rung, devices)| _ = receipts.add(*rung, devices));

@@ -121,6 +121,7 @@ pub fn log_reply(reply: &Reply) {
     match reply {
         Reply::Issued(issued) => info!(id = issued.id, "order issued"),
         Reply::Cancelled(command) => info!(id = command.id, "order cancelled"),
+        Reply::Accounted(saved) => info!(id = saved.id, devices = saved.devices.len(), saved.removed, "account saved"),
         Reply::Answered(answered) => info!(id = answered.id, reply = ?answered.reply, "order answered"),
         _ => {}
     }

@@ -33,7 +33,11 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
         let [order, doomed] = [None, Some(600)].map(|expires_s| issue(&mut cluster, expires_s));
         cluster.run_for(30 * SECOND);
         cluster.call("ic", Request::Cancel { id: doomed, key: None }).expect("the order stands");
-        let answer = Request::Answer { id: order, answer: NewAnswer { reply: Answer::Unable, text: None }, key: None };
+        let answer = Request::Answer {
+            id: order,
+            answer: NewAnswer { reply: Answer::Unable, text: None, people: None },
+            key: None,
+        };
         for request in device_writes().into_iter().chain([answer]) {
             cluster.call(DEVICE, request).expect("the device takes it");
         }

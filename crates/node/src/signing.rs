@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Audience, Body, Cancel, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, Movers, Note,
-    OrderToken, Point, Proof, Route, Sample, Seal, Stamp, StreamId, TrackId,
+    Account, Action, Audience, Body, Cancel, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, Movers,
+    Note, OrderToken, Point, Proof, Route, Sample, Seal, Setback, Setbacks, Stamp, StreamId, TrackId,
 };
 use echelon_incident::layout::{self, Encode, Tail, layouts};
 use echelon_incident::{Credentials, Incident, NodeId, RadioSignature, TreeChange};
@@ -31,6 +31,8 @@ layouts! { Signed:
     struct Route { audience: Option<Audience>, zone: Option<Point>, replaces: Box<[CommandId]> }
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }
+    struct Setback { start: [u8; 4], last: u32, last_unable: u32 }
+    struct Setbacks { 0: Box<[Setback]> }
     struct Point { lat: i32, lon: i32 }
     struct Stamp { token: Option<[u8; 6]>, seal: Option<[u8; 8]>, proof: Option<[u8; 8]> }
 }
@@ -64,6 +66,8 @@ pub enum Statement<'a> {
     AfterDepartures(CommandId, &'a Header, &'a Body),
     /// A cancellation that leaves these rivals standing.
     Withdraw(CommandId, &'a Header, &'a [CommandId]),
+    /// All of it but its signature.
+    Account(CommandId, &'a Account),
 }
 
 impl<'a> Statement<'a> {
@@ -101,6 +105,10 @@ impl<'a> Statement<'a> {
             Self::AfterDepartures(id, header, Body { action, text, token, shuts_out, departures, signature: _ }) => {
                 numbered(10, (id, header, action, text, (token, shuts_out, departures)))
             }
+            Self::Account(
+                id,
+                Account { unit, leader, is_removal, devices, text, after_s, knew, follows, signature: _ },
+            ) => numbered(20, (id, (unit, leader, is_removal, devices, text), after_s, knew, follows)),
         }
     }
 

@@ -294,8 +294,11 @@ impl Model {
 
     fn orders(&mut self) {
         self.issue(s(20), "o1", None, "ic");
-        let request =
-            Request::Answer { id: "o1".into(), answer: NewAnswer { reply: Answer::Accepted, text: None }, key: None };
+        let request = Request::Answer {
+            id: "o1".into(),
+            answer: NewAnswer { reply: Answer::Accepted, text: None, people: None },
+            key: None,
+        };
         self.write(s(25), WITNESS, request, Reply::Answered(Answered { id: "o1".into(), reply: Answer::Accepted }));
         self.issue(s(40), "o2", None, "ic");
         self.issue(s(50), CANCELLED, None, "d2");
@@ -385,6 +388,10 @@ impl Model {
         let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
         let is_unanswered = targets.iter().any(|&device| self.is_hidden(device, at));
         let roll = RollCall {
+            safe: None,
+            accounted: None,
+            not_safe: None,
+            safe_answers: None,
             targets_age_ms: None,
             released: released.collect(),
             shown_unsaved: Vec::new(),

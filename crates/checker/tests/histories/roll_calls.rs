@@ -16,6 +16,10 @@ pub fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, l
     let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect::<Vec<_>>();
     let only_pending = pending.iter().filter(|name| !applied.contains(name)).count();
     let roll = RollCall {
+        safe: None,
+        accounted: None,
+        not_safe: None,
+        safe_answers: None,
         targets_age_ms: None,
         released: Vec::new(),
         shown_unsaved: Vec::new(),

@@ -110,8 +110,11 @@ fn remark(entry: &InboxEntry) -> Option<&'static str> {
 pub struct ReplyArgs {
     /// The order, as the inbox names it
     id: String,
-    #[arg(value_parser = parse::one_of::<Answer>(&["accepted", "unable"]))]
+    #[arg(value_parser = parse::one_of::<Answer>(&["accepted", "unable", "safe"]))]
     reply: Answer,
+    /// With safe, how many people are there
+    #[arg(long, value_name = "COUNT")]
+    people: Option<u32>,
     #[command(flatten)]
     reason: super::TextArg,
     #[command(flatten)]
@@ -123,7 +126,11 @@ pub struct ReplyArgs {
 pub fn reply(args: ReplyArgs) -> Result<()> {
     let session = args.session.open()?;
     let text = Some(args.reason.text()).filter(|text| !text.is_empty());
-    let request = Request::Answer { id: args.id, answer: NewAnswer { reply: args.reply, text }, key: args.key.key };
+    let request = Request::Answer {
+        id: args.id,
+        answer: NewAnswer { reply: args.reply, text, people: args.people },
+        key: args.key.key,
+    };
     let answered = call!(session, request => Answered)?;
     session.show(&answered, |answered| line(format_args!("Answered {}: {}", answered.id, word(answered.reply))))
 }

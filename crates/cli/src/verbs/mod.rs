@@ -13,6 +13,7 @@ pub mod picture;
 pub mod posts;
 pub mod record;
 mod roll_call;
+pub mod safety;
 pub mod units;
 
 use crate::parse;

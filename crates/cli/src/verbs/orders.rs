@@ -56,6 +56,10 @@ pub fn order(mut args: OrderArgs) -> Result<ExitCode> {
     // A replacement has no target, so its first word stands where that would.
     args.text.words.splice(..0, args.target.take_if(|_| !args.replaces.is_empty()));
     stray_names::refuse_misplaced(&args.layout, &args.text.words)?;
+    anyhow::ensure!(
+        args.wait.goal() != Goal::Safety || args.kind == CommandKind::Evacuate,
+        "only an evacuation takes `--wait safe`, so no order was given"
+    );
     let session = args.session.open()?;
     let (kind, target, text) = (args.kind, args.target.unwrap_or_default(), args.text.text());
     let (replaces, zone) = (args.replaces, args.zone);

@@ -5,10 +5,11 @@ use std::collections::HashSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use echelon_api::{CommandKind, CommandState, LastSeen, Released, Request, RollCall, RollCallQuery, Stale, Status};
 
 use super::caveats::{warn_if_isolated, warn_if_stale, why_stale};
+use super::safety;
 use crate::output::{age, last_position, line, lines, table, word, yes_or_no};
 use crate::session::{HOLD_S, Session, call};
 
@@ -16,6 +17,7 @@ use crate::session::{HOLD_S, Session, call};
 pub const EXIT_MISSING: u8 = 3;
 /// Each read costs the node a list of every target, so they are spaced out.
 const READ_GAP: Duration = Duration::from_millis(100);
+const COUNTS_GAP: Duration = Duration::from_secs(1);
 const NAMES_IN_A_LINE: usize = 6;
 const HEAD: [&str; 5] = ["DEVICE", "CREW", "PRESENT", "LAST POSITION", "ITS AGE"];
 
@@ -25,6 +27,8 @@ enum Until {
     Applied,
     /// Every holder has accepted it
     Accepted,
+    /// Everyone is safe from an evacuation, or accounted for
+    Safe,
 }
 
 #[derive(clap::Args)]
@@ -43,7 +47,11 @@ impl WaitArgs {
     }
 
     pub fn goal(&self) -> Goal {
-        if self.wait == Some(Until::Accepted) { Goal::Acceptance } else { Goal::Delivery }
+        match self.wait {
+            Some(Until::Safe) => Goal::Safety,
+            Some(Until::Accepted) => Goal::Acceptance,
+            Some(Until::Applied) | None => Goal::Delivery,
+        }
     }
 }
 
@@ -56,8 +64,9 @@ pub fn read(session: &Session, id: &str, stale: Option<Stale>) -> Result<RollCal
     let (names, last_seen) = if session.json { (Some(true), None) } else { (None, Some(true)) };
     let query = RollCallQuery { names, last_seen, stale, ..RollCallQuery::default() };
     match ask(session, id, query.clone())? {
-        // Their positions' ages come only with the names.
-        RollCall { outside: Some(1..), outside_age_ms: None, .. } => {
+        // Their positions' ages and their answers come only with the names.
+        RollCall { outside: Some(1..), outside_age_ms: None, .. }
+        | RollCall { safe: Some(1..), safe_answers: None, .. } => {
             ask(session, id, RollCallQuery { names: Some(true), ..query })
         }
         roll_call => Ok(roll_call),
@@ -71,6 +80,8 @@ pub enum Goal {
     Delivery,
     /// And each of their holders has accepted it.
     Acceptance,
+    /// It stands and is for someone, and they are all safe or accounted for, whether or not their radios have it.
+    Safety,
     /// It no longer stands.
     End,
 }
@@ -78,7 +89,7 @@ pub enum Goal {
 impl Goal {
     fn is_met(self, roll_call: &RollCall) -> bool {
         let is_cancelled = roll_call.command.state == CommandState::Cancelled;
-        let is_known = is_settled(roll_call)
+        let is_known = self.is_settled(roll_call)
             && roll_call.maybe_left.is_empty()
             && roll_call.maybe_targets.is_empty()
             && roll_call.partial.is_none()
@@ -93,6 +104,7 @@ impl Goal {
             _ if roll_call.command.state == CommandState::Replaced => false,
             Self::Delivery => is_known && roll_call.targets > 0 && roll_call.applied == roll_call.targets,
             Self::Acceptance => Self::Delivery.is_met(roll_call) && roll_call.accepted == roll_call.targets,
+            Self::Safety => is_known && roll_call.targets > 0 && roll_call.command.state == CommandState::Standing,
             Self::End => is_known && is_cancelled,
         }
     }
@@ -100,10 +112,14 @@ impl Goal {
     fn awaits_answers(self, roll_call: &RollCall) -> bool {
         self == Self::Acceptance && roll_call.accepted + (roll_call.unable.len() as u64) < roll_call.applied
     }
-}
 
-fn is_settled(roll_call: &RollCall) -> bool {
-    roll_call.pending.is_empty() && why_unsure(roll_call).is_none()
+    fn is_settled(self, roll_call: &RollCall) -> bool {
+        let awaits_no_one = match self {
+            Self::Safety => roll_call.not_safe.as_ref().is_some_and(Vec::is_empty),
+            _ => roll_call.pending.is_empty(),
+        };
+        awaits_no_one && why_unsure(roll_call).is_none()
+    }
 }
 
 /// Why the node may yet learn of more targets.
@@ -126,20 +142,26 @@ pub fn follow(session: &Session, id: &str, goal: Goal, args: &WaitArgs) -> Resul
     let mut first_state = None;
     loop {
         let roll_call = ask(session, id, query.clone())?;
+        if goal == Goal::Safety && roll_call.command.kind != CommandKind::Evacuate {
+            bail!("{id} is no evacuation, so no one says that they are safe; use --wait or --wait accepted");
+        }
         let state = roll_call.command.state;
         let has_ended = *first_state.get_or_insert(state) != state
             || [CommandState::Expired, CommandState::Replaced].contains(&state);
+        let has_ended = has_ended || (goal == Goal::Safety && state != CommandState::Standing);
         let left_s = deadline.saturating_duration_since(Instant::now()).as_secs_f64();
         if !session.json {
             progress.show(&roll_call)?;
+            progress.show_safety(safety::counts(&roll_call).filter(|_| goal == Goal::Safety))?;
         }
-        if (is_settled(&roll_call) && !goal.awaits_answers(&roll_call)) || has_ended || left_s == 0.0 {
+        if (goal.is_settled(&roll_call) && !goal.awaits_answers(&roll_call)) || has_ended || left_s == 0.0 {
             // The names are shown even if the node fails in between.
-            let lacks_places = !session.json && sought(&roll_call).next().is_some();
+            let lacks_places = !session.json
+                && (sought(&roll_call).next().is_some() || roll_call.not_safe.iter().any(|all| !all.is_empty()));
             let query = RollCallQuery { last_seen: Some(true), wait: None, ..query };
             let with_places = lacks_places.then(|| ask(session, id, query).ok()).flatten();
             let roll_call = with_places.unwrap_or(roll_call);
-            session.show(&roll_call, |roll_call| report(roll_call, &session.status().unwrap_or(status)))?;
+            session.show(&roll_call, |roll_call| report_for(goal, roll_call, &session.status().unwrap_or(status)))?;
             if goal.awaits_answers(&roll_call) && !session.json {
                 list_silent(&roll_call)?;
             }
@@ -168,11 +190,23 @@ struct Progress {
     /// Who had yet to confirm its cancellation at the last read.
     unaware: Vec<String>,
     has_told_why: bool,
+    /// The last line about who is safe, and when it was printed.
+    safety: Option<(String, Instant)>,
 }
 
 impl Progress {
     fn new() -> Self {
-        Self { start: Instant::now(), applied: HashSet::new(), unaware: Vec::new(), has_told_why: false }
+        Self { start: Instant::now(), applied: HashSet::new(), unaware: Vec::new(), has_told_why: false, safety: None }
+    }
+
+    fn show_safety(&mut self, counts: Option<String>) -> Result<()> {
+        let is_news = |counts: &String| {
+            self.safety.as_ref().is_none_or(|(last, at)| last != counts && at.elapsed() >= COUNTS_GAP)
+        };
+        let Some(counts) = counts.filter(is_news) else { return Ok(()) };
+        line(format_args!("{:5.1} s  {counts}", self.start.elapsed().as_secs_f64()))?;
+        self.safety = Some((counts, Instant::now()));
+        Ok(())
     }
 
     fn show(&mut self, roll_call: &RollCall) -> Result<()> {
@@ -268,6 +302,10 @@ fn tell_of_outsiders(ages_ms: &[Option<u64>]) -> Result<()> {
 }
 
 pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
+    report_for(Goal::Safety, roll_call, status)
+}
+
+fn report_for(goal: Goal, roll_call: &RollCall, status: &Status) -> Result<()> {
     let RollCall { applied, targets, accepted, command, pending, released, .. } = roll_call;
     let known = if roll_call.stale || roll_call.partial.is_some() { " that this node knows of" } else { "" };
     let have = if command.state == CommandState::Standing { "have" } else { "had" };
@@ -279,6 +317,8 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
     } else {
         line(format_args!("{applied} of {targets} devices{known} {have} {deed}the order; {accepted} accepted."))?;
     }
+    let shows_safety = *targets > 0 && command.state != CommandState::Cancelled;
+    safety::counts(roll_call).filter(|_| shows_safety).map_or(Ok(()), line)?;
     tell_of_outsiders(roll_call.outside_age_ms.as_deref().unwrap_or_default())?;
     match command.state {
         CommandState::Standing => {}
@@ -308,11 +348,17 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
             None => lines(names.iter().map(|&(name, _)| name.to_owned()))?,
         }
     }
-    if !roll_call.reasons.is_empty() {
+    if shows_safety {
+        safety::list(roll_call, goal == Goal::Safety)?;
+    }
+    let safe = roll_call.safe_answers.iter().flatten().filter(|_| shows_safety);
+    let safe: HashSet<_> = safe.map(|answer| &answer.device).collect();
+    let reasons = Vec::from_iter(roll_call.reasons.iter().filter(|(name, _)| !safe.contains(name)));
+    if !reasons.is_empty() {
         let unable: HashSet<_> = roll_call.unable.iter().collect();
         let answer = |name| if unable.contains(name) { "unable" } else { "accepted" };
         line("")?;
-        table(["DEVICE", "ANSWER", "REASON"], roll_call.reasons.iter().map(|(name, why)| [name, answer(name), why]))?;
+        table(["DEVICE", "ANSWER", "REASON"], reasons.iter().map(|&(name, why)| [name, answer(name), why]))?;
     }
     list_released(roll_call)?;
     let unsure = [

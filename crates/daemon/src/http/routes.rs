@@ -185,6 +185,8 @@ routes! {
     GET "/v1/inbox": Inbox { 0: query } => OK Inbox;
     /// Record a person's answer to a command, on a device
     POST "/v1/commands/{id}/reply": Answer { id: id, key: key, answer: body } => OK Answered;
+    /// Say that some of an evacuation's targets are safe, or take that back, on a unit above them
+    POST "/v1/commands/{id}/accounted": Account { id: id, key: key, account: body } => OK Accounted;
     /// Send word to a unit above, or from a device to everyone in its crew or strike team
     POST "/v1/messages": Say { key: key, message: body } => CREATED Said;
     /// Messages, in the order in which this node learned them

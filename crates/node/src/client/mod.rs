@@ -6,6 +6,7 @@ mod ground;
 mod memos;
 mod names;
 pub mod record;
+mod roll;
 mod routes;
 mod scope;
 mod units;
@@ -15,6 +16,7 @@ use echelon_api::{ApiError, ErrorCode, Reply};
 use echelon_crdt::Time;
 use echelon_incident::Incident;
 pub use names::{Measured, check_length, digest, parse_position, position};
+pub use roll::Roll;
 
 use crate::disk::{Saver, Shown};
 use crate::recovery::Progress;

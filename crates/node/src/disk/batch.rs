@@ -29,7 +29,8 @@ pub enum Effect {
     Listed(CommandId, IdSet),
     Receipt(CommandId, u8),
     /// With whether it is "unable", and its reason.
-    Answer(CommandId, bool, String),
+    Answer(CommandId, bool, String, echelon_crdt::Detail),
+    Account(CommandId, Arc<echelon_crdt::Account>),
     /// A person has said so. The card follows.
     Shift(echelon_crdt::Shift),
     Memo(echelon_crdt::Memo),

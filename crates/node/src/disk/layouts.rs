@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use echelon_crdt::{
     Action, Audience, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Guess, Header, IdSet, IssuedAt,
-    Lineage, Location, Movers, Note, Point, Provenance, Receipts, Register, Route, Said, Sample, Snapshot, Stamp, Stat,
-    StreamId, Sweep, Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
+    Lineage, Location, Movers, Note, Point, Provenance, Register, Route, Sample, Snapshot, Stamp, Stat, StreamId,
+    Sweep, Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
-use echelon_incident::layout::{Decode, Encode, Result, Tail, encode_list, layouts};
+use echelon_incident::layout::{Decode, Encode, Result, Tail, layouts};
 use echelon_incident::{Amendment, Amounts, Ban, DepartureId, Edit, Heritage, Newcomer, NodeId, RadioSignature};
 use ed25519_dalek::Signature;
 
@@ -226,57 +226,6 @@ impl Decode<Stored> for Snapshot {
         let (criticals, is_guess) = Self::unmark(marked);
         let guess = is_guess.then(|| Decode::<Stored>::decode(bytes)).transpose()?;
         Ok(Self { telemetry, criticals, at, fix, readings, guess })
-    }
-}
-
-/// More sets than records 3 had rungs.
-const SETS_BEFORE_ANSWERS: usize = 40;
-
-/// The set of each rung, up to the highest that has anyone. From [`SETS_BEFORE_ANSWERS`] on, a list of answers follows.
-impl Encode<Stored> for Receipts {
-    fn encode(&self, out: &mut Vec<u8>) {
-        let (said, no_one) = (self.all_said(), IdSet::default());
-        let used = self.rungs().next_back().map_or(0, |(highest, _)| usize::from(highest) + 1);
-        let count = if said.is_empty() { used } else { used.max(SETS_BEFORE_ANSWERS) };
-        let sets = (0..).take(count).map(|rung| self.rung(rung).unwrap_or(&no_one));
-        encode_list::<Stored>(count, sets, out);
-        if count >= SETS_BEFORE_ANSWERS {
-            Encode::<Stored>::encode(&said, out);
-        }
-    }
-}
-
-const IS_UNABLE: u8 = 1;
-/// In the byte that was a flag for the first alone, so that an answer with no reason keeps its bytes.
-const HAS_REASON: u8 = 2;
-
-impl Encode<Stored> for Said {
-    fn encode(&self, out: &mut Vec<u8>) {
-        let flags = u8::from(self.is_unable) * IS_UNABLE + u8::from(!self.reason.is_empty()) * HAS_REASON;
-        Encode::<Stored>::encode(&(self.version, flags, &self.by, Tail(self.reason.clone())), out);
-    }
-}
-
-impl Decode<Stored> for Said {
-    fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        let (version, flags, by): (_, u8, _) = Decode::<Stored>::decode(bytes)?;
-        let reason = if flags & HAS_REASON == 0 { Box::default() } else { Decode::<Stored>::decode(bytes)? };
-        Ok(Self { version, is_unable: flags & IS_UNABLE != 0, by, reason })
-    }
-}
-
-impl Decode<Stored> for Receipts {
-    fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        let sets: Vec<IdSet> = Decode::<Stored>::decode(bytes)?;
-        let answers: Vec<(NodeId, Said)> =
-            if sets.len() >= SETS_BEFORE_ANSWERS { Decode::<Stored>::decode(bytes)? } else { Vec::new() };
-        let mut receipts = Self::from(sets);
-        for (device, said) in answers {
-            if receipts.has(Self::APPLIED, device) && said.by.starts.len() <= Lineage::STARTS_MAX {
-                receipts.record(device, said);
-            }
-        }
-        Ok(receipts)
     }
 }
 

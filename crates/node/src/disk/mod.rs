@@ -20,6 +20,7 @@ pub mod old;
 mod open_revocation;
 mod priority;
 mod rebuilding;
+mod receipts;
 pub mod record;
 mod salvage;
 mod saver;

@@ -289,7 +289,7 @@ fn a_row_of_receipts_with_answers_keeps_its_bytes() {
     let mut receipts = Receipts::default();
     receipts.add(Receipts::APPLIED, &set());
     let by = Lineage { forgotten: 3, starts: vec![TRACK.incarnation], keeping: 0 };
-    receipts.record(TRACK.device, Said { version: 2, is_unable: true, by, reason: Default::default() });
+    receipts.record(TRACK.device, Said { version: 2, is_unable: true, by, ..Said::default() });
     let mut dump = Dump::default();
     dump.add::<(CommandId, Option<Receipts>, Option<IdSet>)>(put_receipts(COMMAND, &receipts));
     let (sets, answers) = (format!("28020302c301a006{}", "00".repeat(39)), "0190030201030105060708");
@@ -348,7 +348,7 @@ proptest::proptest! {
         places.into_iter().for_each(|(rung, device)| _ = receipts.add(rung, &IdSet::of(device)));
         for (device, version, is_unable, forgotten, starts) in answers {
             receipts.add(Receipts::APPLIED, &IdSet::of(device));
-            receipts.record(NodeId(device), Said { version, is_unable, by: Lineage { forgotten, starts, keeping: version as u8 }, reason: "é".repeat(device as usize % 3).into() });
+            receipts.record(NodeId(device), Said { version, is_unable, by: Lineage { forgotten, starts, keeping: version as u8 }, reason: "é".repeat(device as usize % 3).into(), ..Said::default() });
         }
         let Write::Put { value, .. } = put_receipts(COMMAND, &receipts) else { panic!("a deletion") };
         let mut sets = Vec::<IdSet>::from(receipts.clone());

@@ -105,7 +105,10 @@ impl Records<'_> {
             Key::Message(serial) => Item::Message { serial, message: exchange.outbox.message(now, serial)? },
             Key::Command(id, part) => self.command(exchange, id, part)?,
             Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(exchange, id, rung)? },
-            Key::Answer(id, device) => {
+            Key::Account(id, account) => {
+                Item::Account { id, account: replica.receipts.get(&id)?.account(account)?.clone() }
+            }
+            Key::Answer(id, device) | Key::Details(id, device) => {
                 let said = replica.receipts.get(&id)?.said(device).filter(|said| !said.is_first())?;
                 Item::Answer { id, device, said: said.clone() }
             }

@@ -35,6 +35,9 @@ pub enum Key {
     Receipts(CommandId, u8),
     /// A device's last answer to a command, if that was not its first.
     Answer(CommandId, NodeId),
+    /// The same record, where that is a first "safe" and adds only details to a rung.
+    Details(CommandId, NodeId),
+    Account(CommandId, echelon_crdt::AccountId),
     Critical(EventId),
     /// No flood of these holds up a critical event.
     Memo(MemoId),
@@ -77,7 +80,10 @@ impl Key {
             Self::Message(_) => &Class::ALL,
             Self::Command(..) => &[Class::Orders, Class::Roster, Class::Archive, Class::Backfill],
             Self::Gap(_) => &[Class::Orders, Class::Roster],
-            Self::Receipts(..) | Self::Answer(..) => &[Class::Urgent, Class::Roster, Class::Archive],
+            Self::Receipts(..) | Self::Answer(..) | Self::Account(..) => {
+                &[Class::Urgent, Class::Roster, Class::Archive]
+            }
+            Self::Details(..) => &[Class::Roster, Class::Repair],
             Self::Amendment(_) | Self::Card(_) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             Self::TreeChange(_) | Self::TreeSaved(_) | Self::Departure(_) => &[Class::Roster, Class::Repair],

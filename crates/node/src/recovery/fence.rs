@@ -52,6 +52,8 @@ impl<T: PartialEq> Held<T> {
 fn is_of_picture(key: &Key) -> bool {
     matches!(key, Key::Command(..) | Key::Card(_) | Key::Amendment(_) | Key::Mayday(_) | Key::Clearing(_))
         || matches!(key, Key::TreeChange(_) | Key::TreeSaved(_) | Key::Departure(_))
+        // Either can end a "safe".
+        || matches!(key, Key::Answer(..) | Key::Account(..))
         // Only an issuer's lists have the targets that have left.
         || matches!(key, Key::Receipts(_, Receipts::LISTED | Receipts::MAYBE | Receipts::CARRIED_OFF | Receipts::POSSIBLE))
 }

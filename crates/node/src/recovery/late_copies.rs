@@ -41,7 +41,7 @@ impl Recovering<'_> {
         let owed =
             links.flat_map(|link| [Class::Roster, Class::Archive].map(|class| link.outbox.owed(class))).flatten();
         let issuers = owed.filter_map(|key| match key {
-            Key::Receipts(id, _) | Key::Answer(id, _) => Some(id.issuer()),
+            Key::Receipts(id, _) | Key::Answer(id, _) | Key::Account(id, _) => Some(id.issuer()),
             _ => None,
         });
         issuers.filter(|&issuer| self.route.interest.has_over(&self.incident.tree, issuer)).map(|it| it.0).collect()

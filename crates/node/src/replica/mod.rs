@@ -1,5 +1,6 @@
 //! What a node knows, and what follows from it: who is where and present, and the totals of its units.
 
+mod accounts;
 mod amendments;
 mod berths;
 mod borders;
@@ -30,6 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::period::Period;
+pub use accounts::ACCOUNTS_MAX;
 use amendments::Amendments;
 pub use amendments::NAME_WAIT;
 use borders::Borders;
@@ -142,6 +144,8 @@ pub struct Replica {
     pub secondhand: BTreeSet<CommandId>,
     sweeps: Sweeps,
     pub receipts: BTreeMap<CommandId, Receipts>,
+    /// Counts changes to the answers and accounts in those.
+    pub answers_heard: u64,
     outsiders: Outsiders,
     pub gaps: Gaps,
     /// The standing commands by target, each with the unit in whose digest it counts.
@@ -196,6 +200,7 @@ impl Replica {
             commands: CommandLog::new(),
             secondhand: BTreeSet::new(),
             receipts: BTreeMap::new(),
+            answers_heard: 0,
             outsiders: Outsiders::default(),
             gaps: Gaps::default(),
             standing: BTreeMap::new(),

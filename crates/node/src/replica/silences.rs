@@ -44,6 +44,12 @@ impl Replica {
         had_any || !self.silences.is_empty()
     }
 
+    /// For a device that is absent. `None` if that was before this start.
+    pub fn silent_since(&self, device: NodeId) -> Option<Time> {
+        let on_record = || self.silences.iter().find(|(_, nodes)| nodes.contains(device.0)).map(|&(at, _)| at);
+        self.heard_at(device).or_else(|| on_record().filter(|&at| at > self.started_at + GRAIN))
+    }
+
     /// The devices that are present, and the other units that are in reach.
     pub fn in_contact(&self) -> IdSet {
         IdSet::union([&self.present, &self.reach]).minus(&IdSet::of(self.me.0))

@@ -64,6 +64,7 @@ impl Replicating<'_> {
             }
             Item::Gap { .. } => self.counters.items_unauthorised += 1,
             Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
+            Item::Account { id, account } => self.receive_account(id, &account, peer),
             Item::Answer { id, device, said } => self.receive_answer(id, device, &said, peer),
             // No version could correct this lie, so the device stays where it is, and gets that crew's orders.
             Item::Card { device, card, .. } if device == self.me && card.crew.version == u64::MAX => {}

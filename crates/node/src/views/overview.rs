@@ -6,7 +6,7 @@ use echelon_api::{
     Command, CommandKind, CommandsQuery, DeviceColumns, Position, Reply, StateFilter, Summaries, Tallies, Tally,
     UnitQuery, UnitRow, Whereabouts,
 };
-use echelon_crdt::{Action, Body, CommandId, Entry};
+use echelon_crdt::{Action, Body, CommandId, Detail, Entry};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -154,7 +154,7 @@ impl View<'_> {
         let tally = |&(id, entry, body): &(CommandId, &Entry, &Body)| {
             let roll = self.roll(id, entry);
             let said = self.replica.receipts.get(&id).and_then(|receipts| receipts.said(self.me));
-            let partial = self.sight_of_roll_call(id, entry);
+            let (partial, safety) = (self.sight_of_roll_call(id, entry), self.safety(id, entry, &roll));
             Tally {
                 command: self.show_command((id, entry, body)),
                 age_ms: self.age_ms(entry.issued.known()),
@@ -164,6 +164,10 @@ impl View<'_> {
                 applied: roll.applied.len(),
                 accepted: roll.accepted.len(),
                 unable: roll.unable.len(),
+                safe: safety.as_ref().map(|safety| safety.safe.len()),
+                accounted: safety.as_ref().map(|safety| safety.accounted.len()),
+                not_safe: safety.map(|safety| self.replica.head_count(&safety.not_safe)),
+                withdrawn: said.is_some_and(|said| said.detail == Detail::Withdrawn),
                 pending: self.replica.head_count(&roll.pending),
                 left: self.replica.head_count(&roll.left),
                 outside: entry.area().map(|_| roll.outside.len()),

@@ -36,7 +36,7 @@ impl Revising {
             Change::Memos => &mut [messages],
             Change::Readings => &mut [readings],
             // A team-mate's mayday is no event of a device's, and a client that knows no `maydays` part goes by `commands`.
-            Change::Maydays => &mut [events, commands, maydays],
+            Change::Maydays => &mut [events, commands, roll_calls, maydays],
             Change::DiskRefused { has_criticals: true } => &mut [events, maydays],
             Change::Receipts { rung: Receipts::OVERRULED } => &mut [commands, roll_calls],
             Change::Vouched => &mut [status, commands, roll_calls],

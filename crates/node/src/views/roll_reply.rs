@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::{Answer, Doubt, LastSeen, Released, Reply, RollCall, RollCallQuery};
-use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
+use echelon_crdt::{CommandId, Detail, Entry, IdSet, Join, Receipts, Said, Verdict, fingerprint};
 use echelon_incident::NodeId;
 
 use super::View;
 use super::listing::{Lane, Read, Rows};
-use super::roll_call::Roll;
-use crate::client::Outcome;
-use crate::client::digest;
+use super::safety::SafetyRows;
+use crate::client::{Outcome, Roll, digest};
 
 /// How many of a roll call's lists, from the first, name devices that someone may have to find.
 const SOUGHT_LISTS: usize = 3;
+
+const WITHDRAWN: &str = "The radio has withdrawn \"safe\", as it has since moved inside the area.";
 
 /// By name and radio, as two radios may share either.
 type Places = BTreeMap<(String, NodeId), usize>;
@@ -28,6 +29,7 @@ struct RollRows {
     has_all_names: bool,
     off_shift: BTreeSet<String>,
     sightings: Option<Sightings>,
+    safety: Option<SafetyRows>,
 }
 
 impl Rows for RollRows {
@@ -35,6 +37,7 @@ impl Rows for RollRows {
         if view.is_off_shift(device) {
             self.off_shift.extend(view.replica.names_on_roll(device));
         }
+        self.safety.iter_mut().for_each(|rows| rows.add(view, device));
         if self.outside.0.contains(device.0) {
             self.outside.1.insert((view.name(device), device), view.last_position(device).1);
         }
@@ -56,7 +59,8 @@ impl Rows for RollRows {
         let (outside_names, outside_age_ms) =
             (self.has_all_names && self.call.outside.is_some()).then(|| outside.unzip()).unzip();
         let call = RollCall { outside_names, outside_age_ms, off_shift: Vec::from_iter(self.off_shift), ..self.call };
-        Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, last_seen, ..call })
+        let call = RollCall { unable, pending, left, applied_names, accepted_names, last_seen, ..call };
+        Reply::RollCall(self.safety.into_iter().fold(call, |call, rows| rows.finish(call)))
     }
 }
 
@@ -71,7 +75,7 @@ impl Sightings {
     /// Returns the device's place.
     fn add(&mut self, view: &View, device: NodeId) -> usize {
         let (columns, crew) = (&mut self.columns, view.replica.crew_of(device));
-        let is_below = device == view.me || view.incident.tree.contains(view.me, crew);
+        let is_below = view.is_below(device);
         if is_below && self.last_crew.replace(crew) != Some(crew) {
             columns.crews.push(view.name(crew));
         }
@@ -96,8 +100,8 @@ impl Sightings {
 }
 
 impl View<'_> {
-    fn show_released(&self, id: CommandId, roll: &Roll) -> Vec<Released> {
-        let answers = [(&roll.accepted, Answer::Accepted), (&roll.unable, Answer::Unable)];
+    fn show_released(&self, id: CommandId, roll: &Roll, safe: &IdSet) -> Vec<Released> {
+        let answers = [(safe, Answer::Safe), (&roll.accepted, Answer::Accepted), (&roll.unable, Answer::Unable)];
         let show = |(radio, device): (NodeId, String)| {
             let is_told_apart = !self.replica.amendments.contested().contains(radio.0);
             let has = |rung| is_told_apart && self.replica.has_receipt(id, rung, radio);
@@ -121,13 +125,18 @@ impl View<'_> {
         let (Some(receipts), amendments) = (self.replica.receipts_of(id), &self.replica.amendments) else {
             return BTreeMap::new();
         };
-        let given = receipts.later_answers().filter(|(_, said)| !said.reason.is_empty());
-        let counts = |&(radio, _): &(NodeId, _)| {
+        let reason = |(radio, said): (NodeId, &Said)| {
+            let text = if said.detail == Detail::Withdrawn { WITHDRAWN } else { &said.reason };
             let current = amendments.current_radio(radio);
-            let last = amendments.with_replaced(current).filter(|&it| receipts.answer(it).is_some()).last();
-            last == Some(radio) && [&roll.accepted, &roll.unable].iter().any(|list| list.contains(current.0))
+            let counts = || {
+                self.answering_radio(&receipts, current) == Some(radio)
+                    && [&roll.accepted, &roll.unable].iter().any(|list| list.contains(current.0))
+                    && (said.safe().is_none()
+                        || matches!(receipts.verdict(radio), Some(Verdict::Safe | Verdict::SafeButCalling)))
+            };
+            (!text.is_empty() && counts()).then(|| (self.name(radio), text.to_owned()))
         };
-        given.filter(counts).map(|(radio, said)| (self.name(radio), said.reason.to_string())).collect()
+        receipts.later_answers().filter_map(reason).collect()
     }
 
     /// The pending who are targets only by where they were last heard. One that is cut off looks like one whose move is held up.
@@ -157,10 +166,7 @@ impl View<'_> {
         let id = self.parse_command_id(name);
         let receipts = id.and_then(|id| self.replica.receipts_of(id));
         let receipts = receipts.as_deref();
-        let answers = receipts.into_iter().flat_map(Receipts::later_answers);
-        // An answer can also lose to another of its own version.
-        let answers: u64 =
-            answers.map(|(_, said)| fingerprint(&(said.version, said.is_unable, &said.reason)) >> 32).sum();
+        let answers = (self.replica.answers_heard, self.revisions.maydays);
         let receipts = receipts.into_iter().flat_map(Receipts::rungs);
         let entry = id.and_then(|id| self.replica.commands().get(&id));
         let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
@@ -182,14 +188,27 @@ impl View<'_> {
         let earlier_radios = self.replica.amendments.predecessors_of(&roll.targets);
         command.doubts.extend(self.clash_doubts(&IdSet::union([&roll.targets, &earlier_radios])));
         let (stale, unheard) = self.staleness_of_order(id, entry);
-        let (released, reasons) = (self.show_released(id, &roll), self.reasons(id, &roll));
+        let has_all_names = query.names.unwrap_or(false);
+        let safety = (query.safety != Some(false)).then(|| self.safety(id, entry, &roll)).flatten();
+        let safe = safety.as_ref().map(|safety| safety.safe.clone()).unwrap_or_default();
+        let (released, reasons) = (self.show_released(id, &roll, &safe), self.reasons(id, &roll));
+        let details = safety.as_ref().and_then(|_| self.replica.receipts_of(id)).map(|all| {
+            let accounts = Vec::from_iter(all.accounts().iter().map(|account| account.id()));
+            (
+                accounts,
+                all.later_answers()
+                    .filter(|(_, said)| said.safe().is_some())
+                    .map(|it| fingerprint(&it) >> 32)
+                    .sum::<u64>(),
+            )
+        });
         let partial = self.sight_of_roll_call(id, entry);
         let (silent, moving) = (self.may_have_moved(entry, &roll), self.ahead_of_their_cards(id, entry, &roll));
         let state = fingerprint(&(
             (&silent, &moving),
             &roll,
             &released,
-            &reasons,
+            (&reasons, &safety, details),
             command.state,
             &command.doubts,
             stale,
@@ -218,6 +237,9 @@ impl View<'_> {
             applied: roll.applied.len(),
             accepted: roll.accepted.len(),
             unable: Vec::new(),
+            safe: None,
+            accounted: None,
+            not_safe: None,
             reasons,
             off_shift: Vec::new(),
             pending: Vec::new(),
@@ -230,6 +252,7 @@ impl View<'_> {
             maybe_targets: self.sorted_names(&roll.maybe_targets),
             applied_names: None,
             accepted_names: None,
+            safe_answers: None,
             outside_names: None,
             outside_age_ms: None,
             last_seen: None,
@@ -238,17 +261,19 @@ impl View<'_> {
             unheard,
             partial,
         };
-        let has_all_names = query.names.unwrap_or(false);
+        let shows = [has_all_names, query.last_seen == Some(true)];
+        let safety = safety.map(|safety| self.safety_rows((id, entry), &roll, safety, shows));
         let [applied, accepted, outside] =
             if has_all_names { [roll.applied, roll.accepted, roll.outside] } else { Default::default() };
         let lists = [roll.unable, roll.left, roll.pending, applied, accepted].map(|devices| (devices, BTreeMap::new()));
         let (mut named, outside) = (outside.clone(), (outside, BTreeMap::new()));
         lists.iter().for_each(|(devices, _)| _ = named.join(devices));
+        safety.iter().for_each(|rows| _ = named.join(rows.devices()));
         let sightings = (query.last_seen == Some(true)).then(Sightings::default);
         Ok(Some(Read::listing(
             Lane::RollCall,
             named,
-            RollRows { call, lists, outside, has_all_names, off_shift: BTreeSet::new(), sightings },
+            RollRows { call, lists, outside, has_all_names, off_shift: BTreeSet::new(), sightings, safety },
         )))
     }
 }

@@ -178,13 +178,6 @@ impl View<'_> {
         )
     }
 
-    /// The radios whose crews' departures may be on their way. Every departure goes to the posts, and comes from there.
-    pub(super) fn awaiting_departure(&self, id: CommandId, entry: &Entry) -> IdSet {
-        let heard = self.replica.reach().intersection(&self.progress.caught_up);
-        let has_all = self.incident.tree.posts().minus(&heard).iter().all(|post| post == self.me.0);
-        if has_all { IdSet::default() } else { self.replica.gone_without_departure(id, entry) }
-    }
-
     /// An order to a name that several units have has one roll call for them all.
     fn ground_with_twins(&self, id: CommandId, entry: &Entry) -> Vec<NodeId> {
         let all = self.replica.twins(id).chain([(id, entry)]).flat_map(|(id, entry)| self.replica.ground_of(id, entry));

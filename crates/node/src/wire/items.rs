@@ -471,6 +471,10 @@ pub enum Item {
     },
     /// A device sends it in place of `HeldBack`. Nothing is held back from a unit whose open maydays of that device have this digest.
     HeldBackUnless([u8; 4]),
+    Account {
+        id: CommandId,
+        account: Arc<echelon_crdt::Account>,
+    },
 }
 
 /// On disk and under its signature, a command's text is plain.

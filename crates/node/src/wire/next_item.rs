@@ -1,7 +1,7 @@
 //! In a backlog, each item is mostly like the one before it in the frame, and says only what differs. That takes a
 //! command's header from 18 bytes to 8, and a few receipts from 12 to 4. A mayday leaves out its caller's card and position.
 
-use echelon_crdt::{Header, IdSet, Incarnation, Values, Witness};
+use echelon_crdt::{Detail, Header, IdSet, Incarnation, Point, Said, Values, Witness};
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,31 @@ pub enum NextItem {
         sample: Vec<u8>,
         witness: Option<Witness>,
     },
+    /// The same answer from another device. Its step is between the devices.
+    Answer {
+        step: i32,
+        start: Incarnation,
+    },
+    /// Likewise, a "safe" with details of its own.
+    Safe {
+        step: i32,
+        start: Incarnation,
+        /// North and east of the last, or of zero if that had no place.
+        place: Option<(i32, i32)>,
+        later_s: i32,
+        /// Or 0.
+        people: u32,
+        /// `None` if it is the same.
+        reason: Option<Box<str>>,
+    },
+}
+
+/// Puts another start in the place of the one that gave an answer.
+fn give_by(said: &mut Said, start: Incarnation) {
+    let last = said.by.last();
+    let knew = if let Detail::Safe(safe) = &mut said.detail { &mut safe.knew.0[..] } else { &mut [] };
+    let of_setbacks = knew.iter_mut().chain(&mut said.others.0).map(|setback| &mut setback.start);
+    of_setbacks.chain(&mut said.by.starts).filter(|it| Some(**it) == last).for_each(|it| *it = start);
 }
 
 /// A card that is like the one before it but for its capabilities and who set them. Its byte is twice the step to its device, plus that to its crew.
@@ -52,6 +77,7 @@ impl LastItem {
     pub fn of(item: &Item) -> Option<Self> {
         let may_lead = match item {
             Item::Receipts { devices, .. } => devices.runs().len() <= RUNS_MAX,
+            Item::Answer { said, .. } => said.by.starts.len() + said.others.0.len() <= RUNS_MAX,
             other => {
                 matches!(other, Item::Card { .. } | Item::Command { .. } | Item::Critical { .. } | Item::Mayday { .. })
             }
@@ -88,6 +114,23 @@ impl LastItem {
                 sample: sample.clone(),
                 witness: witness.clone(),
             },
+            (Item::Answer { device: last, said: before, .. }, Item::Answer { device, said, .. }) => {
+                let (to_device, start) = (step(last.0, device.0), said.by.last()?);
+                match before.safe().zip(said.safe()) {
+                    None => NextItem::Answer { step: to_device, start },
+                    Some((was, safe)) => {
+                        let from = was.place.unwrap_or_default();
+                        NextItem::Safe {
+                            step: to_device,
+                            start,
+                            place: safe.place.map(|to| (to.lat.wrapping_sub(from.lat), to.lon.wrapping_sub(from.lon))),
+                            later_s: step(was.after_s.unwrap_or(0), safe.after_s.unwrap_or(0)),
+                            people: safe.people.unwrap_or(0),
+                            reason: (said.reason != before.reason).then(|| said.reason.clone()),
+                        }
+                    }
+                }
+            }
             _ => return None,
         };
         (self.expand(next.clone()).as_ref() == Some(item)).then_some(Item::NextItem(next))
@@ -129,6 +172,21 @@ impl LastItem {
             (Item::Mayday { id, sample, witness, .. }, NextItem::Mayday { step, sample: next, witness: by }) => {
                 (*sample, *witness) = (next, by);
                 (&mut id.number, step)
+            }
+            (Item::Answer { device, said, .. }, NextItem::Answer { step, start }) => {
+                give_by(said, start);
+                (&mut device.0, step)
+            }
+            (Item::Answer { device, said, .. }, NextItem::Safe { step, start, place, later_s, people, reason }) => {
+                give_by(said, start);
+                let Detail::Safe(safe) = &mut said.detail else { return None };
+                let Point { lat, lon } = safe.place.unwrap_or_default();
+                safe.place =
+                    place.map(|(north, east)| Point { lat: lat.wrapping_add(north), lon: lon.wrapping_add(east) });
+                safe.after_s = safe.after_s.map(|after_s| after_s.wrapping_add_signed(later_s));
+                safe.people = (people > 0).then_some(people);
+                reason.into_iter().for_each(|reason| said.reason = reason);
+                (&mut device.0, step)
             }
             _ => return None,
         };

@@ -1,7 +1,7 @@
 //! The checks that an item passes before anything acts on it. Signatures are checked later, by what takes it.
 
 use echelon_api::{MESSAGE_BYTES_MAX, TEXT_BYTES_MAX};
-use echelon_crdt::{Body, Card, EventId, IdSet, Lineage, Receipts};
+use echelon_crdt::{Body, Card, EventId, IdSet, Receipts};
 use echelon_incident::{Incident, NodeId};
 
 use super::{Advert, Item, Message, Signed};
@@ -76,7 +76,14 @@ impl Item {
                     && tree.is_device(*device)
                     && !said.is_first()
                     && said.reason.len() <= MESSAGE_BYTES_MAX
-                    && said.by.starts.len() <= Lineage::STARTS_MAX
+                    && said.is_sound()
+            }
+            Self::Account { id, account } => {
+                tree.is_unit(id.issuer())
+                    && tree.is_unit(account.unit)
+                    && account.leader.is_none_or(|leader| tree.is_device(leader))
+                    && tree.are_devices(&account.devices)
+                    && account.text.len() <= MESSAGE_BYTES_MAX
             }
             Self::Critical { track, number: first, .. } | Self::Backfill { track, first, .. } => {
                 tree.is_device(track.device) && EventId::NUMBERS.contains(first)
@@ -173,7 +180,7 @@ impl Item {
             }
             Self::Memo { id, .. } => id.from == sender,
             Self::MemoReceipts(_, nodes, rulings) => *nodes == IdSet::of(sender.0) && *rulings == Default::default(),
-            Self::MemoClosed(_) => false,
+            Self::MemoClosed(_) | Self::Account { .. } => false,
             Self::AskForMates | Self::Crew { .. } => true,
             Self::Mates(_) => false,
             Self::Start { id, .. } => id.device == sender,

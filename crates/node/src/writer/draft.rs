@@ -52,6 +52,7 @@ fn key_of(request: &Request) -> Option<&str> {
         | Request::RetireUnit { key, .. }
         | Request::ClearMayday { key, .. }
         | Request::Say { key, .. }
+        | Request::Account { key, .. }
         | Request::Answer { key, .. } => key.as_deref(),
         _ => None,
     }

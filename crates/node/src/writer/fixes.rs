@@ -117,6 +117,7 @@ impl Writing<'_> {
     pub fn fix_was_given(&mut self, id: RequestId, fix: GivenFix) {
         self.own.fixes.unsaved.push((id, fix));
         self.own.fixes.given_at = self.sync.now;
+        self.review_safe(&fix);
         self.judge_areas();
     }
 
@@ -138,8 +139,16 @@ impl Writing<'_> {
         if fix.is_measured && fix.earliest.is_some() {
             (fixes.since, fixes.is_lost) = (fixes.since.or(fix.earliest), false);
         }
+        self.review_safe(&fix);
         self.follow_sources(false);
         self.judge_areas();
+    }
+
+    /// A fix that is older than the radio's position says nothing of where it has gone since.
+    fn review_safe(&mut self, fix: &GivenFix) {
+        if self.own.fixes.newest.get() <= Some(fix.latest + MILLISECOND) {
+            self.withdraw_safe_if_belied(fix);
+        }
     }
 
     /// Says where each source is that one of this device's maydays follows.

@@ -3,6 +3,8 @@
 //!
 //! [`Drafting`] works them out for the next batch, and [`Writing`] gives them effect once that is saved.
 
+mod accounts;
+mod answers;
 mod archive;
 mod areas;
 mod bans;
@@ -92,7 +94,8 @@ impl Writing<'_> {
             Effect::Command(id, entry) => self.sync.own_command_was_saved(id, &entry),
             Effect::Listed(id, devices) => self.sync.list_as_saved(id, &devices),
             Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
-            Effect::Answer(id, is_unable, reason) => self.sync.own_answer_was_saved(id, is_unable, &reason),
+            Effect::Answer(id, is_unable, reason, detail) => self.sync.give_own_answer(id, is_unable, &reason, detail),
+            Effect::Account(id, account) => self.sync.merge_account(id, &account, None),
             Effect::Memo(memo) => self.sync.own_memo_was_saved(memo),
             Effect::Amendment(amendment) => {
                 let revocation = amendment.revoked_name().map(|_| (amendment.id(), self.sync.now));
@@ -125,6 +128,7 @@ impl Writing<'_> {
     pub fn tick(&mut self) {
         self.follow_sources(false);
         self.judge_areas();
+        self.tell_of_mayday_in_safe();
         self.lose_patience();
         self.outrun_lost_cards();
         self.outrun_unheard_shifts(false);

@@ -127,6 +127,7 @@ impl Own {
             | Warrant(_)
             | ClearMayday { .. }
             | Say { .. }
+            | Account { .. }
             | Answer { .. } => true,
             Status
             | Bans

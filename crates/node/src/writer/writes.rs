@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use echelon_api::{
-    Answer, Answered, ApiError, CommandKind, CommandState, Emitted, ErrorCode, EventClass, Issued, KIND_BYTES_MAX,
-    MESSAGE_BYTES_MAX, NewAnswer, NewCommand, NewEvent, Reply, Request, TEXT_BYTES_MAX, is_mayday_kind,
+    ApiError, CommandKind, CommandState, Emitted, ErrorCode, EventClass, Issued, KIND_BYTES_MAX, NewCommand, NewEvent,
+    Reply, Request, TEXT_BYTES_MAX, is_mayday_kind,
 };
 use echelon_crdt::{
     Action, Area, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join, Movers,
@@ -75,6 +75,7 @@ impl Drafting<'_> {
             Request::Ban(ban) => self.draft_ban(draft, ban).map(Reply::Banned),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer).map(Reply::Answered),
+            Request::Account { id, account, .. } => self.draft_account(draft, id, account, None).map(Reply::Accounted),
             Request::Say { message, .. } => self.draft_memo(draft, message).map(Reply::Said),
             Request::ClearMayday { id, clearing, .. } => {
                 self.draft_clearing(draft, id, &clearing.text).map(Reply::Cleared)
@@ -330,37 +331,6 @@ impl Drafting<'_> {
             Arc::new(cancel)
         };
         Entry { cancel: Some(self.valid_cancel(id, entry).unwrap_or_else(sign)), ..entry.clone() }
-    }
-
-    fn draft_answer(&self, draft: &mut Draft, name: &str, answer: &NewAnswer) -> Outcome<Answered> {
-        self.require_device("answers commands")?;
-        let (reply, reason) = (answer.reply, answer.text.as_deref().unwrap_or_default());
-        check_length("text", reason, MESSAGE_BYTES_MAX)?;
-        let id = self
-            .parse_command_id(name)
-            .filter(|&id| self.own.inbox.has(id) && self.replica.commands().contains_key(&id));
-        let id = id.ok_or_else(|| {
-            ApiError::new(ErrorCode::NotFound, format!("this device's inbox has no command {name:?}"))
-        })?;
-        let twins = self.replica.twins(id).map(|(twin, _)| twin).filter(|&twin| self.own.inbox.has(twin));
-        twins.chain([id]).for_each(|id| self.draft_said(draft, id, reply == Answer::Unable, reason));
-        Ok(Answered { id: self.command_name(id), reply })
-    }
-
-    fn draft_said(&self, draft: &mut Draft, id: CommandId, is_unable: bool, reason: &str) {
-        let receipts =
-            draft.receipts.entry(id).or_insert_with(|| self.replica.receipts.get(&id).cloned().unwrap_or_default());
-        // An entry that was shown unsaved gets its receipt with this batch.
-        receipts.add(Receipts::APPLIED, &IdSet::of(self.me.0));
-        let earlier = self.replica.earlier_starts(self.own_track);
-        let said = receipts.say(self.me, is_unable, self.incarnation, &earlier).because(reason);
-        let rung = said.rung();
-        if said.is_first() {
-            receipts.add(rung, &IdSet::of(self.me.0));
-        }
-        receipts.record(self.me, said);
-        draft.own.writes.push(put_receipts(id, receipts));
-        draft.own.effects.push(Effect::Answer(id, is_unable, reason.to_owned()));
     }
 
     /// For a command that is being issued. A disk that has never caught up has everyone at home, which is worth nothing.

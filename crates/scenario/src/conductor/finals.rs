@@ -51,7 +51,10 @@ impl Finals {
 }
 
 fn roll_call(id: String) -> Request {
-    Request::RollCall { id, query: RollCallQuery { names: Some(true), ..RollCallQuery::default() } }
+    Request::RollCall {
+        id,
+        query: RollCallQuery { names: Some(true), safety: Some(false), ..RollCallQuery::default() },
+    }
 }
 
 impl Conductor {

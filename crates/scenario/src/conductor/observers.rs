@@ -186,7 +186,13 @@ impl Conductor {
             }
             Subject::RollCall { id, .. } | Subject::AllClear { id } => Request::RollCall {
                 id: id.clone(),
-                query: RollCallQuery { wait, after, names: Some(true), ..RollCallQuery::default() },
+                query: RollCallQuery {
+                    wait,
+                    after,
+                    names: Some(true),
+                    safety: Some(false),
+                    ..RollCallQuery::default()
+                },
             },
         };
         self.read(poll.node, request, Purpose::Poll(poll));

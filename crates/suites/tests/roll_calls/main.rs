@@ -4,3 +4,4 @@ mod last_word_answers;
 mod last_word_roll_calls;
 mod movers;
 mod roll_calls;
+mod safety;

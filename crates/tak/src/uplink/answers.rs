@@ -109,7 +109,7 @@ pub async fn save(
         }
     }
     let (id, key) = (order.id.clone(), Some(waiting.key.clone()));
-    gateway.node.call(Request::Answer { id, answer: NewAnswer { reply, text }, key }).await?;
+    gateway.node.call(Request::Answer { id, answer: NewAnswer { reply, text, people: None }, key }).await?;
     // Its key saves nothing if it was saved before, and has been replaced.
     if waiting.has_waited() && at_node(order, reply, attempt).await?.differs {
         return refuse();
@@ -145,7 +145,7 @@ fn is_unchanged(versions: Option<(u32, u32)>) -> bool {
 async fn is_newer_than_other(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<bool, CallError> {
     let (waiting, versions) = (attempt.waiting, versions(order, attempt).await?);
     Ok(match reply {
-        Answer::Accepted => !waiting.is_from_disk && is_unchanged(versions),
+        Answer::Accepted | Answer::Safe => !waiting.is_from_disk && is_unchanged(versions),
         // One step is no new answer, as a radio takes that by itself to overrule a lost disk.
         Answer::Unable => waiting.follows_accept && versions.is_none_or(|(then, now)| now.saturating_sub(then) < 2),
     })
@@ -163,7 +163,7 @@ async fn at_node(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Resul
     let query = RollCallQuery { names: Some(true), ..RollCallQuery::default() };
     let roll_call = ask!(attempt.gateway.node, Request::RollCall { id: order.id.clone(), query } => RollCall)?;
     let those_who_differ = match reply {
-        Answer::Accepted => roll_call.unable,
+        Answer::Accepted | Answer::Safe => roll_call.unable,
         Answer::Unable => roll_call.accepted_names.unwrap_or_default(),
     };
     let reason = roll_call.reasons.get(&attempt.device).cloned();

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Action, Clearing, CommandId, Entry, EventId, IdSet, Incarnation, Receipts};
+use echelon_crdt::{Action, Clearing, CommandId, Detail, Entry, EventId, IdSet, Incarnation, Receipts, Said};
 use echelon_incident::layout::layouts;
 use echelon_incident::{Act, Amendment, Edit, NodeId, TreeChange};
 
@@ -46,6 +46,19 @@ pub enum Fact {
     Answer {
         id: CommandId,
         is_unable: bool,
+        text: String,
+    },
+    /// With `is_details`, an earlier line has the bare answer.
+    Safe {
+        id: CommandId,
+        is_details: bool,
+        text: String,
+    },
+    SafeWithdrawn(CommandId),
+    Account {
+        id: CommandId,
+        is_removal: bool,
+        by: NodeId,
         text: String,
     },
     /// One line, which concerns the target and all who may have the order.
@@ -165,6 +178,9 @@ layouts! { Stored:
         23 = Voided { name: String, parent: NodeId },
         32 = Zone { 0: CommandId, 1: String },
         33 = Replaced { id: CommandId, by: CommandId },
+        34 = Safe { id: CommandId, is_details: bool, text: String },
+        35 = SafeWithdrawn { 0: CommandId },
+        36 = Account { id: CommandId, is_removal: bool, by: NodeId, text: String },
     }
     enum GapCause {
         0 = EmptyDisk, 1 = Upgrade, 2 = Restart, 3 = OldDisk, 4 = FullDisk, 5 = Damage, 6 = Undated, 7 = Archived,
@@ -218,7 +234,25 @@ impl Fact {
             | Receipts::LATE
             | Receipts::OUTSIDE
             | Receipts::SHOWN => Some(Self::Receipt(id, rung)),
+            Receipts::SAFE => Some(Self::Safe { id, is_details: false, text: String::new() }),
             _ => Some(Self::Answer { id, is_unable: Receipts::answer_on(rung)?, text: String::new() }),
+        }
+    }
+
+    /// `is_details` is for a "safe" whose bare answer has been noted.
+    pub fn of_answer(id: CommandId, said: &Said, is_details: bool) -> Self {
+        match &said.detail {
+            Detail::None => Self::Answer { id, is_unable: said.is_unable, text: said.reason.to_string() },
+            Detail::Withdrawn => Self::SafeWithdrawn(id),
+            Detail::Safe(safe) => {
+                let place = safe.place.filter(|_| !safe.is_place_old).map(geo::Point::from);
+                let parts = [
+                    Some(said.reason.to_string()).filter(|reason| !reason.is_empty()),
+                    safe.people.map(|people| format!("head count {people}")),
+                    place.map(|place| format!("at {:.5}, {:.5}", place.y(), place.x())),
+                ];
+                Self::Safe { id, is_details, text: Vec::from_iter(parts.into_iter().flatten()).join("; ") }
+            }
         }
     }
 
@@ -269,6 +303,7 @@ impl Fact {
                 Some(Subject::Order(id))
             }
             Self::Zone(id, _) | Self::Replaced { id, .. } => Some(Subject::Order(id)),
+            Self::Safe { id, .. } | Self::SafeWithdrawn(id) | Self::Account { id, .. } => Some(Subject::Order(id)),
             Self::Mayday(id, _) | Self::Cleared { id, .. } => Some(Subject::Mayday(id)),
             _ => Some(Subject::Order(self.wording()?.id)),
         }
@@ -279,6 +314,7 @@ impl Fact {
             Self::Answer { text, .. } | Self::Mayday(_, text) | Self::Cleared { text, .. } => Some(text),
             Self::UnitAddress { address: text, .. } | Self::UnitRate { kbps: text, .. } => Some(text),
             Self::Area(_, text) | Self::Zone(_, text) | Self::Message { text, .. } => Some(text),
+            Self::Safe { text, .. } | Self::Account { text, .. } => Some(text),
             _ => Some(&self.wording()?.text),
         }
     }
@@ -287,6 +323,7 @@ impl Fact {
         match *self {
             Self::Cancelled { by, .. }
             | Self::Cleared { by, .. }
+            | Self::Account { by, .. }
             | Self::UnitAdded { by, .. }
             | Self::UnitMoved { by, .. }
             | Self::UnitAddress { by, .. }

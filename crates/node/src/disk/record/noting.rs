@@ -154,9 +154,9 @@ impl Saver {
         }
         match Fact::of_rung(id, rung, entry) {
             // A first answer that comes behind a later one is no news.
-            Some(answer @ Fact::Answer { .. }) => {
-                let overtaken = replica.receipts[&id].later_answers().map(|(device, _)| device.0).collect();
-                recorder.note(now, answer, &new.minus(&overtaken));
+            Some(answer @ (Fact::Answer { .. } | Fact::Safe { .. })) => {
+                let is_news = |&device: &u32| replica.receipts[&id].said(NodeId(device)).is_none_or(|it| it.is_first());
+                recorder.note(now, answer, &new.iter().filter(is_news).collect());
             }
             Some(fact) => recorder.note(now, fact, new),
             None => {}

@@ -46,7 +46,7 @@ fn digest(records: &[Record], range: &Range<u64>) -> [u8; 4] {
 
 /// Whether a mark covers it. Receipts change so often that no two nodes would agree on them for long.
 pub fn is_marked(key: Key) -> bool {
-    !matches!(key, Key::Receipts(..) | Key::Answer(..))
+    !matches!(key, Key::Receipts(..) | Key::Answer(..) | Key::Details(..))
 }
 
 /// The digest of a whole section that a mark carries.

@@ -136,6 +136,7 @@ impl Replicating<'_> {
                 let nearness = side.surroundings(self.replica.tree()).nearness_of_departure(departure);
                 exchange.outbox.mark(class_for(nearness), key);
             }
+            Key::Details(..) => exchange.outbox.mark(Class::Repair, key),
             key => exchange.outbox.mark(Class::Roster, key),
         }
     }

@@ -11,6 +11,7 @@ use crate::peer::{Key, Part};
 use crate::replica::{Filed, Interest, Nearness, Replica, hash_of_latest};
 use crate::sync::maydays::ages::block_of;
 use crate::sync::orders::dates::lacks_date;
+use crate::sync::roll_calls::key_of_answer;
 use crate::telemetry::Carriage;
 use crate::wire::Section;
 
@@ -41,6 +42,8 @@ const UNDATED_MAYDAYS: u64 = 1 << 62;
 const ENDED_BODIES: u64 = 1 << 61;
 /// Past every amendment, and before those.
 const MEMOS: u64 = 1 << 60;
+/// Past every amendment, and before the messages.
+const DETAILS: u64 = 1 << 59;
 /// Past every command.
 const UNDATED: u64 = 1 << 62;
 const OWN_RECORDS: u64 = 1 << 63;
@@ -109,6 +112,7 @@ pub fn shared(
             listing.maydays();
         }
         Section::History => {
+            listing.details();
             listing.memos();
             listing.ended_bodies();
             listing.tracks(true);
@@ -214,10 +218,38 @@ impl Listing<'_> {
                 (!share.is_empty()).then(|| fingerprint(&(id, 4 + rung, share)))
             });
         }
+        let place = |hash: u32| {
+            command_place(replica.tree(), id, ANSWER_PARTS.start + (hash % ANSWER_PARTS.len() as u32) as u8)
+        };
+        self.answers(id, receipts, |device, key| matches!(key, Key::Answer(..)).then(|| place(device.0)));
+        for account in receipts.accounts() {
+            self.add(place(account.id()[0].into()), Key::Account(id, account.id()), || {
+                let is_shared = interest.wants_account(replica, id, account) && !replica.is_account_void(id, account);
+                is_shared.then(|| fingerprint(&(id, account.id())))
+            });
+        }
+    }
+
+    /// Those of a command's later answers that `place` puts in this section.
+    fn answers(&mut self, id: CommandId, receipts: &Receipts, place: impl Fn(NodeId, Key) -> Option<u64>) {
+        let Self { replica, interest, .. } = *self;
+        let applied = receipts.rung(Receipts::APPLIED);
+        let wanted =
+            LazyCell::new(|| applied.map(|all| interest.share_of_receipts(replica, id, Receipts::APPLIED, all)));
         for (device, said) in receipts.later_answers() {
-            let part = ANSWER_PARTS.start + (device.0 % ANSWER_PARTS.len() as u32) as u8;
-            self.add(command_place(replica.tree(), id, part), Key::Answer(id, device), || {
-                interest.wants_answer(replica, id, device).then(|| fingerprint(&(id, device, said)))
+            let key = key_of_answer(id, device, said);
+            let Some(place) = place(device, key) else { continue };
+            self.add(place, key, || wanted.as_ref()?.contains(device.0).then(|| fingerprint(&(id, device, said))));
+        }
+    }
+
+    /// What came with each first "safe". No roll call waits for it, and there may be thousands.
+    fn details(&mut self) {
+        let replica = self.replica;
+        for (&id, receipts) in replica.receipts.iter().filter(|(_, all)| all.rung(Receipts::SAFE).is_some()) {
+            let first = DETAILS + (fingerprint(&id) >> 40 << 32);
+            self.answers(id, receipts, |device, key| {
+                matches!(key, Key::Details(..)).then(|| first + u64::from(device.0))
             });
         }
     }

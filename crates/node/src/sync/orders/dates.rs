@@ -117,6 +117,22 @@ impl Replicating<'_> {
         if self.state.orders.dates_due_at.extract_if(.., |_, at| *at <= self.now).count() > 0 {
             self.changes.push_back(Change::DateWaitEnded);
         }
+        self.ask_for_ages_of_evacuations();
+    }
+
+    /// The ages of answers and accounts count from their evacuation's. Nothing waits for that, so no comparison brings it. A node
+    /// asks the units next to it once it has caught up.
+    fn ask_for_ages_of_evacuations(&mut self) {
+        let undated = self.replica.standing_evacuations().filter(|(_, entry)| entry.issued.known().is_none());
+        let is_due = |stream: &StreamId| self.progress.ready && !self.state.orders.ages_asked.contains(stream);
+        for stream in BTreeSet::from_iter(undated.map(|(id, _)| id.stream).filter(is_due)) {
+            let linked =
+                self.peers.iter().filter(|(_, peer)| peer.is_alive && (peer.is_upstream || peer.is_attached()));
+            for peer in Vec::from_iter(linked.map(|(&id, _)| id).filter(|&id| self.incident.tree.is_unit(id))) {
+                self.peers.queue(peer, Class::Roster, Key::Dates(stream, true));
+                self.state.orders.ages_asked.insert(stream);
+            }
+        }
     }
 
     /// `built` is when the item was made, if that is known closely enough.

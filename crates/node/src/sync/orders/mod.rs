@@ -33,6 +33,8 @@ pub struct Orders {
     outstanding: outstanding::Outstanding,
     /// When each loosely dated command stops waiting for a closer date.
     dates_due_at: BTreeMap<CommandId, Time>,
+    /// The streams whose evacuations it has asked the ages of.
+    ages_asked: std::collections::BTreeSet<echelon_crdt::StreamId>,
     /// The last command that this start has issued.
     last_issued: Option<CommandId>,
 }
@@ -47,6 +49,7 @@ impl Orders {
             hearsay: Hearsay::of_disk(replica, now),
             outstanding: Default::default(),
             dates_due_at: BTreeMap::new(),
+            ages_asked: Default::default(),
             last_issued: None,
         }
     }

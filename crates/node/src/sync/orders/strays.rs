@@ -101,6 +101,9 @@ impl Replicating<'_> {
             for (device, _) in receipts.later_answers().filter(|&(device, _)| !interest.serves(device)) {
                 exchange.outbox.mark(Class::Archive, Key::Answer(id, device));
             }
+            for account in receipts.accounts().iter().filter(|account| !interest.wants_account(replica, id, account)) {
+                exchange.outbox.mark(Class::Archive, Key::Account(id, account.id()));
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Merges and spreads the answers that are registers, and keeps a device's last answer on top of its lost disks'.
 
-use echelon_crdt::{CommandId, IdSet, Receipts, Said};
+use echelon_crdt::{CommandId, Detail, IdSet, Receipts, Said, Verdict};
 use echelon_incident::NodeId;
 
 use crate::change::Change;
@@ -9,6 +9,11 @@ use crate::disk::record::Fact;
 use crate::peer::{Class, Key, Source};
 use crate::sync::Replicating;
 
+/// The details of a first "safe" wait behind all that is urgent, as its place in a set has gone ahead.
+pub fn key_of_answer(id: CommandId, device: NodeId, said: &Said) -> Key {
+    if said.is_first_safe() { Key::Details(id, device) } else { Key::Answer(id, device) }
+}
+
 impl Replicating<'_> {
     pub(in crate::sync) fn receive_answer(&mut self, id: CommandId, device: NodeId, said: &Said, from: NodeId) {
         // An answer is kept only beside a receipt, so it takes no room that the receipt would be refused.
@@ -16,32 +21,47 @@ impl Replicating<'_> {
         let Some(receipts) = self.replica.receipts.get_mut(&id).filter(|all| all.has(Receipts::APPLIED, device)) else {
             return;
         };
+        let (held, verdict) = (receipts.said(device).cloned(), receipts.verdict(device));
+        let is_news = receipts.hear(device, said);
+        let joined = receipts.said(device).expect("it has been heard").clone();
         let stands = |ours: &&Said| ours.stands_against(said, self.incarnation, |start| self.saver.has_run(start));
-        if let Some(ours) = receipts.said(device).filter(|&ours| device == self.me && said > ours).filter(stands) {
-            let again = ours.above(said, self.incarnation);
-            return self.put_own_answer(id, again);
+        if let Some(ours) = held.as_ref().filter(|&ours| device == self.me && said.outranks(ours)).filter(stands) {
+            return self.put_own_answer(id, ours.above(&joined, self.incarnation));
         }
-        let (is_news, is_ours_newer) = (receipts.hear(device, said), receipts.said(device) != Some(said));
-        self.answer_source(Some(from), Key::Answer(id, device), is_ours_newer);
-        if is_news {
-            self.spread_answer(id, device, Some(from));
+        self.answer_source(Some(from), key_of_answer(id, device, &joined), joined != *said);
+        if !is_news {
+            return;
+        }
+        // An answer that loses can still end a "safe".
+        let now = self.replica.receipts[&id].verdict(device);
+        let is_last = held.is_none_or(|held| joined.outranks(&held));
+        if joined.safe().is_some() && matches!(now, Some(Verdict::Accepted | Verdict::Unable)) {
+            let fact = || Fact::Answer { id, is_unable: now == Some(Verdict::Unable), text: String::new() };
+            (now != verdict).then(|| self.saver.note(self.now, device, fact));
+        } else if is_last {
+            let is_details = joined.is_first_safe() && verdict == Some(Verdict::Safe);
+            self.saver.note(self.now, device, || Fact::of_answer(id, &joined, is_details));
+        }
+        self.spread_answer(id, device, &joined, Some(from));
+        if device == self.me && joined.safe().is_some() {
+            self.stand_by_first_answer(id, false);
         }
     }
 
     /// It is worked out again, as a lost disk's answer may have come during the fsync.
-    pub(crate) fn own_answer_was_saved(&mut self, id: CommandId, is_unable: bool, reason: &str) {
+    pub(crate) fn give_own_answer(&mut self, id: CommandId, is_unable: bool, reason: &str, detail: Detail) {
         // An entry that was shown unsaved has no receipt yet.
         self.merge_receipts(id, Receipts::APPLIED, &IdSet::of(self.me.0), None);
         let Some(receipts) = self.replica.receipts.get(&id) else { return };
         let said = receipts.say(self.me, is_unable, self.incarnation, &self.replica.earlier_starts(self.own_track));
-        self.put_own_answer(id, said.because(reason));
+        self.put_own_answer(id, said.because(reason).with(detail));
     }
 
     /// A lost disk's first answer may have come. An answer of an earlier start waits for a whole comparison, which may also bring
     /// one that followed it.
     pub(crate) fn stand_by_first_answer(&mut self, id: CommandId, has_compared: bool) {
         let Some(receipts) = self.replica.receipts.get(&id) else { return };
-        let Some(first) = receipts.said(self.me).filter(|said| said.follows_no_other()) else { return };
+        let Some(first) = receipts.said(self.me) else { return };
         if has_compared || first.by.last() == Some(self.incarnation) {
             let (earlier, has_run) = (self.replica.earlier_starts(self.own_track), |start| self.saver.has_run(start));
             let again = receipts.say_again(self.me, self.incarnation, &earlier, has_run);
@@ -55,29 +75,28 @@ impl Replicating<'_> {
         answered.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.stand_by_first_answer(id, true));
     }
 
-    fn put_own_answer(&mut self, id: CommandId, said: Said) {
-        let first_rung = said.is_first().then(|| said.rung());
-        self.replica.receipts.entry(id).or_default().record(self.me, said);
-        match first_rung {
-            Some(rung) => self.merge_receipts(id, rung, &IdSet::of(self.me.0), None),
-            None => self.spread_answer(id, self.me, None),
-        }
+    pub(crate) fn put_own_answer(&mut self, id: CommandId, said: Said) {
+        self.replica.receipts.entry(id).or_default().record(self.me, said.clone());
+        self.spread_answer(id, self.me, &said, None);
     }
 
-    fn spread_answer(&mut self, id: CommandId, device: NodeId, source: Source) {
-        let (key, class) = (Key::Answer(id, device), self.class_of_receipts_up(id).min(Class::Roster));
-        self.changes.push_back(Change::Receipts { rung: Receipts::ACCEPTED });
-        self.saver.mark(self.now, Row::Receipts(id));
-        if let Some(said) = self.replica.receipts.get(&id).and_then(|all| all.said(device)) {
-            self.saver.note(self.now, device, || Fact::Answer {
-                id,
-                is_unable: said.is_unable,
-                text: said.reason.to_string(),
-            });
+    fn spread_answer(&mut self, id: CommandId, device: NodeId, said: &Said, source: Source) {
+        said.place_in_set().into_iter().for_each(|rung| self.merge_receipts(id, rung, &IdSet::of(device.0), source));
+        if said.is_first() {
+            return;
         }
-        if source.is_none() || class == Class::Urgent {
+        let key = key_of_answer(id, device, said);
+        let class = if said.is_first_safe() { Class::Repair } else { self.class_of_receipts_up(id).min(Class::Roster) };
+        self.answers_changed(id);
+        if class == Class::Urgent || (source.is_none() && class == Class::Roster) {
             self.guard(key, source);
         }
         self.spread(source, |replica, side| side.wants_answer(replica, id, device), |outbox| outbox.mark(class, key));
+    }
+
+    pub(super) fn answers_changed(&mut self, id: CommandId) {
+        self.replica.answers_heard += 1;
+        self.changes.push_back(Change::Receipts { rung: Receipts::ACCEPTED });
+        self.saver.mark(self.now, Row::Receipts(id));
     }
 }

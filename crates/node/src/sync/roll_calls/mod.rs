@@ -1,5 +1,6 @@
 //! Keeps track of whom each command is for, and brings back their receipts and answers.
 
+mod accounts;
 mod allowance;
 mod answers;
 mod crews;
@@ -16,6 +17,7 @@ use echelon_incident::NodeId;
 use super::contacts::Contacts;
 use crate::replica::Replica;
 
+pub use answers::key_of_answer;
 pub use leavers::{Departure, Leavers};
 pub use listed::{to_list, to_list_on_release};
 

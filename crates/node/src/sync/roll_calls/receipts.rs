@@ -41,7 +41,7 @@ impl Replicating<'_> {
             others.iter().for_each(|device| self.send_after(NodeId(device), id, Part::Body));
         }
         new.minus(&self.replica.on_roster(&new)).iter().for_each(|device| self.ask_name(NodeId(device), source));
-        if source.is_some() && rung < Receipts::LADDER && new.contains(self.me.0) {
+        if source.is_some() && (rung < Receipts::LADDER || rung == Receipts::SAFE) && new.contains(self.me.0) {
             self.changes.push_back(Change::DiskWasOld(Forgotten::Receipt(id)));
         }
         if let Some(entry) = self

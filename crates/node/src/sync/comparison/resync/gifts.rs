@@ -15,7 +15,14 @@ const SURELY_UNSWEPT: Time = KEPT_FOR / 2;
 
 impl Replicating<'_> {
     pub(super) fn is_gift(&self, key: Key) -> bool {
-        let (Key::Command(id, _) | Key::Receipts(id, _) | Key::Answer(id, _)) = key else { return false };
+        let (Key::Command(id, _)
+        | Key::Receipts(id, _)
+        | Key::Answer(id, _)
+        | Key::Details(id, _)
+        | Key::Account(id, _)) = key
+        else {
+            return false;
+        };
         let Some(entry) = self.replica.commands().get(&id).filter(|_| !self.is_device) else { return false };
         let (tree, side, target) = (self.replica.tree(), &self.route.interest, entry.header.target);
         // The upstream lists these for us by the tree alone, whatever cards and receipts it lacks.

@@ -4,10 +4,10 @@ use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts};
 use echelon_incident::NodeId;
 use serde::Serialize;
 
-use super::View;
+use super::Lookup;
 
 #[derive(Default, Serialize)]
-pub(super) struct Roll {
+pub struct Roll {
     pub applied: IdSet,
     pub accepted: IdSet,
     pub unable: IdSet,
@@ -73,9 +73,9 @@ impl Roll {
     }
 }
 
-impl View<'_> {
+impl Lookup<'_> {
     /// Below its target, a node answers for its own devices only.
-    pub(super) fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
+    pub fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
         let (replica, tree, receipts) = (&self.replica, &self.incident.tree, self.replica.receipts_of(id));
         let receipts = receipts.as_deref();
         let mut roll = Roll { released: receipts.map(|all| self.released(all)).unwrap_or_default(), ..Roll::default() };
@@ -88,7 +88,8 @@ impl View<'_> {
             roll.released.minus(&unnamed.iter().filter(|&radio| replica.lacks_enrolment(NodeId(radio))).collect());
         let released = roll.released.clone();
         let on_roll = |devices: &IdSet| IdSet::union([replica.on_roster(devices), released.intersection(devices)]);
-        for (rung, devices) in receipts.into_iter().flat_map(Receipts::ladder) {
+        let safe = receipts.and_then(|all| all.rung(Receipts::SAFE)).map(|devices| (Receipts::ACCEPTED, devices));
+        for (rung, devices) in safe.into_iter().chain(receipts.into_iter().flat_map(Receipts::ladder)) {
             // Either of two radios with one id could have given its receipt.
             let devices = &on_roll(devices).minus(&replica.amendments.contested());
             roll.applied.join(devices);
@@ -98,10 +99,12 @@ impl View<'_> {
                 None => {}
             }
         }
-        for (device, said) in receipts.into_iter().flat_map(Receipts::later_answers) {
-            if roll.applied.contains(device.0) {
-                roll.answered(device, said.is_unable);
-            }
+        if let Some(receipts) = receipts {
+            let later = receipts.later_answers().map(|(device, _)| device).filter(|it| roll.applied.contains(it.0));
+            let (unable, accepted): (Vec<_>, _) = later.partition(|&device| receipts.answer(device) == Some(true));
+            let [unable, accepted] = [unable, accepted].map(|all| IdSet::from_iter(all.iter().map(|it| it.0)));
+            roll.unable = IdSet::union([&roll.unable.minus(&accepted), &unable]);
+            roll.accepted = IdSet::union([roll.accepted.minus(&unable), accepted]);
         }
         let rung = |rung| receipts.and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
         let target = replica.amendments.current_radio(entry.header.target);
@@ -204,6 +207,13 @@ impl View<'_> {
             roll.keep_only(&replica.placed_in(self.me));
         }
         roll
+    }
+
+    /// The radios whose crews' departures may be on their way. Every departure goes to the posts, and comes from there.
+    pub fn awaiting_departure(&self, id: CommandId, entry: &Entry) -> IdSet {
+        let heard = self.replica.reach().intersection(&self.progress.caught_up);
+        let has_all = self.incident.tree.posts().minus(&heard).iter().all(|post| post == self.me.0);
+        if has_all { IdSet::default() } else { self.replica.gone_without_departure(id, entry) }
     }
 
     /// Those who came after the expiry, and are not awaited for an earlier stay, nor for a radio before them that was awaited.

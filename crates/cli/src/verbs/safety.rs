@@ -1,0 +1,102 @@
+//! Accounts for people, and shows who is safe from an evacuation.
+
+use anyhow::Result;
+use echelon_api::{Accounted, NewAccount, NotSafe, Request, RollCall, SafeAnswer, WhyNotSafe};
+
+use super::KeyArg;
+use crate::output::{age, last_position, line, table};
+use crate::session::{SessionArgs, call};
+
+#[derive(clap::Args)]
+pub struct AccountArgs {
+    /// The evacuation
+    id: String,
+    /// The devices whose holders are safe
+    #[arg(value_name = "NAME", required_unless_present = "kind")]
+    names: Vec<String>,
+    /// Every target of a kind that no one carries, such as drone
+    #[arg(long)]
+    kind: Option<String>,
+    /// How it is known
+    #[arg(long, required_unless_present = "remove")]
+    text: Option<String>,
+    /// Take back every account of them
+    #[arg(long)]
+    remove: bool,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn account(args: AccountArgs) -> Result<()> {
+    let AccountArgs { id, names, kind, text, remove, key, session } = args;
+    let (session, account) = (session.open()?, NewAccount { names, kind, text: text.unwrap_or_default(), remove });
+    let saved = call!(session, Request::Account { id, account, key: key.key } => Accounted)?;
+    session.show(&saved, |saved| {
+        let deed = if saved.removed { "has taken back the accounts of" } else { "accounts for" };
+        line(format_args!("{} {deed} {}.", saved.by, saved.devices.join(", ")))?;
+        let warn = |name| line(format_args!("{name} has a MAYDAY open, and is not safe until that is cleared."));
+        saved.maydays.iter().try_for_each(warn)
+    })
+}
+
+fn in_words(why: WhyNotSafe) -> &'static str {
+    match why {
+        WhyNotSafe::Mayday => "MAYDAY",
+        WhyNotSafe::Unable => "UNABLE",
+        WhyNotSafe::LacksOrder => "LACKS THE ORDER",
+        WhyNotSafe::Silent => "SILENT",
+        WhyNotSafe::Inside => "inside the area",
+        WhyNotSafe::NoAnswer => "no answer",
+        WhyNotSafe::OnTheWay => "on the way",
+    }
+}
+
+/// Whether these need someone to act, rather than to wait.
+fn is_in_trouble(row: &NotSafe) -> bool {
+    matches!(row.why, WhyNotSafe::Mayday | WhyNotSafe::Silent)
+}
+
+/// `None` unless it is an evacuation's.
+pub fn counts(roll_call: &RollCall) -> Option<String> {
+    let (safe, accounted, not_safe) = (roll_call.safe?, roll_call.accounted.as_ref()?, roll_call.not_safe.as_ref()?);
+    let rest = if not_safe.is_empty() { "no one else".to_owned() } else { format!("{} NOT SAFE yet", not_safe.len()) };
+    Some(format!("{safe} safe, {} accounted for, and {rest}.", accounted.len()))
+}
+
+/// Without `lists_all`, it leaves out those whom the roll call's other lists have, and those who are only taking their time.
+pub fn list(roll_call: &RollCall, lists_all: bool) -> Result<()> {
+    let not_safe = Vec::from_iter(roll_call.not_safe.iter().flatten().filter(|row| lists_all || is_in_trouble(row)));
+    if !not_safe.is_empty() {
+        let row = |row: &&NotSafe| {
+            let [at, since] =
+                last_position(row.position.map(|at| at.lat), row.position.map(|at| at.lon), row.position_age_ms);
+            let silent = row.silent_ms.map(|ms| age(Some(ms))).unwrap_or_default();
+            [row.device.clone(), in_words(row.why).into(), silent, row.crew.clone().unwrap_or_default(), at, since]
+        };
+        let title = if lists_all { "NOT SAFE" } else { "NOT SAFE, and calling or out of contact" };
+        line("")?;
+        line(format_args!("{title} ({}):", not_safe.len()))?;
+        table(["DEVICE", "WHY", "SILENT FOR", "CREW", "LAST POSITION", "ITS AGE"], not_safe.iter().map(row))?;
+    }
+    if let Some(accounted) = roll_call.accounted.as_ref().filter(|all| !all.is_empty()) {
+        let row = |Accounted { device, by, text, age_ms }: &Accounted| {
+            [device.clone(), by.clone(), age(*age_ms), text.clone()]
+        };
+        line("")?;
+        line(format_args!("Accounted for ({}):", accounted.len()))?;
+        table(["DEVICE", "BY", "AGE", "TEXT"], accounted.iter().map(row))?;
+    }
+    if let Some(answers) = roll_call.safe_answers.as_ref().filter(|all| !all.is_empty()) {
+        let row = |SafeAnswer { device, text, people, position, age_ms }: &SafeAnswer| {
+            let [at, since] = last_position(position.map(|at| at.lat), position.map(|at| at.lon), *age_ms);
+            let since = if position.is_some() { since } else { age(*age_ms) };
+            [device.clone(), people.map(|count| count.to_string()).unwrap_or_default(), at, since, text.clone()]
+        };
+        line("")?;
+        line(format_args!("Safe ({}):", answers.len()))?;
+        table(["DEVICE", "PEOPLE", "SAID AT", "AGE", "TEXT"], answers.iter().map(row))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! Merges and spreads the accounts of who is safe. They lie with their order's receipts, and go wherever those do.
+
+use std::sync::Arc;
+
+use echelon_crdt::{Account, CommandId, Receipts};
+use echelon_incident::NodeId;
+
+use crate::disk::record::Fact;
+use crate::peer::{Class, Cue, Key, Outbox, Source};
+use crate::replica::ACCOUNTS_MAX;
+use crate::signing::Statement;
+use crate::sync::Replicating;
+
+impl Replicating<'_> {
+    pub(in crate::sync) fn receive_account(&mut self, id: CommandId, account: &Arc<Account>, from: NodeId) {
+        let held = self.replica.receipts.get(&id).map_or(&[][..], Receipts::accounts);
+        if held.contains(account) {
+            return self.answer_source(Some(from), Key::Account(id, account.id()), false);
+        }
+        let is_full = held.iter().filter(|other| other.unit == account.unit).count() >= 2 * ACCOUNTS_MAX;
+        if self.refuses_as_swept(id, Some(from)) {
+            return;
+        }
+        if is_full {
+            self.counters.records_over_limit += 1;
+        } else if !Statement::Account(id, account).is_by(self.incident, account.unit, &account.signature) {
+            self.counters.signatures_refused += 1;
+            self.ask_for_unit(account.unit, Some(from));
+            // The change that gives that unit its key may be on its way.
+            self.peers.exchange_mut(from).into_iter().for_each(|with| with.resync.note(self.now, Cue::MayDiffer));
+        } else {
+            self.merge_account(id, account, Some(from));
+        }
+    }
+
+    pub(crate) fn merge_account(&mut self, id: CommandId, account: &Arc<Account>, source: Source) {
+        if !self.replica.receipts.entry(id).or_default().add_account(account) {
+            return;
+        }
+        self.answers_changed(id);
+        let named = account.devices.iter().filter(|&it| self.replica.may_account_for(account.unit, id, NodeId(it)));
+        if let Some(recorder) = self.saver.units_recorder() {
+            let (is_removal, by, text) = (account.is_removal, account.by(), account.text.clone());
+            recorder.note(self.now, Fact::Account { id, is_removal, by, text }, &named.collect());
+        }
+        let key = Key::Account(id, account.id());
+        self.guard(key, source);
+        let queue = |outbox: &mut Outbox| outbox.mark(Class::Urgent, key);
+        self.spread(source, |replica, side| side.wants_account(replica, id, account), queue);
+    }
+}

@@ -1,0 +1,105 @@
+//! A person's answer to a command, and the radio's own corrections to "safe".
+
+use echelon_api::{Answer, Answered, ApiError, ErrorCode, MESSAGE_BYTES_MAX, NewAnswer, PEOPLE_MAX};
+use echelon_crdt::{Area, CommandId, Detail, GivenFix, IdSet, Receipts, SECOND, Safe, Said};
+
+use super::{Draft, Drafting, Writing};
+use crate::client::{Outcome, bad_request, check_length};
+use crate::disk::{Effect, put_receipts};
+
+impl Drafting<'_> {
+    pub(super) fn draft_answer(&self, draft: &mut Draft, name: &str, answer: &NewAnswer) -> Outcome<Answered> {
+        self.require_device("answers commands")?;
+        let NewAnswer { reply, text, people } = answer;
+        check_length("text", text.as_deref().unwrap_or_default(), MESSAGE_BYTES_MAX)?;
+        if people.is_some() && *reply != Answer::Safe {
+            return Err(bad_request("only `safe` takes a count of people; leave it out"));
+        }
+        if let Some(people) = people.filter(|people| !(1..=PEOPLE_MAX).contains(people)) {
+            return Err(bad_request(format!("people is {people}; give 1 to {PEOPLE_MAX}, or leave it out")));
+        }
+        let id = self
+            .parse_command_id(name)
+            .filter(|&id| self.own.inbox.has(id) && self.replica.commands().contains_key(&id));
+        let id = id.ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("this device's inbox has no command {name:?}"))
+        })?;
+        if *reply == Answer::Safe && !self.replica.commands()[&id].is_evacuation() {
+            return Err(bad_request(format!(
+                "{name} is no evacuation, so it takes no `safe`; answer `accepted` or `unable`"
+            )));
+        }
+        let twins = self.replica.twins(id).map(|(twin, _)| twin).filter(|&twin| self.own.inbox.has(twin));
+        twins.chain([id]).for_each(|id| self.draft_said(draft, id, answer));
+        Ok(Answered { id: self.command_name(id), reply: *reply })
+    }
+
+    /// `None` if this node does not know the order's age.
+    pub(super) fn seconds_since_issue(&self, id: CommandId) -> Option<u32> {
+        ((self.now - self.replica.commands().get(&id)?.issued.known()?) / SECOND).try_into().ok()
+    }
+
+    fn safe_here(&self, draft: &Draft, id: CommandId, people: Option<u32>) -> Safe {
+        let fix = draft.track.as_ref().and_then(|track| track.snapshot.fix).or(self.replica.latest(self.me).1.fix);
+        let is_calling = draft.own.effects.iter().any(|effect| matches!(effect, Effect::Mayday(..)));
+        Safe {
+            knew: Default::default(),
+            has_mayday: is_calling || self.replica.maydays.open_of(self.me).next().is_some(),
+            people,
+            place: fix.map(|fix| fix.point),
+            is_place_old: fix.is_some_and(|fix| fix.at < Some(self.now - Area::FIX_LASTS)),
+            after_s: self.seconds_since_issue(id),
+        }
+    }
+
+    fn draft_said(&self, draft: &mut Draft, id: CommandId, answer: &NewAnswer) {
+        let (is_unable, reason) = (answer.reply == Answer::Unable, answer.text.clone().unwrap_or_default());
+        let detail = match answer.reply {
+            Answer::Safe => Detail::Safe(self.safe_here(draft, id, answer.people).into()),
+            Answer::Accepted | Answer::Unable => Detail::None,
+        };
+        let receipts =
+            draft.receipts.entry(id).or_insert_with(|| self.replica.receipts.get(&id).cloned().unwrap_or_default());
+        // An entry that was shown unsaved gets its receipt with this batch.
+        receipts.add(Receipts::APPLIED, &IdSet::of(self.me.0));
+        let earlier = self.replica.earlier_starts(self.own_track);
+        let said = receipts.say(self.me, is_unable, self.incarnation, &earlier).because(&reason).with(detail.clone());
+        said.place_in_set().into_iter().for_each(|rung| _ = receipts.add(rung, &IdSet::of(self.me.0)));
+        receipts.record(self.me, said);
+        draft.own.writes.push(put_receipts(id, receipts));
+        draft.own.effects.push(Effect::Answer(id, is_unable, reason, detail));
+    }
+}
+
+impl Writing<'_> {
+    /// The standing orders to which this device's last answer is "safe".
+    fn said_safe(&self) -> impl Iterator<Item = (CommandId, &Said, &Safe)> {
+        let (replica, me) = (&*self.sync.replica, self.sync.me);
+        replica.standing_evacuations().take_while(|_| self.sync.is_device).filter_map(move |(id, _)| {
+            let said = replica.receipts.get(&id)?.said(me)?;
+            Some((id, said, said.safe()?))
+        })
+    }
+
+    /// For each new fix. The withdrawal does not wait for the disk, as it is the safe side.
+    pub(super) fn withdraw_safe_if_belied(&mut self, fix: &GivenFix) {
+        let is_belied = |&(id, _, safe): &(CommandId, &Said, &Safe)| {
+            let area = self.sync.replica.commands()[&id].area();
+            fix.is_measured && area.is_some_and(|area| safe.is_belied_by(fix.point, &area.on_ground()))
+        };
+        for id in Vec::from_iter(self.said_safe().filter(is_belied).map(|(id, ..)| id)) {
+            self.sync.give_own_answer(id, false, "", Detail::Withdrawn);
+            self.sync.saver.save_soon(self.sync.now);
+        }
+    }
+
+    /// Until it has caught up, a start may lack a mayday that is still open.
+    pub(super) fn tell_of_mayday_in_safe(&mut self) {
+        let has_mayday = self.sync.replica.maydays.open_of(self.sync.me).next().is_some();
+        let is_sure = has_mayday || self.sync.progress.ready;
+        let wrong = self.said_safe().filter(|(.., safe)| is_sure && safe.has_mayday != has_mayday);
+        for (id, again) in Vec::from_iter(wrong.map(|(id, said, _)| (id, said.with_mayday(has_mayday)))) {
+            self.sync.put_own_answer(id, again);
+        }
+    }
+}
