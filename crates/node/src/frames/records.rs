@@ -1,5 +1,7 @@
 //! Turns a queued key into its item, from the record as it is at this moment.
 
+use std::cmp::Reverse;
+
 use echelon_crdt::{Card, CommandId, EventId, IdSet, IssuedAt, Receipts, Sample, Time};
 use echelon_incident::NodeId;
 
@@ -244,14 +246,36 @@ impl Records<'_> {
     /// Going up, what is owed is widened to the whole runs that we hold, which join up as a roll call fills.
     fn receipts(&self, exchange: &Exchange, id: CommandId, rung: u8) -> Option<IdSet> {
         let runs_max = if self.is_to_area(id) { DENSE_RUNS_MAX } else { RECEIPT_RUNS_MAX };
-        let owed = exchange.outbox.owed_receipts(id, rung)?.runs().take(runs_max);
+        let owed = exchange.outbox.owed_receipts(id, rung)?;
         let held = self.replica.receipts.get(&id)?.rung(rung)?;
-        let all: IdSet =
-            if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() };
+        let all = fullest_runs(owed, if self.is_upstream { held } else { owed }, runs_max);
         Some(if Receipts::is_of_crews(rung) {
             all.minus(&crews_of_owed_cards(self.replica, &exchange.outbox))
         } else {
             all
         })
+    }
+}
+
+/// Of the runs of `held` that have some of `owed`, those that have the most. Frames repeat them for a whole round trip.
+fn fullest_runs(owed: &IdSet, held: &IdSet, runs_max: usize) -> IdSet {
+    let mut runs = Vec::from_iter(owed.runs().flat_map(|run| held.runs_meeting(run)));
+    runs.dedup();
+    if runs.len() > runs_max {
+        runs.sort_by_cached_key(|run| Reverse(owed.runs_meeting(run.clone()).map(|part| part.len()).sum::<usize>()));
+    }
+    runs.into_iter().take(runs_max).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ragged_roll_call_sends_the_runs_that_confirm_the_most() {
+        let owed = IdSet::from_iter([1..2, 3..4, 10..11, 12..13, 14..15, 20..22]);
+        let held = IdSet::from_iter([0..2, 3..9, 10..15, 20..22, 30..90]);
+        assert_eq!(fullest_runs(&owed, &held, 2), IdSet::from_iter([10..15, 20..22]));
+        assert_eq!(fullest_runs(&owed, &held, 4), held.minus(&(30..90).into()));
     }
 }
