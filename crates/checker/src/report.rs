@@ -85,6 +85,8 @@ pub struct OrderSpreads {
     pub confirmed_ms: Spread,
     pub last_confirmed_ms: Spread,
     pub late_applied_ms: Spread,
+    #[serde(default)]
+    pub late_confirmed_ms: Spread,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -30,6 +30,7 @@ impl Report {
                 ("confirmed_ms", spreads.confirmed_ms),
                 ("last_confirmed_ms", spreads.last_confirmed_ms),
                 ("late_applied_ms", spreads.late_applied_ms),
+                ("late_confirmed_ms", spreads.late_confirmed_ms),
             ]
             .map(|(name, spread)| (format!("{label}: {name}"), spread))
         });

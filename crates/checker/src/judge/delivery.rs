@@ -26,6 +26,7 @@ struct OrderWaits {
     confirmed: Waits,
     last_confirmed: HashMap<Id, Micros>,
     late_applied: Waits,
+    late_confirmed: Waits,
 }
 
 /// One command, and one device that it may have bound.
@@ -90,6 +91,7 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
             confirmed_ms: waits.confirmed.spread(),
             last_confirmed_ms: waits.last_confirmed.into_values().collect::<Waits>().spread(),
             late_applied_ms: waits.late_applied.spread(),
+            late_confirmed_ms: waits.late_confirmed.spread(),
         };
         report.orders.insert(label.to_owned(), spreads);
     }
@@ -189,23 +191,24 @@ impl Errand<'_> {
         let (path, due) = (truth.path(device, order.issuer), order.issue.due);
         let owed_until = order.stands_until().min(order.lost).min(truth.facts.now);
         let is_in_area = self.in_area.covers(order.sent, seen.min(due + GRACE));
+        // No client can poll the roll call of a command whose id it never got.
+        let confirmation = (order.issue.id.is_some() && confirmed.is_none_or(|confirmed| confirmed.timed))
+            .then(|| passage(&path, due, confirmed.map_or(NEVER, |confirmed| confirmed.at), owed_until));
         match passage(&path, due, seen, owed_until.min(left)) {
             _ if !is_in_area => {}
             Passage::Direct(wait) if due < self.came => return waits.late_applied.push(wait),
             Passage::Direct(wait) => waits.applied.push(wait),
             Passage::Late { returned, wait } => {
                 waits.late_applied.push(wait);
+                if let Some(Passage::Late { wait, .. }) = confirmation {
+                    waits.late_confirmed.push(wait);
+                }
                 first_order.entry(returned).and_modify(|first| *first = wait.min(*first)).or_insert(wait);
                 return;
             }
             Passage::Unmeasured => return,
         }
-        // No client can poll the roll call of a command whose id it never got.
-        if order.issue.id.is_some()
-            && confirmed.is_none_or(|confirmed| confirmed.timed)
-            && let Passage::Direct(wait) =
-                passage(&path, due, confirmed.map_or(NEVER, |confirmed| confirmed.at), owed_until)
-        {
+        if let Some(Passage::Direct(wait)) = confirmation {
             waits.confirmed.push(wait);
             if path.covers(due.saturating_sub(SETTLING), due) {
                 waits.last_confirmed.entry(order.id).and_modify(|last| *last = wait.max(*last)).or_insert(wait);

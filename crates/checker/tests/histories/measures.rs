@@ -18,6 +18,7 @@ fn waits_are_the_models_own() {
     // Sixteen devices twice, the eight of one division, and the twelve outside the ridge.
     assert_eq!((orders.applied_ms, orders.confirmed_ms), (all(52, 300.0), all(52, 600.0)));
     assert_eq!((orders.last_confirmed_ms, orders.late_applied_ms), (all(4, 600.0), all(4, 300.0)));
+    assert_eq!(orders.late_confirmed_ms, all(4, 600.0));
     assert_eq!((report.critical_ms, report.rejoin.critical_ms), (all(1, 300.0), all(1, 300.0)));
     assert_eq!((report.rejoin.first_order_ms, report.rejoin.picture_ms), (all(4, 300.0), all(4, 3000.0)));
     assert_eq!(report.summary_age_ms, all(3, 301.0));
