@@ -7,7 +7,7 @@ use echelon_crdt::{CommandId, IdSet, Time, TrackId};
 use echelon_incident::NodeId;
 use echelon_link::Ask;
 
-use super::overtaking::evacuating_issuers;
+use super::overtaking::{evacuating_issuers, is_new_evacuation};
 use super::records::Records;
 use super::turn::Turn;
 use crate::peer::Exchange;
@@ -203,6 +203,9 @@ impl<'a> Composer<'a> {
 
     /// For a lossy link: the keys that are due first. An evacuation takes its issuer's earlier commands with it.
     pub fn add_by_deadline(&mut self) {
+        if self.add_passing() {
+            return;
+        }
         let issuers = self.evacuating_issuers();
         let is_evacuation = |key| command(key).is_some_and(|(id, _)| issuers.contains(&id.issuer()));
         let keys = self.exchange.scheduler.deadlines.next(is_evacuation);
@@ -330,10 +333,37 @@ impl<'a> Composer<'a> {
         evacuating_issuers(self.records.replica, &self.exchange.outbox)
     }
 
-    /// A command is of no use until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
+    /// The evacuations that a backlog would hold up. Returns whether they have taken the frame.
+    fn add_passing(&mut self) -> bool {
+        let Records { replica, now, .. } = self.records;
+        self.exchange.send_headers_ahead(replica);
+        let passing = self.exchange.passing(replica, now);
+        let Some(&first) = passing.first() else { return false };
+        let key = |id| Key::Command(id, Part::Body);
+        self.add_in_order(passing.into_iter().map(|id| (Class::Orders, key(id))));
+        if !self.has(key(first)) {
+            return false;
+        }
+        // A radio that lacks none of what it has passed can then take it into its inbox too.
+        if is_new_evacuation(&replica.commands()[&first], now) {
+            let (outbox, head) = (&self.exchange.outbox, first.stream.command(1));
+            let is_owed =
+                head != first && [Part::Body, Part::Header].iter().any(|&it| outbox.is_pending(Key::Command(head, it)));
+            let header =
+                is_owed.then(|| self.records.read(self.exchange, Key::Command(head, Part::Header)).ok()?).flatten();
+            for item in self.exchange.gap_passed_by(replica, first).into_iter().chain(header) {
+                self.place(Class::Orders, &item);
+            }
+        }
+        true
+    }
+
+    /// A command enters no inbox until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
     /// time: those with an evacuation waiting, or else the highest.
     fn add_orders(&mut self) {
-        self.exchange.let_evacuations_pass(self.records.replica);
+        if self.add_passing() {
+            return;
+        }
         let outbox = &self.exchange.outbox;
         let mut issuers = self.evacuating_issuers();
         if issuers.is_empty() {
@@ -426,7 +456,7 @@ impl<'a> Composer<'a> {
     /// What has not gone yet, and with it again what is still unacknowledged.
     fn add_eagerly(&mut self, class: Class, is_lossy: bool, repeats: impl Fn(Key) -> bool) {
         let mut in_flight = self.exchange.outbox.in_flight(class);
-        in_flight.retain(|&key| !self.sent.iter().any(|sent| matches!(sent, Sent::Key(_, gone) if *gone == key)));
+        in_flight.retain(|&key| !self.has(key));
         in_flight.retain(|&key| !self.exchange.outbox.is_one_of_many(key));
         in_flight.retain(|&key| is_lossy || self.exchange.is_worth_a_copy(class, key));
         self.add_waiting(class);
@@ -437,6 +467,15 @@ impl<'a> Composer<'a> {
                 }
             }
         }
+    }
+
+    /// Whether it is in this frame.
+    fn has(&self, key: Key) -> bool {
+        self.sent.iter().any(|sent| match *sent {
+            Sent::Key(_, gone) => gone == key,
+            Sent::Receipts(_, id, rung, _) => Key::Receipts(id, rung) == key,
+            _ => false,
+        })
     }
 
     fn add_waiting(&mut self, class: Class) {
@@ -489,7 +528,7 @@ impl<'a> Composer<'a> {
         if let (Class::Orders, Key::Command(id, Part::Body)) = (class, key)
             && let gap = Key::Gap(id.stream)
             && self.exchange.outbox.has_any(Class::Roster, |key| key == gap)
-            && !self.sent.iter().any(|sent| matches!(sent, Sent::Key(_, gone) if *gone == gap))
+            && !self.has(gap)
         {
             self.add_key(Class::Roster, gap);
         }

@@ -1,20 +1,34 @@
-//! A link carries an issuer's commands in their order. But those that an evacuation follows may be long, and for others than most of
-//! its targets. Then their headers go first, which tell each radio whether it must wait for them, and the evacuation passes their bodies.
+//! A link carries an issuer's commands in their order, so that each can enter an inbox as it comes. But no backlog holds up an evacuation.
+//!
+//! It goes first, and the radio alerts its holder while the entry waits for its turn. With a new one goes a gap for what it has passed,
+//! which is all that most radios need. Those whom that gap may concern learn from headers, which go ahead of long bodies.
 
 use std::collections::BTreeSet;
 
-use echelon_crdt::{CommandId, Entry};
+use echelon_crdt::{CommandId, Entry, Gap, IdSet, Join, SECOND, Time};
 use echelon_incident::NodeId;
 
 use crate::peer::{Class, Exchange, Key, Outbox, Part};
 use crate::replica::Replica;
+use crate::wire::Item;
 
 /// What a body adds to its header, besides its text.
 const BODY_BYTES: usize = 70;
 /// Less crosses the usual link in about a second.
 const PASSED_BYTES_MIN: usize = 2_000;
+/// An evacuation waits behind no more than two frames.
+const AHEAD_BYTES_MAX: usize = 540;
+/// Roughly, a header or a gap, and a piece of a long command.
+const HEADER_BYTES: usize = 24;
+const PIECE_BYTES: usize = 200;
+/// For this long an evacuation goes ahead of older ones, as do its receipts.
+const NEW_FOR: Time = 10 * SECOND;
+/// All are lost once in 1,400 times.
+const COPIES_MAX: u8 = 6;
+/// A longer gap would make each copy of the evacuation slow.
+const GAP_RUNS_MAX: usize = 24;
 
-/// The commands whose headers have been queued on one link, and whose bodies wait there for its evacuations.
+/// The commands whose headers have been queued on one link, and whose bodies wait there for those and for its evacuations.
 pub type Overtaken = BTreeSet<CommandId>;
 
 fn queued_bodies<'a>(replica: &'a Replica, outbox: &'a Outbox) -> impl Iterator<Item = (CommandId, &'a Entry)> {
@@ -28,16 +42,79 @@ fn is_evacuation(entry: &Entry) -> bool {
     entry.standing().is_some_and(|body| body.action.is_evacuation())
 }
 
+pub(super) fn is_new_evacuation(entry: &Entry, now: Time) -> bool {
+    entry.issued.earliest().is_some_and(|at| now - at < NEW_FOR) && is_evacuation(entry)
+}
+
 pub(super) fn evacuating_issuers(replica: &Replica, outbox: &Outbox) -> BTreeSet<NodeId> {
     queued_bodies(replica, outbox).filter(|(_, entry)| is_evacuation(entry)).map(|(id, _)| id.issuer()).collect()
 }
 
 impl Exchange {
+    /// The evacuations that are to go next, out of their turn. New ones go first, and again until they are acknowledged.
+    pub(super) fn passing(&self, replica: &Replica, now: Time) -> Vec<CommandId> {
+        // The bytes so far that a new evacuation would pass, and that an older one would.
+        let (mut before_new, mut before_old, mut passing) = (0, 0, Vec::new());
+        for key in self.outbox.queued(Class::Orders).take_while(|_| self.on_net.is_none()) {
+            let bytes = match key {
+                Key::Command(id, Part::Body) if let Some(entry) = replica.commands().get(&id) => {
+                    let (bytes, copies) =
+                        (entry.standing().map(|body| body.text.len()), self.outbox.copies(Class::Orders, key));
+                    let bytes = HEADER_BYTES + bytes.map_or(0, |bytes| BODY_BYTES + bytes);
+                    if is_new_evacuation(entry, now) {
+                        passing.extend(
+                            (before_new > AHEAD_BYTES_MAX && copies < COPIES_MAX).then_some((false, copies, id)),
+                        );
+                        continue;
+                    } else if is_evacuation(entry) {
+                        passing.extend((before_old > AHEAD_BYTES_MAX && copies == 0).then_some((true, copies, id)));
+                        before_new += bytes;
+                        continue;
+                    }
+                    bytes
+                }
+                Key::Command(_, Part::Cancel) => HEADER_BYTES + BODY_BYTES,
+                Key::Message(_) => PIECE_BYTES,
+                _ => HEADER_BYTES,
+            };
+            (before_new, before_old) = (before_new + bytes, before_old + bytes);
+        }
+        passing.retain(|&(.., id)| !self.outbox.is_in_pieces(Key::Command(id, Part::Body)));
+        passing.sort_unstable();
+        passing.into_iter().map(|(.., id)| id).collect()
+    }
+
+    /// The earlier commands of an evacuation's stream that have yet to cross, and have ended or don't bind all its targets.
+    pub(super) fn gap_passed_by(&self, replica: &Replica, evacuation: CommandId) -> Option<Item> {
+        let (stream, target, mut gap) =
+            (evacuation.stream, replica.commands()[&evacuation].header.target, Gap::default());
+        for key in self.outbox.owed(Class::Orders) {
+            // All need a stream's first header.
+            if let Key::Command(id, _) = key
+                && (stream.command(2)..evacuation).contains(&id)
+                && let Some(entry) = replica.commands().get(&id)
+            {
+                if entry.cancel.is_some() {
+                    gap.join(&Gap { numbers: IdSet::of(id.number), targets: IdSet::default() });
+                } else if !replica.tree().contains(entry.header.target, target) {
+                    gap.join(&Gap::of(id.number, entry.header.target));
+                }
+            }
+        }
+        let is_short = gap.numbers.runs().len() + gap.targets.runs().len() <= GAP_RUNS_MAX;
+        (is_short && !gap.numbers.is_empty()).then_some(Item::Gap { stream, gap })
+    }
+
     /// Before each frame of orders.
-    pub(super) fn let_evacuations_pass(&mut self, replica: &Replica) {
+    pub(super) fn send_headers_ahead(&mut self, replica: &Replica) {
         let evacuations = Vec::from_iter(queued_bodies(replica, &self.outbox).filter(|(_, it)| is_evacuation(it)));
         if evacuations.is_empty() || self.interest.is_device() {
-            return self.scheduler.overtaken.clear();
+            // An evacuation that has passed them all still waits for their headers.
+            let is_owed = |&id: &CommandId| self.outbox.is_queued(Class::Orders, Key::Command(id, Part::Header));
+            if self.on_net.is_some() || !self.scheduler.overtaken.iter().any(is_owed) {
+                self.scheduler.overtaken.clear();
+            }
+            return;
         }
         let can_be_passed = |(id, entry): &(CommandId, &Entry)| {
             let covers = |node| replica.tree().contains(entry.header.target, node);

@@ -5,6 +5,7 @@ mod bulk;
 mod guests;
 mod link_faults;
 mod long_items;
+mod passing;
 mod presence;
 mod presence_outages;
 mod readings;
