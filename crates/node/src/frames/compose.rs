@@ -41,6 +41,8 @@ const REPEATED_CRITICALS_MAX: usize = 2;
 /// All four frames are lost once in 120 times. More would only fill a fade.
 const MUSTER_RIDES: u64 = 3;
 const REPEATED_VERDICTS_MAX: usize = 8;
+/// The devices' and the crews'. The rest of the frame is left to what they pass.
+const NEW_RECEIPTS_MAX: usize = 2;
 
 /// What a frame carried, to be settled when its fate is known.
 #[derive(Debug, Clone, PartialEq)]
@@ -161,8 +163,25 @@ impl<'a> Composer<'a> {
 
     /// They are a few bytes, and no flood of maydays may hide who has an order.
     fn add_first_receipts(&mut self) {
+        if self.add_new_receipts() {
+            return;
+        }
         let receipts = self.exchange.outbox.waiting(Class::Urgent).find(|key| matches!(key, Key::Receipts(..)));
         receipts.into_iter().for_each(|key| _ = self.add_key(Class::Urgent, key));
+    }
+
+    /// Those of a new evacuation, whether they have gone before or not. Returns whether there are any.
+    fn add_new_receipts(&mut self) -> bool {
+        let (outbox, is_on_link) = (&self.exchange.outbox, self.exchange.on_net.is_none());
+        let keys = outbox.waiting(Class::Urgent).chain(outbox.in_flight(Class::Urgent));
+        let keys = Vec::from_iter(keys.filter(|&key| is_on_link && self.is_new_receipts(key)).take(NEW_RECEIPTS_MAX));
+        keys.iter().for_each(|&key| _ = self.add_key(Class::Urgent, key));
+        !keys.is_empty()
+    }
+
+    fn is_new_receipts(&self, key: Key) -> bool {
+        let Key::Receipts(id, _) = key else { return false };
+        self.records.replica.commands().get(&id).is_some_and(|entry| is_new_evacuation(entry, self.records.now))
     }
 
     /// It goes first, and fits any frame of full size. Most ask for no acknowledgment.
@@ -255,6 +274,9 @@ impl<'a> Composer<'a> {
                 }
             }
             Some(Class::Urgent) if self.exchange.outbox.has_any(Class::Urgent, is_for_roll_call) => {
+                if self.exchange.outbox.waiting(Class::Urgent).any(|key| !self.is_new_receipts(key)) {
+                    self.add_new_receipts();
+                }
                 self.add_eagerly(Class::Urgent, is_lossy, is_for_roll_call);
             }
             _ => {
