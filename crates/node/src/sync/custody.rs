@@ -1,5 +1,9 @@
 //! What is urgent and on its way up stays in this node's custody after the next hop has acknowledged it, as that hop may
-//! die with it. Until it is released it goes to every new upstream, and over the standby link if the way up fails it.
+//! die with it. Until it is released it goes to every new upstream, and by a second way while the way up is in doubt.
+//!
+//! The second way is the standby link, or for a division with no deputy the ring. The way up is in doubt when it has fallen silent.
+//! For receipts it is so sooner: when their acknowledgment is overdue, or when it has not brought their evacuation. They then go back
+//! by the link that did.
 //!
 //! A mayday is released by `ic`'s confirmation, which comes back the way that the mayday went. Receipts, clearings and
 //! other critical events are too many to confirm. They are released once the upstream has outlived them by long enough to
@@ -8,36 +12,46 @@
 //! Custody is bounded. A larger backlog waits for the next upstream, which inherits the events and cards that the last
 //! left undelivered.
 
+mod crew_proofs;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, EventId, IdSet, Join, MILLISECOND, SECOND, Sample, Time};
+use echelon_crdt::{CommandId, Entry, EventId, IdSet, Join, MILLISECOND, Receipts, SECOND, Sample, Time};
 use echelon_incident::NodeId;
 
+use self::crew_proofs::owe_without_cards;
 use super::Replicating;
 use super::spread::FRESH_FOR;
 use crate::change::Change;
-use crate::peer::{Class, Key, Outbox, Peer, Source};
+use crate::peer::{Class, Key, Outbox, Peer, Source, share_net};
 use crate::period::Timer;
+use crate::replica::Replica;
 
 /// How long the way up has been overdue. Past the end, a detour has been taken if there is one.
 const WHILE_OVERDUE: Range<Timer> = Timer::new(500 * MILLISECOND, 4)..Timer::new(30 * SECOND, 16);
+/// For receipts, this is overdue enough. With no wait, a calm day's roll calls took a third more of the teams' air, and were no sooner.
+const DOUBTED_AFTER: Time = 200 * MILLISECOND;
 /// Nearly every confirmation comes within this. A relay that answers may still be unable to pass a mayday on.
 const CONFIRMED_WITHIN: Timer = Timer::new(1_500 * MILLISECOND, 3);
 /// A question that is asked while the last copy of the same mayday is on its way counts as delivered with it, and is never answered.
 const ASKED_AGAIN_AFTER: Timer = Timer::new(8 * SECOND, 5);
 /// By then a relay has passed a record on, or has tried its own standby link.
 const PASSED_ON_WITHIN: Timer = Timer::new(2 * SECOND, 3);
-/// A new mayday can't wait for the next tick.
+/// New maydays and receipts can't wait for the next tick.
 const REVIEW_PERIOD: Time = 100 * MILLISECOND;
 /// More is a backlog, which can wait for a detour.
 const HELD_MAX: usize = 256;
 const HELD_OF_DEVICE_MAX: usize = 16;
+/// The most evacuations whose ways are remembered.
+const WAYS_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Custody {
     /// A map takes room for eleven at once, and there is mostly one.
     held: BTreeMap<Key, Box<Held>>,
+    /// The evacuations that only a spare link has brought, each with that neighbour and when.
+    ways: Vec<(CommandId, NodeId, Time)>,
     review_at: Option<Time>,
     asked_again_at: Option<Time>,
 }
@@ -48,7 +62,7 @@ struct Held {
     since: Time,
     /// When an upstream was first seen to have acknowledged it.
     acknowledged_at: Option<Time>,
-    /// Whether it has gone to the standby link.
+    /// Whether it has gone by a second way.
     is_diverted: bool,
     /// The devices whose receipts these are, or the neighbours that wait for a mayday's confirmation.
     nodes: IdSet,
@@ -56,14 +70,23 @@ struct Held {
     event: Option<Box<Sample>>,
 }
 
+fn is_of_crews(key: Key) -> bool {
+    matches!(key, Key::Receipts(_, rung) if Receipts::is_of_crews(rung))
+}
+
 impl Held {
     fn set_out(&mut self, now: Time) {
         (self.since, self.acknowledged_at, self.is_diverted) = (now, None, false);
     }
 
-    fn queue(&self, key: Key, outbox: &mut Outbox, class_of_events: Class) {
+    /// `side` leaves out the receipts of all others.
+    fn queue(&self, replica: &Replica, key: Key, side: Option<&IdSet>, outbox: &mut Outbox, class_of_events: Class) {
+        let nodes = || side.map_or_else(|| self.nodes.clone(), |side| self.nodes.intersection(side));
         match key {
-            Key::Receipts(id, rung) => outbox.owe_receipts(Class::Urgent, id, rung, &self.nodes),
+            Key::Receipts(id, rung) if Receipts::is_of_crews(rung) => {
+                owe_without_cards(replica, outbox, id, rung, &nodes())
+            }
+            Key::Receipts(id, rung) => outbox.owe_receipts(Class::Urgent, id, rung, &nodes()),
             _ if outbox.is_pending(key) => {}
             Key::Mayday(id) => outbox.owe_mayday(id),
             Key::Critical(id) => outbox.owe_events(class_of_events, id.track, &IdSet::of(id.number)),
@@ -89,6 +112,11 @@ impl Custody {
         self.held.get(&Key::Critical(id))?.event.as_deref()
     }
 
+    fn way_of(&self, now: Time, key: Key) -> Option<NodeId> {
+        let Key::Receipts(id, _) = key else { return None };
+        self.ways.iter().find(|way| way.0 == id && now - way.2 >= DOUBTED_AFTER).map(|way| way.1)
+    }
+
     /// `None` if there is no room for it.
     fn take(&mut self, now: Time, key: Key) -> Option<&mut Held> {
         let of_device = |kind: fn(EventId) -> Key, id: EventId| {
@@ -100,6 +128,8 @@ impl Custody {
             Key::Mayday(id) => of_device(Key::Mayday, id) < HELD_OF_DEVICE_MAX,
             Key::Critical(id) => of_device(Key::Critical, id) < HELD_OF_DEVICE_MAX,
             Key::Clearing(id) => of_device(Key::Clearing, id) < HELD_OF_DEVICE_MAX,
+            // The receipts of a backlog must leave room for maydays.
+            Key::Receipts(..) => self.held.len() < HELD_MAX / 2,
             _ => true,
         };
         if !has_room && !self.held.contains_key(&key) {
@@ -138,8 +168,37 @@ impl Replicating<'_> {
     }
 
     pub(super) fn guard_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
-        if let Some(held) = self.take_custody(Key::Receipts(id, rung), source) {
-            held.nodes.join(devices);
+        let (key, is_prompt) = (Key::Receipts(id, rung), self.is_prompt());
+        if is_of_crews(key) && !is_prompt {
+            return;
+        }
+        let custody = &self.state.custody;
+        let is_in_doubt =
+            custody.way_of(self.now, key).is_some() || custody.held.get(&key).is_some_and(|held| held.is_diverted);
+        let Some(held) = self.take_custody(key, source) else { return };
+        held.nodes.join(devices);
+        if is_prompt {
+            let (at, review_at) =
+                (self.now + if is_in_doubt { 0 } else { REVIEW_PERIOD }, &mut self.state.custody.review_at);
+            *review_at = Some(review_at.map_or(at, |other| other.min(at)));
+        }
+    }
+
+    /// Whether receipts take a second way before the first is silent. A device's always take two, and a net has no air to spare.
+    fn is_prompt(&self) -> bool {
+        !self.is_device && self.replica.parent().is_some_and(|parent| !share_net(self.incident, self.me, parent))
+    }
+
+    /// For each copy of a command that comes, with what was held of it `before`.
+    pub(super) fn note_way_of(&mut self, id: CommandId, entry: &Entry, before: Option<&Entry>, source: Source) {
+        let Some((from, peer)) = source.and_then(|from| Some((from, self.peers.get(&from)?))) else { return };
+        let is_spare =
+            !peer.is_attached() && self.incident.tree.is_unit(from) && !share_net(self.incident, self.me, from);
+        let is_new = entry.is_evacuation() && before.is_none_or(|before| before.body.is_none());
+        if peer.is_upstream && entry.body.is_some() {
+            self.state.custody.ways.retain(|way| way.0 != id);
+        } else if is_new && is_spare && self.is_prompt() && self.state.custody.ways.len() < WAYS_MAX {
+            self.state.custody.ways.push((id, from, self.now));
         }
     }
 
@@ -188,9 +247,11 @@ impl Replicating<'_> {
     /// For a new upstream, or a new session with one. What an outage has held back must not hold up the picture.
     pub(super) fn hand_over_custody(&mut self, upstream: NodeId) {
         let Some(exchange) = self.peers.exchange_mut(upstream) else { return };
+        // The comparison brings crews' receipts, with their cards.
+        self.state.custody.held.retain(|&key, _| !is_of_crews(key));
         for (&key, held) in &mut self.state.custody.held {
             held.set_out(self.now);
-            held.queue(key, &mut exchange.outbox, Class::Repair);
+            held.queue(self.replica, key, None, &mut exchange.outbox, Class::Repair);
         }
     }
 
@@ -200,14 +261,16 @@ impl Replicating<'_> {
         self.release_passed_on();
         self.ask_again_for_confirmations();
         self.divert();
-        let custody = &mut self.state.custody;
-        let is_new_mayday = |key: &Key, held: &Held| {
-            matches!(key, Key::Mayday(_))
+        let (is_prompt, path, custody) = (self.is_prompt(), self.replica.path_period, &mut self.state.custody);
+        let is_new = |key: &Key, held: &Held| {
+            let is_unanswered = is_prompt && matches!(key, Key::Receipts(..)) && held.acknowledged_at.is_none();
+            (is_unanswered || matches!(key, Key::Mayday(_)))
                 && !held.is_diverted
-                && now - held.since <= CONFIRMED_WITHIN.at(self.replica.path_period)
+                && now - held.since <= CONFIRMED_WITHIN.at(path)
         };
-        custody.review_at =
-            custody.held.iter().any(|(key, held)| is_new_mayday(key, held)).then_some(now + REVIEW_PERIOD);
+        custody.review_at = custody.held.iter().any(|(key, held)| is_new(key, held)).then_some(now + REVIEW_PERIOD);
+        custody.ways.retain(|&(.., since)| now - since < WHILE_OVERDUE.end.at(path));
+        custody.ways.shrink_to_fit();
     }
 
     /// For one mayday in each period. On a slow link most confirmations are only late, and asking after them all would fill it.
@@ -225,7 +288,9 @@ impl Replicating<'_> {
         for peer in self.peers.values_mut().filter(|peer| peer.is_upstream && peer.is_alive && peer.leads_to_post(tree))
         {
             (held.since, custody.asked_again_at) = (now, Some(now));
-            peer.exchange.iter_mut().for_each(|with| held.queue(key, &mut with.outbox, Class::Urgent));
+            peer.exchange
+                .iter_mut()
+                .for_each(|with| held.queue(self.replica, key, None, &mut with.outbox, Class::Urgent));
             peer.wake();
         }
     }
@@ -246,39 +311,60 @@ impl Replicating<'_> {
         }
     }
 
-    /// Finding a new way up takes a quarter of a minute. Until then the standby link is watched, and so carries presence too.
+    /// Finding a new way up takes a quarter of a minute. Until then the second way is watched, and so carries presence too.
     fn divert(&mut self) {
-        let now = self.now;
+        let (now, is_prompt, tree) = (self.now, self.is_prompt(), &self.incident.tree);
         let Some(parent) = self.replica.parent() else { return };
         let Some(with) =
             self.peers.get(&parent).filter(|peer| peer.is_upstream).and_then(|peer| peer.exchange.as_ref())
         else {
             return;
         };
-        let overdue = WHILE_OVERDUE.start.at(with.period)..WHILE_OVERDUE.end.at(with.period);
-        let is_silent = self
-            .endpoint
-            .session(parent)
-            .is_some_and(|session| overdue.contains(&session.overdue(now).min(now - session.heard_at())));
+        let doubted = WHILE_OVERDUE.start.at(with.period)..WHILE_OVERDUE.end.at(with.period);
+        let (overdue, silence) =
+            self.endpoint.session(parent).map_or((0, 0), |it| (it.overdue(now), now - it.heard_at()));
+        let is_silent = doubted.contains(&overdue.min(silence));
+        let is_overdue = is_prompt && (DOUBTED_AFTER..doubted.end).contains(&overdue);
         // No confirmation is to be expected where `ic` is out of reach, and none soon for a flood.
-        let (reaches_post, maydays) =
-            (with.root().is_some_and(|root| self.incident.tree.is_post(root)), &self.replica.maydays);
-        let is_late = |key, held: &Held| {
-            matches!(key, Key::Mayday(id) if reaches_post && !maydays.is_in_flood(id, now))
-                && now - held.since > CONFIRMED_WITHIN.at(self.replica.path_period)
+        let reaches_post = with.root().is_some_and(|root| tree.is_post(root));
+        let is_late = |key, held: &Held| match key {
+            Key::Mayday(id) if reaches_post && !self.replica.maydays.is_in_flood(id, now) => {
+                now - held.since > CONFIRMED_WITHIN.at(self.replica.path_period)
+            }
+            Key::Receipts(..) => is_overdue && with.is_pending(key),
+            _ => false,
         };
-        let standby = self.incident.tree.ring_next(parent).and_then(|standby| self.peers.get_mut(&standby));
-        let Some(peer) = standby.filter(|peer| !peer.is_upstream && !peer.is_attached()) else { return };
-        if is_silent {
+        let standby = tree.ring_next(parent);
+        let ring =
+            tree.ring_next(self.me).filter(|_| standby.is_none() && tree.is_post(parent) && !tree.is_post(self.me));
+        let (custody, second) = (&self.state.custody, standby.or(ring));
+        let way = |key, held| custody.way_of(now, key).or(second.filter(|_| is_silent || is_late(key, held)));
+        let due = Vec::from_iter(custody.held.iter().filter_map(|(&key, held)| Some((key, way(key, held)?))));
+        let is_spare = |peer: &&mut Peer| !peer.is_upstream && !peer.is_attached();
+        if let Some(peer) = second.filter(|_| is_silent).and_then(|id| self.peers.get_mut(&id)).filter(is_spare) {
             peer.watch(now);
             self.changes.push_back(Change::Watched);
         }
-        for (&key, held) in self.state.custody.held.iter_mut().filter(|(key, held)| is_silent || is_late(**key, held)) {
-            let Some(exchange) = &mut peer.exchange else { return };
-            if !std::mem::replace(&mut held.is_diverted, true) {
-                held.queue(key, &mut exchange.outbox, Class::Urgent);
+        // When `ic` is dead every division is in doubt. So that nothing goes all round the ring, each passes on only its own side's.
+        let own_side = ring
+            .filter(|_| !due.is_empty())
+            .map(|_| IdSet::union(self.route.interest.served().chain([&self.route.below])));
+        for (key, way) in due {
+            let side = own_side.as_ref().filter(|_| self.state.custody.way_of(now, key).is_none());
+            let device = if let Key::Clearing(id) = key { Some(id) } else { key.event() }.map(|id| id.device());
+            let is_others = side.zip(device).is_some_and(|(side, device)| !side.contains(device.0));
+            if is_others || (is_of_crews(key) && share_net(self.incident, self.me, way)) {
+                continue;
             }
-            if exchange.is_pending(key) {
+            let Some(peer) = self.peers.get_mut(&way).filter(is_spare) else { continue };
+            let Some((exchange, held)) = peer.exchange.as_mut().zip(self.state.custody.held.get_mut(&key)) else {
+                continue;
+            };
+            let is_new = !std::mem::replace(&mut held.is_diverted, true);
+            if is_new {
+                held.queue(self.replica, key, side, &mut exchange.outbox, Class::Urgent);
+            }
+            if is_new || exchange.is_pending(key) {
                 exchange.spare_until = Some(now + FRESH_FOR.at(exchange.period));
                 peer.wake();
             }

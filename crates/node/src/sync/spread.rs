@@ -23,7 +23,7 @@ pub const FRESH_FOR: Timer = Timer::new(4 * SECOND, 3);
 /// How long after issuing a routine command someone is likely to be watching its roll call.
 const AWAITED_FOR: Time = 30 * SECOND;
 
-/// After this, a command's receipts are no longer worth frames of their own on the busiest links.
+/// After this, a routine command's receipts are no longer worth frames of their own on the busiest links.
 const LATE_AFTER: Timer = Timer::new(8 * SECOND, 3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,12 +175,12 @@ impl Replicating<'_> {
         let now = self.now;
         // A team that returns applies its backlog over some seconds, and a whole roll call is far shorter than its parts.
         let gathers = rung == Receipts::APPLIED && self.incident.tree.tier(self.me) < Tier::Crew;
-        // One who has come into an area counts as outside it until this arrives.
+        // Command waits for an evacuation's however late they are. One who has come into an area counts as outside it until then.
         let late = self
             .replica
             .commands()
             .get(&id)
-            .filter(|entry| entry.area().is_none())
+            .filter(|entry| entry.area().is_none() && !entry.is_evacuation())
             .filter(|entry| gathers && entry.issued.time() < now - LATE_AFTER.at(self.replica.path_period));
         let are_last = late.filter(|_| class_up != Class::Archive).map(|entry| {
             let awaited = self.replica.members_of_targets(entry).intersection(self.route.interest.members());
@@ -188,12 +188,13 @@ impl Replicating<'_> {
             !awaited.minus(applied).iter().any(|device| self.replica.is_present(NodeId(device)))
         });
         let is_own = self.is_device && source.is_none();
-        if is_own || (class_up == Class::Urgent && are_last.is_none() && !Receipts::is_of_crews(rung)) {
+        let is_awaited = class_up == Class::Urgent && are_last.is_none();
+        if is_own || is_awaited {
             self.guard_receipts(id, rung, devices, source);
         }
         let standby = self.replica.parent().and_then(|parent| self.incident.tree.ring_next(parent));
-        let is_awaited = class_up == Class::Urgent && are_last.is_none() && !Receipts::is_of_crews(rung);
-        let standby = standby.filter(|&standby| is_own || (is_awaited && standby == id.issuer()));
+        let leads_to_issuer = |standby| is_awaited && standby == id.issuer() && !Receipts::is_of_crews(rung);
+        let standby = standby.filter(|&standby| is_own || leads_to_issuer(standby));
         let class_down =
             if self.incident.tree.is_deputy(id.issuer()) { self.class_of_awaited(id) } else { Class::Roster };
         self.each_onward(source, |replica, peer, way, exchange| {

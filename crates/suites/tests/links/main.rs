@@ -9,5 +9,6 @@ mod passing;
 mod presence;
 mod presence_outages;
 mod readings;
+mod second_way;
 mod spare_paths;
 mod strays;

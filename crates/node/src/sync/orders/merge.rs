@@ -44,6 +44,7 @@ impl Replicating<'_> {
         for (part, _) in parts(entry).into_iter().filter(|&(_, is_there)| is_there) {
             self.answer_source(source, Key::Command(id, part), false);
         }
+        self.note_way_of(id, entry, before.as_ref(), source);
         // A copy that a device has carried has no age, and may have taken the place of ours on that link.
         let lacks_age =
             entry.issued.known().is_none() && before.as_ref().is_some_and(|ours| ours.issued.known().is_some());
