@@ -9,7 +9,7 @@ use super::behind_cards::crews_of_owed_cards;
 use crate::DiskError;
 use crate::disk::Saver;
 use crate::peer::Exchange;
-use crate::peer::{Class, Key, Part};
+use crate::peer::{Class, Key, Outbox, Part};
 use crate::replica::{Call, Replica};
 use crate::sync::{Custody, Hearsay, bare, dates_item, mayday_ages_item};
 use crate::telemetry::{Recent, encode_marked};
@@ -19,6 +19,8 @@ use crate::wire::{Age, Background, Dating, Item, Signed, Stay, Whereabouts};
 const RECEIPT_RUNS_MAX: usize = 40;
 /// For an area, so that those inside and those outside fit one frame.
 const DENSE_RUNS_MAX: usize = 72;
+/// Each takes five bytes.
+const PROOFS_MAX: usize = 24;
 
 /// What a frame for one neighbour is filled from.
 pub struct Records<'a> {
@@ -247,6 +249,9 @@ impl Records<'_> {
     fn receipts(&self, exchange: &Exchange, id: CommandId, rung: u8) -> Option<IdSet> {
         let runs_max = if self.is_to_area(id) { DENSE_RUNS_MAX } else { RECEIPT_RUNS_MAX };
         let owed = exchange.outbox.owed_receipts(id, rung)?;
+        if rung == Outbox::CREW_PROOFS {
+            return Some(owed.runs().take(PROOFS_MAX).collect());
+        }
         let held = self.replica.receipts.get(&id)?.rung(rung)?;
         let all = fullest_runs(owed, if self.is_upstream { held } else { owed }, runs_max);
         Some(if Receipts::is_of_crews(rung) {

@@ -63,6 +63,9 @@ fn event_key(class: Class, id: EventId) -> Key {
 }
 
 impl Outbox {
+    /// A rung of receipts that only links carry. It has digests in place of ids (`sync/custody/crew_proofs.rs`).
+    pub const CREW_PROOFS: u8 = u8::MAX;
+
     pub fn mark(&mut self, class: Class, key: Key) {
         debug_assert!(key.classes().contains(&class), "{key:?} would never leave {class:?}");
         self.counts[class as usize] += u32::from(self.keys.insert((class, key), None).is_none());

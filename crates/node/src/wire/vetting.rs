@@ -67,6 +67,8 @@ impl Item {
                     && rivals.iter().all(|rival| rival.fits(tree))
                     && signed.body().is_none_or(|body| is_sound(body))
             }
+            // Those of the last rung are proofs of crews' receipts, and not ids.
+            Self::Receipts { id, rung: u8::MAX, .. } => tree.is_unit(id.issuer()),
             Self::Receipts { id, rung, devices } => {
                 let are_few = *rung != Receipts::EARLIER_DEPARTURES || devices.len() <= Self::RUNS_MAX as u64;
                 tree.is_unit(id.issuer()) && Receipts::fits(tree, *rung, devices) && are_few

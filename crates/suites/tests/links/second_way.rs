@@ -34,18 +34,29 @@ const FAILURES: [Failure; 4] = [
 ];
 
 #[test]
-fn a_roll_call_is_whole_in_seconds_past_any_one_failure() {
+fn a_roll_call_is_whole_in_seconds_past_any_one_failure_though_a_radio_has_changed_crews() {
     for (seed, (failure, fail)) in (1..=8).zip(FAILURES.into_iter().cycle()) {
         let mut cluster = settled(seed);
+        join(&mut cluster, STRANGER, CREW);
+        cluster.expect("ic has heard of the move", |cluster| is_in_crew(cluster, "ic", STRANGER));
+        cluster.run_for(15 * SECOND);
         fail(&mut cluster);
         let id = cluster.at("ic").evacuate("d1");
         let is_whole = |cluster: &mut Cluster| {
             let roll = cluster.at("ic").roll_call(&id);
-            roll.applied == 8 && roll.partial.is_none()
+            roll.applied == 9 && roll.partial.is_none()
         };
         let was_whole = cluster.run_until(4 * SECOND, is_whole);
         assert!(was_whole, "{failure}, seed {seed}: {:?}", cluster.at("ic").roll_call(&id));
     }
+}
+
+#[test]
+fn receipts_go_back_the_way_that_their_order_came_when_the_next_division_s_uplink_has_failed_too() {
+    let mut cluster = settled(1);
+    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut_uplink(division, CutDirection::Both));
+    let id = cluster.at("ic").evacuate("ic");
+    assert!(cluster.run_until(4 * SECOND, |cluster| cluster.at("ic").roll_call(&id).pending.is_empty()));
 }
 
 /// One that comes home looks like one that never left, to a division that has neither of its cards.

@@ -6,11 +6,14 @@ use echelon_incident::NodeId;
 use crate::change::Change;
 use crate::change::Forgotten;
 use crate::disk::Row;
-use crate::peer::{Part, Source};
+use crate::peer::{Outbox, Part, Source};
 use crate::sync::Replicating;
 
 impl Replicating<'_> {
     pub(crate) fn merge_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
+        if let Some(from) = source.filter(|_| rung == Outbox::CREW_PROOFS) {
+            return self.receive_crew_proofs(id, devices.clone(), from);
+        }
         if let Some(exchange) = source.and_then(|id| self.peers.exchange_mut(id)) {
             exchange.outbox.receipts_delivered(id, rung, devices);
         }
