@@ -534,6 +534,8 @@ pub enum EntryType {
     Applied,
     Repeat,
     Cancelled,
+    /// Only among the inbox's `alerts`.
+    Alert,
 }
 
 /// What a device could not prove of a command.
@@ -577,6 +579,9 @@ pub struct InboxEntry {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Inbox {
     pub entries: Vec<InboxEntry>,
+    /// The evacuations that bind the device now, and whose entries wait for earlier commands. It does not depend on `after`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub alerts: Vec<InboxEntry>,
     pub next: String,
     /// Whether `after` was of entries that this disk never had, so that the page starts earlier and may repeat some.
     #[serde(default, skip_serializing_if = "is_false")]

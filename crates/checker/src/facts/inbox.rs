@@ -41,8 +41,20 @@ pub struct Appearance {
     pub already_there: Option<Micros>,
 }
 
+/// An evacuation that was shown ahead of its entry, in one read or in several in a row.
+#[derive(Debug, Clone, Copy)]
+pub struct Alert {
+    pub id: Id,
+    /// The first and the last of those reads each showed a moment between two times.
+    pub first: (Micros, Micros),
+    pub last: (Micros, Micros),
+}
+
 #[derive(Debug, Clone, Default)]
 pub struct Inbox {
+    pub alerts: Vec<Alert>,
+    /// The alerts of the last read.
+    alerting: Vec<usize>,
     pub appearances: Vec<Appearance>,
     /// When an entry of each command first had each doubt, by its code.
     pub doubted: BTreeMap<(Id, String), Micros>,
@@ -139,6 +151,17 @@ impl Inbox {
                 }
             }
             self.cursor += 1;
+        }
+        let before = std::mem::take(&mut self.alerting);
+        for InboxEntry { id, issuer, kind, text, to, .. } in &page.alerts {
+            let wording = Wording { issuer: issuer.as_str(), kind: *kind, text, to: to.as_deref(), target: None };
+            let (id, moment) = (commands.sight(setup, read, id, wording, findings), (earliest.max(read.sent), read.at));
+            let index = before.iter().copied().find(|&index| self.alerts[index].id == id).unwrap_or_else(|| {
+                self.alerts.push(Alert { id, first: moment, last: moment });
+                self.alerts.len() - 1
+            });
+            self.alerts[index].last = moment;
+            self.alerting.push(index);
         }
         if may_be_cut_short(page) {
             return;

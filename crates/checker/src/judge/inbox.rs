@@ -1,5 +1,7 @@
 //! That nothing entered an inbox which shouldn't have: once, in order, and cancel wins.
 
+mod alerts;
+
 use std::collections::HashMap;
 
 use echelon_api::{CommandState, EntryType};
@@ -31,6 +33,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Repeats {
     }
     for device in truth.devices() {
         let listed_cancelled = listed_cancelled.remove(&device).unwrap_or_default();
+        alerts::judge(truth, device, &listed_cancelled, findings);
         let mut replay = Replay {
             truth,
             device,
@@ -151,7 +154,8 @@ struct Replay<'a> {
 impl<'a> Replay<'a> {
     fn entry(&mut self, entry: &'a Appearance, order: &'a Order, findings: &mut Findings) {
         let truth = self.truth;
-        let (device, verb) = (self.device, ["applied", "repeated", "showed as cancelled"][entry.kind as usize]);
+        let (device, verb) =
+            (self.device, ["applied", "repeated", "showed as cancelled", "entered as an alert"][entry.kind as usize]);
         let what = || format!("{} at {} {verb} {}", truth.name(device), Secs(entry.seen), truth.orders.describe(order));
         if entry.kind == EntryType::Cancelled {
             findings.check(Promise::CancelWins, order.cancel_sent <= entry.seen, || {

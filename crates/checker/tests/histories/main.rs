@@ -1,5 +1,6 @@
 //! The checker accepts what the promises allow, and rejects each way of breaking them.
 
+mod alerts;
 mod allowed;
 mod areas;
 mod broken_commands;

@@ -71,7 +71,7 @@ pub fn inbox_page(at: Micros, device: &str, from_start: bool, entries: Vec<Inbox
         at,
         device,
         Request::Inbox(query),
-        Reply::Inbox(Inbox { entries, next: String::new(), rewound: false, doubts: Vec::new() }),
+        Reply::Inbox(Inbox { entries, alerts: Vec::new(), next: String::new(), rewound: false, doubts: Vec::new() }),
     )
 }
 

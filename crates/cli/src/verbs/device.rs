@@ -1,5 +1,7 @@
 //! `inbox`, `reply`, `move`, `capabilities` and `duty`
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use echelon_api::{
     Answer, CommandKind, CommandState, CommandsQuery, CursorQuery, EntryType, Inbox, InboxEntry, NewAnswer, Placement,
@@ -30,20 +32,22 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
     let mut inbox = read(args.after, None)?;
     loop {
         let page = read(Some(inbox.next), None)?;
-        inbox.next = page.next;
+        (inbox.next, inbox.alerts) = (page.next, page.alerts);
         if page.entries.is_empty() {
             break;
         }
         inbox.entries.extend(page.entries);
     }
     let mut feed = Feed::new([("ENTRY", 9), ("ID", 22), ("FROM", 8), ("KIND", 8), ("TEXT", 0)]);
+    let mut alerted = HashSet::new();
     let mut print = |inbox: &Inbox| {
         warn_if_rewound(inbox.rewound)?;
         // The entries are shown even if the node fails in between.
         let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale: Some(Stale::Ok) };
         let held = call!(session, Request::Tallies(query) => Tallies).ok();
         let status = session.status().ok();
-        feed.print(inbox.entries.iter().map(|entry| row(entry, held.as_ref(), status.as_ref())))
+        let alerts = inbox.alerts.iter().filter(|alert| alerted.insert(alert.id.clone()));
+        feed.print(inbox.entries.iter().chain(alerts).map(|entry| row(entry, held.as_ref(), status.as_ref())))
     };
     session.show(&inbox, |inbox| {
         print(inbox)?;
@@ -56,7 +60,7 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
     }
     loop {
         inbox = read(Some(inbox.next), Some(HOLD_S))?;
-        if inbox.rewound || !inbox.entries.is_empty() {
+        if inbox.rewound || !inbox.entries.is_empty() || !inbox.alerts.is_empty() {
             session.show(&inbox, &mut print)?;
         }
     }
@@ -100,6 +104,9 @@ fn remark(entry: &InboxEntry) -> Option<&'static str> {
         }
         Some(RepeatReason::OrderUnknown) => Some("Act on it, but its sender's orders may have come out of order."),
         Some(RepeatReason::AgeUnknown) => Some("Act on it, but this radio can't tell its age, so it may have expired."),
+        None if entry.entry_type == EntryType::Alert => {
+            Some("Act on it now. You can answer it once its sender's earlier orders have come.")
+        }
         None => (entry.entry_type == EntryType::Cancelled && entry.kind == CommandKind::Reassign)
             .then_some("Cancelling a reassignment moves no one back."),
     }

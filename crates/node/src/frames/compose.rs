@@ -355,15 +355,14 @@ impl<'a> Composer<'a> {
         evacuating_issuers(self.records.replica, &self.exchange.outbox)
     }
 
-    /// The evacuations that a backlog would hold up. Returns whether they have taken the frame.
+    /// The evacuations, and their cancellations, that a backlog would hold up. Returns whether they have taken the frame.
     fn add_passing(&mut self) -> bool {
         let Records { replica, now, .. } = self.records;
         self.exchange.send_headers_ahead(replica);
         let passing = self.exchange.passing(replica, now);
-        let Some(&first) = passing.first() else { return false };
-        let key = |id| Key::Command(id, Part::Body);
-        self.add_in_order(passing.into_iter().map(|id| (Class::Orders, key(id))));
-        if !self.has(key(first)) {
+        let Some(&(first, part)) = passing.first() else { return false };
+        self.add_in_order(passing.into_iter().map(|(id, part)| (Class::Orders, Key::Command(id, part))));
+        if !self.has(Key::Command(first, part)) {
             return false;
         }
         // A radio that lacks none of what it has passed can then take it into its inbox too.

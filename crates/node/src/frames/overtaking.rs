@@ -31,6 +31,32 @@ const GAP_RUNS_MAX: usize = 24;
 /// The commands whose headers have been queued on one link, and whose bodies wait there for those and for its evacuations.
 pub type Overtaken = BTreeSet<CommandId>;
 
+/// Each passes a backlog of those after it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    NewEvacuation,
+    Evacuation,
+    /// Its evacuation may have gone ahead, and would enter the inbox as the backlog ends.
+    CancelledEvacuation,
+    Rest,
+}
+
+fn rank_and_bytes(replica: &Replica, now: Time, key: Key) -> (Rank, usize) {
+    match key {
+        Key::Command(id, part @ (Part::Body | Part::Cancel)) if let Some(entry) = replica.commands().get(&id) => {
+            let rank = match part {
+                Part::Cancel if entry.is_evacuation() => Rank::CancelledEvacuation,
+                _ if is_new_evacuation(entry, now) => Rank::NewEvacuation,
+                _ if is_evacuation(entry) => Rank::Evacuation,
+                _ => Rank::Rest,
+            };
+            (rank, HEADER_BYTES + BODY_BYTES + entry.standing().map_or(0, |body| body.text.len()))
+        }
+        Key::Message(_) => (Rank::Rest, PIECE_BYTES),
+        _ => (Rank::Rest, HEADER_BYTES),
+    }
+}
+
 fn queued_bodies<'a>(replica: &'a Replica, outbox: &'a Outbox) -> impl Iterator<Item = (CommandId, &'a Entry)> {
     outbox.queued(Class::Orders).filter_map(|key| match key {
         Key::Command(id, Part::Body) => Some((id, replica.commands().get(&id)?)),
@@ -51,37 +77,23 @@ pub(super) fn evacuating_issuers(replica: &Replica, outbox: &Outbox) -> BTreeSet
 }
 
 impl Exchange {
-    /// The evacuations that are to go next, out of their turn. New ones go first, and again until they are acknowledged.
-    pub(super) fn passing(&self, replica: &Replica, now: Time) -> Vec<CommandId> {
-        // The bytes so far that a new evacuation would pass, and that an older one would.
-        let (mut before_new, mut before_old, mut passing) = (0, 0, Vec::new());
+    /// What is to go next, out of its turn. A new evacuation goes again until it is acknowledged.
+    pub(super) fn passing(&self, replica: &Replica, now: Time) -> Vec<(CommandId, Part)> {
+        let (mut queued_bytes, mut passing) = ([0; Rank::Rest as usize + 1], Vec::new());
         for key in self.outbox.queued(Class::Orders).take_while(|_| self.on_net.is_none()) {
-            let bytes = match key {
-                Key::Command(id, Part::Body) if let Some(entry) = replica.commands().get(&id) => {
-                    let (bytes, copies) =
-                        (entry.standing().map(|body| body.text.len()), self.outbox.copies(Class::Orders, key));
-                    let bytes = HEADER_BYTES + bytes.map_or(0, |bytes| BODY_BYTES + bytes);
-                    if is_new_evacuation(entry, now) {
-                        passing.extend(
-                            (before_new > AHEAD_BYTES_MAX && copies < COPIES_MAX).then_some((false, copies, id)),
-                        );
-                        continue;
-                    } else if is_evacuation(entry) {
-                        passing.extend((before_old > AHEAD_BYTES_MAX && copies == 0).then_some((true, copies, id)));
-                        before_new += bytes;
-                        continue;
-                    }
-                    bytes
-                }
-                Key::Command(_, Part::Cancel) => HEADER_BYTES + BODY_BYTES,
-                Key::Message(_) => PIECE_BYTES,
-                _ => HEADER_BYTES,
-            };
-            (before_new, before_old) = (before_new + bytes, before_old + bytes);
+            let (rank, bytes) = rank_and_bytes(replica, now, key);
+            queued_bytes[rank as usize] += bytes;
+            if let Key::Command(id, part) = key
+                && queued_bytes[rank as usize + 1..].iter().sum::<usize>() > AHEAD_BYTES_MAX
+                && !self.outbox.is_in_pieces(key)
+                && let copies = self.outbox.copies(Class::Orders, key)
+                && copies < if rank == Rank::NewEvacuation { COPIES_MAX } else { 1 }
+            {
+                passing.push((rank, copies, id, part));
+            }
         }
-        passing.retain(|&(.., id)| !self.outbox.is_in_pieces(Key::Command(id, Part::Body)));
         passing.sort_unstable();
-        passing.into_iter().map(|(.., id)| id).collect()
+        passing.into_iter().map(|(.., id, part)| (id, part)).collect()
     }
 
     /// The earlier commands of an evacuation's stream that have yet to cross, and have ended or don't bind all its targets.

@@ -7,6 +7,7 @@ use echelon_crdt::{SECOND, Time};
 
 use super::Serving;
 use super::View;
+use super::alerts::place_and_alerts;
 use super::listing::{Listings, Read};
 use crate::RequestId;
 use crate::client::{Outcome, bad_request};
@@ -162,8 +163,10 @@ impl View<'_> {
             }
             Request::Inbox(query) => {
                 let page = self.inbox(query)?;
-                query.after = Some(page.next.clone());
-                (!may_wait || page.rewound || !page.entries.is_empty()).then_some(Reply::Inbox(page))
+                let before = query.after.replace(page.next.clone()).unwrap_or_default();
+                let has_other_alerts = place_and_alerts(&before).1 != place_and_alerts(&page.next).1;
+                (!may_wait || page.rewound || has_other_alerts || !page.entries.is_empty())
+                    .then_some(Reply::Inbox(page))
             }
             Request::Messages(query) => {
                 let page = self.messages(query)?;

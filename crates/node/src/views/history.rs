@@ -7,6 +7,7 @@ use echelon_crdt::{Audience, IdSet, Incarnation, TrackId};
 use echelon_incident::NodeId;
 
 use super::View;
+use super::alerts::place_and_alerts;
 use super::given::Given;
 use super::page::Page;
 use crate::DiskError;
@@ -57,34 +58,26 @@ impl View<'_> {
         Ok((placed, placed != numbers))
     }
 
+    pub(super) fn inbox_entry(&self, line: InboxLine) -> InboxEntry {
+        let (kind, to) = self.describe_action(&line.action);
+        let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
+        let (entry_type, reason) = line.kind.shown();
+        let doubts = self.doubts_of_entry(&line);
+        let area = if let Some(Audience::Area(area)) = line.action.audience() { Some(show_area(area)) } else { None };
+        let (zone, replaces) = (
+            line.action.zone().map(crate::client::position),
+            self.command_names(line.action.replaces().iter().copied()),
+        );
+        InboxEntry { entry_type, id, issuer, kind, text: line.text, to, area, zone, replaces, reason, doubts }
+    }
+
     pub(super) fn inbox(&self, query: &CursorQuery) -> Outcome<Inbox> {
         self.require_device("has an inbox")?;
-        let ([first], rewound) = self.parse_cursor(query.after.as_deref(), |counts| [counts.inbox])?;
+        let after = query.after.as_deref().map(|after| place_and_alerts(after).0);
+        let ([first], rewound) = self.parse_cursor(after, |counts| [counts.inbox])?;
         let mut entries = self.page(INBOX_PAGE_MAX);
         let mut show = |line: InboxLine| {
-            let (kind, to) = self.describe_action(&line.action);
-            let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
-            let (entry_type, reason) = line.kind.shown();
-            let doubts = self.doubts_of_entry(&line);
-            let area =
-                if let Some(Audience::Area(area)) = line.action.audience() { Some(show_area(area)) } else { None };
-            let (zone, replaces) = (
-                line.action.zone().map(crate::client::position),
-                self.command_names(line.action.replaces().iter().copied()),
-            );
-            entries.push(InboxEntry {
-                entry_type,
-                id,
-                issuer,
-                kind,
-                text: line.text,
-                to,
-                area,
-                zone,
-                replaces,
-                reason,
-                doubts,
-            });
+            entries.push(self.inbox_entry(line));
             entries.has_room()
         };
         let (mut from, mut skipped) = (first, None);
@@ -112,7 +105,8 @@ impl View<'_> {
         });
         Ok(Inbox {
             entries: entries.into_entries(),
-            next: cursor(start, &[next]),
+            alerts: self.alerts(),
+            next: cursor(start, &[next]) + &self.mark_of_alerts(),
             rewound,
             doubts: self.doubts_of_store().into_iter().chain(skipped).collect(),
         })

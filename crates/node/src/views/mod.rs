@@ -1,5 +1,6 @@
 //! Clients' reads, and those that wait for news. No read changes what the node knows.
 
+mod alerts;
 mod bans;
 mod deeds;
 mod given;

@@ -19,6 +19,7 @@ pub(super) struct Revising {
     cannot_save: bool,
     /// Of the evacuations that a device keeps out of its inbox.
     withheld: u64,
+    alerts: Option<u64>,
     /// Of those who may have gone into an area unheard, and of whether this device can tell that it is outside one.
     outsiders: u64,
     review_at: Time,
@@ -64,7 +65,16 @@ impl Revising {
         changed.iter_mut().for_each(|revision| **revision += 1);
     }
 
+    /// It is not left to the next review, as its holder must not wait for that.
+    fn review_alerts(&mut self, sources: &Sources) {
+        let alerts = sources.digest_of_alerts();
+        let has_changed = u64::from(std::mem::replace(&mut self.alerts, alerts) != alerts);
+        (self.counts.inbox, self.counts.commands) =
+            (self.counts.inbox + has_changed, self.counts.commands + has_changed);
+    }
+
     pub fn review_if_due(&mut self, sources: &Sources) {
+        self.review_alerts(sources);
         if sources.now >= self.review_at {
             self.review_at = sources.now + SECOND / 2;
             self.review(sources);

@@ -13,7 +13,10 @@ impl Drafting<'_> {
     pub(super) fn draft_cancellations(&self, draft: &mut Draft) {
         let replica = &self.replica;
         // A neighbour may know that an earlier start has shown the cancellation, and that this device was elsewhere.
-        for id in replica.cancelled().filter(|&id| self.own.has_compared || self.own.inbox.has(id)) {
+        for id in replica
+            .cancelled()
+            .filter(|&id| self.own.has_compared || self.own.inbox.has(id) || self.own.was_alerted(id))
+        {
             let entry = &replica.commands()[&id];
             let is_to_confirm = replica.is_to_confirm_end(id, self.me);
             // Its holder is told by the cancellation of the twin that was shown, which the issuer gives as well.
@@ -52,6 +55,9 @@ impl Drafting<'_> {
             // The twin whose cancellation stood for this one may have been swept since.
             let was_told = self.own.unshown.contains(&id) && self.replica.has_receipt(id, Receipts::ENDED, self.me);
             return (!was_told).then_some(LineKind::Cancelled);
+        }
+        if self.own.was_alerted(id) {
+            return Some(LineKind::Cancelled);
         }
         let was_shown =
             [Receipts::APPLIED, Receipts::SHOWN].into_iter().any(|rung| self.replica.has_receipt(id, rung, self.me));

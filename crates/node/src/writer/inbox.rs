@@ -23,6 +23,10 @@ impl Drafting<'_> {
             self.draft_outlasting_twins(draft);
             self.draft_deliveries(draft);
         }
+        // After a move, other commands bind it.
+        if draft.card.is_none() {
+            self.raise_alerts(draft);
+        }
     }
 
     /// For the entries that this batch is the first to save, and those whose receipt a salvage has lost with their command.
@@ -108,16 +112,17 @@ impl Drafting<'_> {
         };
         // They get no receipt either, so no roll call says that anyone obeys them.
         let void = replica.twins_of_cancelled(issuer);
-        let counts = |id| counts(id) && replica.still_takes(id);
-        let binds = |id, entry: &Entry| {
-            replica.binds(id, entry, self.me)
-                && !self.own.is_spared(id, entry)
-                && !void.contains(&id)
-                && counts(id)
-                && !self.is_thiefs(id, entry)
-        };
+        let binds = |id, entry: &Entry| !void.contains(&id) && self.takes(id, entry) && counts(id);
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)
+    }
+
+    /// Whether the command is one for this device to show, now or in its turn.
+    pub(super) fn takes(&self, id: CommandId, entry: &Entry) -> bool {
+        self.replica.binds(id, entry, self.me)
+            && !self.own.is_spared(id, entry)
+            && self.replica.still_takes(id)
+            && !self.is_thiefs(id, entry)
     }
 
     /// A radio may have taken an order before the news of a theft, and be bound by it only afterwards.

@@ -4,6 +4,7 @@
 //! [`Drafting`] works them out for the next batch, and [`Writing`] gives them effect once that is saved.
 
 mod accounts;
+mod alerts;
 mod answers;
 mod archive;
 mod areas;

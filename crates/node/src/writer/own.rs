@@ -9,6 +9,7 @@ use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Time};
 use crate::client::Outcome;
 
 use super::LateEntries;
+use super::alerts::Alerts;
 use super::fixes::Fixes;
 use super::own_card::OwnCard;
 use super::patience::Patience;
@@ -25,6 +26,7 @@ pub struct Own {
     pub(super) requests: VecDeque<(RequestId, Request)>,
 
     pub inbox: Inbox,
+    pub(super) alerts: Alerts,
     pub(super) patience: Patience,
     pub(super) fixes: Fixes,
     /// For each standing order to an area whose target the device is in, whether it is bound.

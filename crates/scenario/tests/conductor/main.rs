@@ -113,8 +113,13 @@ impl StandIns {
                         doubts: Vec::new(),
                         area: None,
                     }];
-                    let inbox =
-                        Reply::Inbox(Inbox { entries, next: unique.clone(), rewound: false, doubts: Vec::new() });
+                    let inbox = Reply::Inbox(Inbox {
+                        entries,
+                        alerts: Vec::new(),
+                        next: unique.clone(),
+                        rewound: false,
+                        doubts: Vec::new(),
+                    });
                     outcomes.push((self.inbox_polls.remove(&target).unwrap(), Outcome::Reply(inbox)));
                 }
                 Reply::Issued(Issued {
@@ -133,9 +138,13 @@ impl StandIns {
                 self.inbox_polls.insert(node, id);
                 return outcomes;
             }
-            Request::Inbox(_) => {
-                Reply::Inbox(Inbox { entries: Vec::new(), next: unique, rewound: false, doubts: Vec::new() })
-            }
+            Request::Inbox(_) => Reply::Inbox(Inbox {
+                entries: Vec::new(),
+                alerts: Vec::new(),
+                next: unique,
+                rewound: false,
+                doubts: Vec::new(),
+            }),
             _ => return vec![(id, Outcome::Refused(ApiError::new(ErrorCode::CatchingUp, "a stand-in")))],
         };
         outcomes.insert(0, (id, Outcome::Reply(reply)));

@@ -314,7 +314,7 @@ async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Re
                 doubts: Vec::new(),
             }))
         }
-        EntryType::Applied | EntryType::Repeat => states.look_up(&id).await,
+        EntryType::Applied | EntryType::Repeat | EntryType::Alert => states.look_up(&id).await,
     }
 }
 

@@ -33,7 +33,7 @@ impl Sources<'_> {
 
 impl View<'_> {
     pub(super) fn doubts_of_order(&self, id: CommandId, entry: &Entry) -> Vec<Doubt> {
-        let is_cancelled_alone = self.own.has_cancellation(id) && !self.own.inbox.has(id);
+        let is_cancelled_alone = self.own.has_cancellation(id) && !self.own.inbox.has(id) && !self.own.was_alerted(id);
         let unseen = is_cancelled_alone.then(maybe_unseen);
         [
             self.doubt_of_theft(id, entry),
