@@ -148,6 +148,10 @@ pub struct CommandStep {
     pub cancel_after_s: Option<f64>,
     /// By default the issuer.
     pub cancel_by: Option<String>,
+    /// Its route is changed then. A later cancellation is of the first replacement.
+    pub replace_after_s: Option<f64>,
+    /// The units that each replace it, by default the issuer.
+    pub replace_by: Vec<String>,
     /// Another unit on which its roll call is read, until that is whole with no one pending.
     pub watched_on: Option<String>,
     pub label: Option<String>,
@@ -165,6 +169,8 @@ impl Default for CommandStep {
             expires_s: 3600,
             cancel_after_s: None,
             cancel_by: None,
+            replace_after_s: None,
+            replace_by: Vec::new(),
             watched_on: None,
             label: None,
         }
@@ -437,6 +443,20 @@ impl CommandStep {
                 return Err(format!("cancel_by {unit} is a device; only units cancel commands"));
             }
             _ => {}
+        }
+        match self.replace_after_s {
+            Some(_) if self.kind != CommandKind::Evacuate => {
+                return Err("`replace_after_s` is only for kind = \"evacuate\"".to_owned());
+            }
+            Some(after_s) => within("replace_after_s", after_s, SECONDS)?,
+            None if !self.replace_by.is_empty() => return Err("`replace_by` needs `replace_after_s`".to_owned()),
+            None => {}
+        }
+        for unit in &self.replace_by {
+            let later = Names { at: names.at + self.replace_after_s.map_or(0, micros), ..names };
+            if later.tier_of_writer("replace_by", unit)? == Tier::Device {
+                return Err(format!("replace_by {unit} is a device; only units replace commands"));
+            }
         }
         if let Some(unit) = &self.watched_on
             && names.tier("watched_on", unit)? == Tier::Device

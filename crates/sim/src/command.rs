@@ -38,6 +38,9 @@ pub struct Args {
     /// Add messages, shifts and retirements as gone to every seed
     #[arg(long, conflicts_with = "RunArgs")]
     pub extras: bool,
+    /// Change the route of every seed's evacuations, and add a few
+    #[arg(long, conflicts_with = "RunArgs")]
+    pub routes: bool,
     /// Let every seed draw these, and no other change to the incident [default: every third seed draws all of them]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
@@ -71,6 +74,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     };
     let draw = |seed| if args.audiences { swarm::with_audiences(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.extras { swarm::with_extras(seed, &draw(seed)) } else { draw(seed) };
+    let draw = |seed| if args.routes { swarm::with_routes(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.nets { swarm::on_nets(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.radios { swarm::with_radios(seed, &draw(seed)) } else { draw(seed) };
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {

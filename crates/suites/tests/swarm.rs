@@ -52,6 +52,16 @@ fn the_first_seeds_show_no_fault_with_orders_to_lists_and_areas() {
 }
 
 #[test]
+fn the_first_seeds_show_no_fault_with_changed_routes() {
+    use echelon_sim::swarm::{departure_text, with_audiences, with_routes};
+    assert_no_fault(1..=36, |seed| match seed % 4 {
+        0 => with_routes(seed, &departure_text(seed)),
+        1 => with_routes(seed, &with_audiences(seed, &scenario_text(seed))),
+        _ => with_routes(seed, &scenario_text(seed)),
+    });
+}
+
+#[test]
 fn the_first_seeds_show_no_fault_with_messages_shifts_and_retirements_as_gone() {
     assert_no_fault(1..=24, |seed| echelon_sim::swarm::with_extras(seed, &scenario_text(seed)));
 }

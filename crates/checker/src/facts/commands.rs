@@ -26,6 +26,8 @@ pub struct Issue {
     pub id: Option<Id>,
     /// It is the notice that tells a device of its mayday's clearing, so the node words it.
     pub is_clearing: bool,
+    /// The earlier orders of its evacuation. The first began it.
+    pub replaces: Vec<Id>,
 }
 
 impl Issue {
@@ -36,7 +38,7 @@ impl Issue {
         }
         let target = setup.tree.find(&command.target)?;
         let list = command.targets.iter().map(|name| setup.tree.find(name)).collect::<Option<_>>()?;
-        Some(Self { command, target, list, due, label: None, id: None, is_clearing: false })
+        Some(Self { command, target, list, due, label: None, id: None, is_clearing: false, replaces: Vec::new() })
     }
 }
 
@@ -109,6 +111,26 @@ impl Commands {
 
     pub fn name(&self, id: Id) -> &str {
         &self.names[id.0 as usize].text
+    }
+
+    /// A replacement is for those whom the orders that it names are for. `None` if no call was answered with their ids.
+    pub fn replacement(&self, command: &NewCommand, due: Micros) -> Option<Issue> {
+        let find = |name: &String| self.issues.iter().find(|old| old.value.id.is_some_and(|id| self.name(id) == name));
+        let olds = command.replaces.iter().map(|name| Some(&find(name)?.value)).collect::<Option<Vec<_>>>()?;
+        let replaces = olds.iter().flat_map(|old| old.replaces.iter().copied().chain(old.id)).collect();
+        let Issue { command: old, target, list, .. } = olds.first()?;
+        let (targets, area) = (old.targets.clone(), old.area.clone());
+        let command = NewCommand { target: old.target.clone(), targets, area, ..command.clone() };
+        Some(Issue {
+            command,
+            target: *target,
+            list: list.clone(),
+            due,
+            label: None,
+            id: None,
+            is_clearing: false,
+            replaces,
+        })
     }
 
     /// Each time that a list or a roll call showed a command.

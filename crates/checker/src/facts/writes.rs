@@ -101,6 +101,11 @@ impl Facts {
                 Some((Kind::Message, append(&mut self.messages.said, call, message.clone())))
             }
             Request::SetDuty(duty) => Some((Kind::Duty, append(&mut self.off_shift[index], call, !duty.on))),
+            Request::Issue { command, .. } if !command.replaces.is_empty() => {
+                commands.replacement(command, due).map(|issue| {
+                    (Kind::Issue, append(&mut commands.issues, call, Issue { label: label.cloned(), ..issue }))
+                })
+            }
             Request::Issue { command, .. } => Issue::new(&self.setup, node, command.clone(), due).map(|issue| {
                 (Kind::Issue, append(&mut commands.issues, call, Issue { label: label.cloned(), ..issue }))
             }),
@@ -119,7 +124,16 @@ impl Facts {
                 }
                 let (kind, target) = (CommandKind::Notice, self.maydays.get(mayday).device);
                 let command = NewCommand::new(kind, tree.name(target), text.clone());
-                let issue = Issue { command, target, list: Vec::new(), due, label: None, id: None, is_clearing: true };
+                let issue = Issue {
+                    command,
+                    target,
+                    list: Vec::new(),
+                    due,
+                    label: None,
+                    id: None,
+                    is_clearing: true,
+                    replaces: Vec::new(),
+                };
                 (Kind::Issue, append(&mut commands.issues, call, issue))
             }),
             Request::Enrol { device, .. } => {
@@ -177,8 +191,11 @@ impl Facts {
                 list.iter().chain([target]).any(|&node| self.setup.tree.is_device(node))
             };
             let needs_roster = matches!(kind, Kind::Issue) && !self.setup.tree.is_post(call.node) && is_to_device();
-            if needs_roster && matches!(outcome, Outcome::Refused(error) if error.code == ErrorCode::CatchingUp) {
-                self.commands.put_off.push(slot);
+            // A unit that has yet to get an order back can't replace it.
+            let needs_order = matches!(kind, Kind::Issue) && !self.commands.issues[slot].value.replaces.is_empty();
+            let is_put_off = matches!(outcome, Outcome::Refused(error) if error.code == ErrorCode::CatchingUp);
+            if (needs_roster || needs_order) && is_put_off {
+                self.commands.put_off.extend((!needs_order).then_some(slot));
             } else {
                 self.judge_outcome(call, outcome, findings);
             }

@@ -113,7 +113,9 @@ fn judge_states(truth: &Truth, findings: &mut Findings) {
                 let near = read.at + GRACE >= order.expiry.0;
                 findings.check(Promise::Delivered, near, || format!("{}, long before its time", what()));
             }
-            (CommandState::Standing, Some(&(since, durable))) if since < read.sent && !order.is_falsely_cancelled => {
+            (CommandState::Standing, Some(&(since, durable)))
+                if since < read.sent && !order.is_falsely_cancelled && !order.has_rival =>
+            {
                 let forgot =
                     if durable { faults.lost_at(since) <= read.at } else { faults.dead.touches(since, read.at) };
                 findings.check(Promise::CancelWins, forgot, || {
@@ -189,7 +191,7 @@ fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mu
     let orders = truth.units_above(node).into_iter().flat_map(|unit| truth.orders.addressed_to(unit));
     for order in &Vec::from_iter(orders.flat_map(Order::parts).filter(|part| truth.tree.is_unit(part.target))) {
         let bound = if truth.tree.is_unit(node) {
-            under(truth, scope, order.target).and(&under(truth, order.target, order.issuer))
+            under(truth, scope, order.target).and(&under(truth, order.target, order.within))
         } else {
             truth.surely_bound_by_place(order, node).and(&truth.placements.surely_in(node, order.target))
         };
@@ -201,7 +203,7 @@ fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mu
         let windows = path.and(&Spans::of(order.done, sent));
         if stayed
             && refilled
-            && at < order.cancel_sent.min(order.lost)
+            && at < order.ended_by_call().min(order.lost)
             // A node counts from the greatest age that a command can have, and so may expire it a little early.
             && at + GRACE < order.expiry.0
             && let Some(due) = truth.deadline(&windows, node, order.issuer, Direction::Down)
@@ -234,11 +236,11 @@ fn judge_refilled(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &m
         {
             let binds = if truth.tree.is_unit(order.target) {
                 let related = under(truth, unit, order.target).or(&under(truth, order.target, unit));
-                related.and(&under(truth, order.target, order.issuer)).covers(0, at)
+                related.and(&under(truth, order.target, order.within)).covers(0, at)
             } else {
-                stayed_in(order.target, unit) && stayed_in(order.target, order.issuer)
+                stayed_in(order.target, unit) && stayed_in(order.target, order.within)
             };
-            if binds && !order.call.is_stolen && at < order.cancel_sent && at + GRACE < order.expiry.0 {
+            if binds && !order.call.is_stolen && at < order.ended_by_call() && at + GRACE < order.expiry.0 {
                 findings.check(Promise::CaughtUp, listed.contains(&order.id), || {
                     let (who, what, witness) =
                         (truth.shown(list.read), truth.orders.describe(order), truth.shown(earlier.read));

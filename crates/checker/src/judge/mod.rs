@@ -17,6 +17,7 @@ mod record;
 mod rejoin;
 mod roll_call;
 mod roster;
+mod routes;
 mod summary;
 mod telemetry;
 mod thefts;
@@ -71,6 +72,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     report.repeats = inbox::judge(truth, findings);
     delivery::judge(truth, &confirmations, findings, report);
     command_lists::judge(truth, findings);
+    routes::judge(truth, findings);
     wholeness::judge(truth, findings);
     messages::judge(truth, findings);
     moves::judge(truth, findings);

@@ -76,7 +76,8 @@ impl Truth<'_> {
         if !order.list.is_empty() {
             return self.by_any_part(order, device, Self::seemed_bound);
         }
-        self.maybe_bound(order, device).or(&self.seemed_in(device, self.reach(order)))
+        let followed = Spans::of(self.may_have_old_route_from(order, device), NEVER);
+        self.maybe_bound(order, device).or(&self.seemed_in(device, self.reach(order))).or(&followed)
     }
 
     /// When a device may have taken a command. One that was on its way as the device's unit saved a move still binds it, until
@@ -94,7 +95,7 @@ impl Truth<'_> {
             let is_under = |below, above| chains.under(below, above, Certainty::Maybe).touches(moved.saved, saved);
             // The part of the moved unit that the command had bound.
             let part = match is_under(reach, unit) {
-                true => is_under(reach, self.tree.scope(order.issuer)).then_some(reach),
+                true => is_under(reach, self.tree.scope(order.within)).then_some(reach),
                 false => is_under(unit, reach).then_some(unit),
             };
             let part = part.or(bound.contains(saved).then_some(unit))?;
@@ -126,7 +127,7 @@ impl Truth<'_> {
         if self.tree.is_device(order.target) || self.chains().has_stayed(order.target, NEVER) {
             return inside;
         }
-        inside.and(&self.chains().chain(order.target, self.tree.scope(order.issuer), certainty, paper))
+        inside.and(&self.chains().chain(order.target, self.tree.scope(order.within), certainty, paper))
     }
 
     /// At the check.
@@ -134,7 +135,7 @@ impl Truth<'_> {
         if !order.list.is_empty() {
             return self.parts_for(order, device).any(|part| self.ends_bound(&part, device));
         }
-        let has_strayed = self.tree.is_unit(order.target) && !self.tree.commands(order.issuer, order.target);
+        let has_strayed = self.tree.is_unit(order.target) && !self.tree.commands(order.within, order.target);
         (self.placements.ends_in(device, self.reach(order)) && !has_strayed)
             || (self.tree.exists(device) && self.surely_followed(order, device).contains(self.facts.now))
     }

@@ -53,12 +53,33 @@ impl Truth<'_> {
     pub fn may_follow_from(&self, order: &Order, device: NodeId) -> Micros {
         let unproved =
             self.departures_with(order, device).into_iter().filter(|it| !self.is_proved_later(order, it, device));
-        unproved.map(|moved| moved.call.sent).min().unwrap_or(NEVER)
+        unproved.map(|moved| moved.call.sent).fold(self.may_have_old_route_from(order, device), u64::min)
+    }
+
+    /// From when a radio may have shown an order that this one replaces, or been followed by one. Or else [`NEVER`].
+    pub(super) fn may_have_old_route_from(&self, order: &Order, device: NodeId) -> Micros {
+        let from = |old: &Order| self.may_have_shown_from(old, device).min(self.may_be_awaited_from(old, device));
+        let olds = self.orders.replaced_by(order).filter(|_| self.tree.is_device(device));
+        olds.map(from).min().unwrap_or(NEVER)
+    }
+
+    /// It may have shown an order and lost its disk before any client looked.
+    pub(super) fn may_have_shown_from(&self, order: &Order, device: NodeId) -> Micros {
+        let mut entries = self.facts.inboxes[device.0 as usize].appearances.iter();
+        let seen = entries.find(|entry| entry.id == order.id).map_or(NEVER, |entry| entry.earliest);
+        let faults = self.facts.faults.of(device);
+        let may_have_lost = faults.lost_disk_within(order.sent, NEVER) || faults.disk_full.touches(order.sent, NEVER);
+        let unseen =
+            || self.may_take(order, device).and(&self.in_area(order, device).maybe).within(order.sent, NEVER).first();
+        seen.min(may_have_lost.then(unseen).flatten().unwrap_or(NEVER))
     }
 
     /// From when a roll call may await it for that. The proof that spares it takes time to come back.
     pub fn may_be_awaited_from(&self, order: &Order, device: NodeId) -> Micros {
-        self.departures_with(order, device).iter().map(|moved| moved.call.sent).min().unwrap_or(NEVER)
+        self.departures_with(order, device)
+            .iter()
+            .map(|moved| moved.call.sent)
+            .fold(self.may_have_old_route_from(order, device), u64::min)
     }
 
     /// The moves that may have taken a radio out of an evacuation's reach, unknown to its issuer, before that had its receipt. The
@@ -86,8 +107,8 @@ impl Truth<'_> {
                     && there.iter().any(|(came, left)| came <= saved && made <= self.heard_by(device, crew, left))
             };
             made < confirmed
-                && self.tree.tier(order.issuer) < self.tree.tier(moved.unit)
-                && !(is_kept_by(self.reach(part)) && is_kept_by(self.tree.scope(order.issuer)))
+                && self.tree.tier(order.within) < self.tree.tier(moved.unit)
+                && !(is_kept_by(self.reach(part)) && is_kept_by(self.tree.scope(order.within)))
                 && placement.units.iter().filter(|&&unit| self.tree.is_crew(unit)).any(took_it_along)
         };
         let moves = placement.units.iter().flat_map(|&unit| chains.transfers(unit));

@@ -229,7 +229,7 @@ impl<'a> Truth<'a> {
 
     /// The unit that a device must be in for a command to bind it.
     pub fn reach(&self, order: &Order) -> NodeId {
-        if self.tree.is_unit(order.target) { order.target } else { self.tree.scope(order.issuer) }
+        if self.tree.is_unit(order.target) { order.target } else { self.tree.scope(order.within) }
     }
 
     /// Whether a command binds only those whom its issuer listed, and not whoever is in its target.
@@ -257,8 +257,8 @@ impl<'a> Truth<'a> {
             return None;
         }
         let related = placements.ends_in(order.target, unit) || placements.ends_in(unit, order.target);
-        let strayed = !placements.ends_in(order.target, order.issuer);
-        (!strayed || !(related || self.tree.commands(unit, order.issuer))).then_some(related)
+        let strayed = !placements.ends_in(order.target, order.within);
+        (!strayed || !(related || self.tree.commands(unit, order.within))).then_some(related)
     }
 
     /// The congestion on the uplinks between a node and a unit above it.

@@ -7,7 +7,7 @@ use crate::facts::commands::{Id, Issue, Wording};
 use crate::facts::{Call, Facts, Fate, Read, Write};
 use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
-use crate::time::{GRACE, SECOND, Secs};
+use crate::time::{AGE_ERROR_MAX, GRACE, SECOND, Secs};
 
 /// Whether a command stands at the check.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub struct Order<'a> {
     pub issue: &'a Issue,
     pub call: Call,
     pub issuer: NodeId,
+    /// The unit within which it binds. For a replacement, that is the issuer of the order which began its evacuation.
+    pub within: NodeId,
     pub target: NodeId,
     /// If it has any, it is only for these, and goes to all of the target.
     pub list: &'a [NodeId],
@@ -36,9 +38,13 @@ pub struct Order<'a> {
     pub survives: bool,
     /// Whether its issuer lost it, and another node kept it.
     pub rescued: bool,
-    /// The first call that may have cancelled it, or [`NEVER`].
+    /// The first call that may have cancelled it, or the first time at which its replacement may have ended, or [`NEVER`].
     pub cancel_sent: Micros,
-    /// The first call that did.
+    /// The first call that may have replaced it, or [`NEVER`].
+    pub replace_sent: Micros,
+    /// Whether another replacement of its evacuation may have been given, which it does not replace.
+    pub has_rival: bool,
+    /// The first call that cancelled it, unless another route may take its place.
     pub cancel: Option<Call>,
     /// Whether only a stolen relay was asked to cancel it. A node that learns of the theft may then undo that.
     pub is_falsely_cancelled: bool,
@@ -62,7 +68,12 @@ impl Order<'_> {
 
     /// It certainly stands until then.
     pub fn stands_until(&self) -> Micros {
-        self.cancel_sent.min(self.expiry.0)
+        self.ended_by_call().min(self.expiry.0)
+    }
+
+    /// The first call that may have cancelled or replaced it.
+    pub fn ended_by_call(&self) -> Micros {
+        self.cancel_sent.min(self.replace_sent)
     }
 }
 
@@ -155,7 +166,42 @@ impl<'a> Orders<'a> {
             }
             orders.by_id.push(order);
         }
+        orders.weigh_replacements(&seen);
         orders
+    }
+
+    fn weigh_replacements(&mut self, seen: &[Seen]) {
+        let issues = self.facts.commands.issues.iter();
+        let calls = Vec::from_iter(issues.filter(|it| it.call.fate != Fate::Refused && !it.value.replaces.is_empty()));
+        for write in &calls {
+            let (replaces, is_it) = (&write.value.replaces, |order: &&Order| std::ptr::eq(order.issue, &write.value));
+            let new = self.iter().find(is_it).copied();
+            let expiry = write.value.command.expires_s.map_or(NEVER, |it| write.call.sent + Micros::from(it) * SECOND);
+            // A node may expire it a little early, and its issuer then cancels the old orders.
+            let is_over = new.map_or(NEVER, |new| new.cancel_sent).min(expiry.saturating_sub(AGE_ERROR_MAX));
+            for id in replaces {
+                let Some(old) = &mut self.by_id[id.0 as usize] else { continue };
+                old.replace_sent = old.replace_sent.min(write.call.sent);
+                (old.cancel_sent, old.cancel) = (old.cancel_sent.min(is_over.max(write.call.sent)), None);
+                // A replacement that may be lost is settled by what the nodes end up with.
+                let is_sure = new.is_some_and(|new| new.survives) || !seen[id.0 as usize].standing_at_the_end;
+                if old.end != End::Gone && is_sure {
+                    old.end = if write.call.is_stolen { End::Either } else { End::Gone };
+                }
+            }
+            let Some(Order { id, .. }) = new else { continue };
+            let is_rival = |other: &Issue| !std::ptr::eq(other, &write.value) && other.replaces[0] == replaces[0];
+            let within = self.get(replaces[0]).map(|first| first.issuer);
+            let new = self.by_id[id.0 as usize].as_mut().expect("it was found");
+            new.within = within.unwrap_or(new.issuer);
+            new.has_rival = calls.iter().any(|other| is_rival(&other.value));
+            new.cancel = new.cancel.filter(|_| !new.has_rival);
+        }
+    }
+
+    /// The earlier orders of its evacuation.
+    pub fn replaced_by(&self, order: &Order<'a>) -> impl Iterator<Item = &Order<'a>> {
+        order.issue.replaces.iter().filter_map(|&id| self.get(id))
     }
 
     pub fn get(&self, id: Id) -> Option<&Order<'a>> {
@@ -228,6 +274,7 @@ fn order<'a>(
         issue,
         call: write.call,
         issuer,
+        within: issuer,
         target: issue.target,
         list: &issue.list,
         sent,
@@ -236,6 +283,8 @@ fn order<'a>(
         survives,
         rescued: survives && lost != NEVER,
         cancel_sent: cancels.first().map_or(NEVER, |call| call.sent),
+        replace_sent: NEVER,
+        has_rival: false,
         cancel: saved().next().copied(),
         is_falsely_cancelled,
         expiry: (expires, expiry(&anyone_off).1),

@@ -13,6 +13,7 @@ mod petitions;
 mod recorder;
 mod replacements;
 mod reshaping;
+mod routes;
 mod shared;
 mod stages;
 mod steps;
@@ -74,6 +75,7 @@ enum Task {
     Play(Round),
     Burst(Burst),
     Cancel { by: Desk, issuer: NodeId, id: String },
+    ChangeRoute(Box<routes::RouteChange>),
     EndFault(FaultId),
     EnrolAgain(Replacement),
     CheckNames,
@@ -333,13 +335,19 @@ impl Conductor {
             Task::StartUpOver if self.awaits_other_hosts() => {}
             Task::StartUpOver => self.begin_load(self.now),
             Task::BeginLoad => self.begin_load(due),
-            Task::Arrival(_) | Task::Draw { .. } | Task::Play(_) | Task::Burst(_) | Task::Cancel { .. }
+            Task::Arrival(_)
+            | Task::Draw { .. }
+            | Task::Play(_)
+            | Task::Burst(_)
+            | Task::Cancel { .. }
+            | Task::ChangeRoute(_)
                 if self.stage != Stage::Load => {}
             Task::Arrival(stream) => self.arrive(due, stream),
             Task::Draw { step, round } => self.draw(step, round),
             Task::Play(round) => self.play(due, round),
             Task::Burst(burst) => self.burst(due, burst),
             Task::Cancel { by, issuer, id } => self.cancel(due, by, issuer, id),
+            Task::ChangeRoute(change) => self.change_route(due, *change),
             Task::EndFault(id) => self.end_faults(vec![id]),
             Task::CheckNames => self.check_names(),
             Task::EnrolAgain(replacement) => self.enrol(due, replacement),

@@ -10,6 +10,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::disks::Snapshot;
+use super::routes::RouteChange;
 use super::writes::{Desk, Write};
 use super::{Conductor, Task};
 use crate::load::Wish;
@@ -202,14 +203,25 @@ impl Conductor {
             command.area = Some(self.traffic().area_around(rng, &devices, share));
         }
         let by = step.cancel_by.as_ref().map_or(issuer, |unit| desk(self.tree(), unit));
-        let cancel = step.cancel_after_s.map(|after_s| (due + micros(after_s), by));
+        let mut cancel = step.cancel_after_s.map(|after_s| (due + micros(after_s), by));
+        let mut changes = Vec::new();
+        if let Some(at) = step.replace_after_s.map(|after_s| due + micros(after_s)) {
+            let units = Vec::from_iter(step.replace_by.iter().map(|unit| desk(self.tree(), unit)));
+            for by in units.iter().copied().chain(units.is_empty().then_some(issuer)) {
+                let text = self.traffic().command_text(rng, step.text_bytes);
+                changes.push(RouteChange::new(at, by, text, step.expires_s, step.label.as_deref()));
+            }
+            let first = &mut changes[0];
+            let later = cancel.take_if(|(cancel_at, _)| *cancel_at > at);
+            first.cancel = later.map(|(at, by)| (at, if step.cancel_by.is_some() { by } else { first.by }));
+        }
         let watched_on = step.watched_on.as_ref().map(|unit| find(self.tree(), unit));
         self.write(
             due,
             issuer,
             Request::Issue { command, key: None },
             step.label.clone(),
-            Write::Issue { cancel, watched_on, is_stolen: issuer.is_stolen },
+            Write::Issue { cancel, changes, watched_on, is_stolen: issuer.is_stolen },
         );
     }
 

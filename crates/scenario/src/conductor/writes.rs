@@ -6,6 +6,7 @@ use echelon_incident::NodeId;
 
 use super::messages::Awaited;
 use super::replacements::Replacement;
+use super::routes::RouteChange;
 use super::{Conductor, Errand, Task};
 use crate::load::{Stream, Traffic, Wish};
 use crate::{Action, CallId, Micros, Outcome, SECOND, Stage, TreeAction};
@@ -48,6 +49,7 @@ pub(super) enum Write {
     /// With when it is to be cancelled, and by whom. No client reads a stolen relay's roll calls.
     Issue {
         cancel: Option<(Micros, Desk)>,
+        changes: Vec<RouteChange>,
         watched_on: Option<NodeId>,
         is_stolen: bool,
     },
@@ -100,6 +102,7 @@ impl Conductor {
                 Request::Issue { command, key: None },
                 Write::Issue {
                     cancel: cancel_after.map(|gap| (due + gap, node.into())),
+                    changes: Vec::new(),
                     watched_on: None,
                     is_stolen: false,
                 },
@@ -149,10 +152,14 @@ impl Conductor {
                 self.schedule(at, Task::AskForReceipt(awaited));
             }
             (Write::Move { crew }, outcome) => self.follow_move(at, node, crew, outcome),
-            (Write::Issue { cancel, watched_on, is_stolen }, Outcome::Reply(Reply::Issued(issued))) => {
+            (Write::Issue { cancel, changes, watched_on, is_stolen }, Outcome::Reply(Reply::Issued(issued))) => {
                 if self.script.is_some() && !is_stolen && self.finals.note_issued(node, &issued.id) {
                     self.watch_roll_call(at, node, &issued.id);
                     watched_on.into_iter().for_each(|unit| self.watch_for_all_clear(at, unit, &issued.id));
+                }
+                for mut change in changes {
+                    change.command.replaces.push(issued.id.clone());
+                    self.schedule(change.at.max(at), Task::ChangeRoute(change.into()));
                 }
                 if let Some((cancel_at, by)) = cancel {
                     self.schedule(cancel_at.max(at), Task::Cancel { by, issuer: node, id: issued.id.clone() });

@@ -241,6 +241,12 @@ impl<'a> Replay<'a> {
                 self.named_as_current.extend((!naming.stale).then_some(device));
             }
         }
+        // Its state does not say whether its lists are those of a cancellation, which it gets once its evacuation is over.
+        let has_other_route = order.replace_sent <= roll.read.at || order.has_rival;
+        if has_other_route && order.cancel_sent <= roll.read.at && roll.state != CommandState::Cancelled {
+            (self.is_complete, self.last) = (false, Some(roll));
+            return;
+        }
         self.judge_counts(roll, findings);
         self.judge_sight(roll, findings);
         if roll.read.is_final {
@@ -364,7 +370,14 @@ impl<'a> Replay<'a> {
     }
 
     fn judge_answer(&self, roll: &Roll, device: NodeId, answer: Answer, findings: &mut Findings) {
-        let said = self.answers(device).iter().any(|(call, said)| *said == answer && call.sent <= roll.read.at);
+        // An "unable" to another route of the evacuation stays in view.
+        let first = self.order.issue.replaces.first().filter(|_| answer == Answer::Unable);
+        let is_other_route =
+            |other: &&Order| first.is_some_and(|first| other.issue.replaces.first().unwrap_or(&other.id) == first);
+        let others = self.truth.orders.iter().take_while(|_| first.is_some()).filter(is_other_route);
+        let earlier = others.filter_map(|other| self.deeds.answers.get(&(other.id, device))).flatten();
+        let said =
+            self.answers(device).iter().chain(earlier).any(|(call, said)| *said == answer && call.sent <= roll.read.at);
         findings.check(Promise::TrueAcknowledgments, said, || {
             format!("{} named {} as {answer:?}, which no one had said", self.what(roll), self.truth.name(device))
         });
