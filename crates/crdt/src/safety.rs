@@ -116,7 +116,7 @@ pub struct Account {
     pub after_s: Option<u32>,
     /// The setbacks that its writer knew, of each radio that had ever been unable. Sorted.
     pub knew: Vec<(NodeId, Setbacks)>,
-    /// The removals that an account follows, or the accounts that a removal does.
+    /// The removals that an account follows, and the marks of any "unable" that it knew on an earlier route. Or else the accounts that a removal does.
     pub follows: Vec<AccountId>,
     pub signature: Signature,
 }

@@ -104,7 +104,11 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         }
         CommandState::Expired => ended("ENDED"),
         CommandState::Standing => {
-            let hint = if can_answer { format!(" Answer ACCEPT {number} or UNABLE {number}.") } else { String::new() };
+            let mut hint =
+                if can_answer { format!(" Answer ACCEPT {number} or UNABLE {number}.") } else { String::new() };
+            if can_answer && order.kind == CommandKind::Evacuate {
+                hint += &format!(" Once you are safe, send SAFE {number}.");
+            }
             let (which, note) = (format!("{number} from {issuer}"), order.note.as_deref().unwrap_or_default());
             let former = match can_answer || all.unit.is_some() {
                 true => {
@@ -135,7 +139,7 @@ fn repeat(reason: RepeatReason) -> &'static str {
     }
 }
 
-/// An answer, and the reason that follows its number. After ACCEPT that needs a colon, as "accept 4821 if the road is open" is no
+/// An answer, and the reason that follows its number. After ACCEPT or SAFE that needs a colon, as "accept 4821 if the road is open" is no
 /// acceptance.
 pub fn split_reason(text: &str) -> (&str, Option<&str>) {
     let text = text.trim();
@@ -162,18 +166,24 @@ pub const NO_SUCH_ROOM: &str = "NOT PASSED ON: the radio carries chat only to th
     contacts. All Chat Rooms goes to your crew, or to the unit that you work directly for.";
 
 pub fn looks_like_answer(text: &str) -> bool {
-    ["accept", "unable"].iter().any(|word| text.trim_start().to_lowercase().starts_with(word))
+    let text = text.trim().to_lowercase();
+    ["accept", "unable"].iter().any(|word| text.starts_with(word))
+        || text.split([' ', '.', '!', ',']).next() == Some("safe")
 }
 
 /// The order that a chat answers, and the answer. The error is what to say back.
 pub fn answer<'a>(text: &str, orders: &'a Book) -> Result<(&'a Command, Answer), String> {
     let unknown = || {
-        format!("NOT PASSED ON. To answer an order, send ACCEPT or UNABLE and its number. {}", numbers_standing(orders))
+        format!(
+            "NOT PASSED ON. To answer an order, send ACCEPT, UNABLE or SAFE and its number. {}",
+            numbers_standing(orders)
+        )
     };
     let (word, name) = text.trim().trim_end_matches(['.', '!']).split_once(char::is_whitespace).ok_or_else(unknown)?;
     let answer = match word.to_lowercase().as_str() {
         "accept" | "accepted" => Answer::Accepted,
         "unable" => Answer::Unable,
+        "safe" => Answer::Safe,
         _ => return Err(unknown()),
     };
     let name = name.trim();
@@ -181,6 +191,9 @@ pub fn answer<'a>(text: &str, orders: &'a Book) -> Result<(&'a Command, Answer),
     let (standing, ended): (Vec<_>, Vec<_>) = named.partition(|order| order.stands());
     let standing = Vec::from_iter(standing.into_iter().map(|order| &order.command));
     match standing[..] {
+        [order] if answer == Answer::Safe && order.kind != CommandKind::Evacuate => {
+            Err(format!("NOT PASSED ON. Order {name} is no evacuation, so answer ACCEPT or UNABLE."))
+        }
         [order] => Ok((order, answer)),
         [] if ended.is_empty() => Err(unknown()),
         [] if ended.iter().any(|order| order.is_left) => Err(format!(

@@ -194,6 +194,8 @@ impl Lookup<'_> {
             let heirs = replica.amendments.successors_of(&shown).intersection(&roll.left);
             roll.shown_unsaved = IdSet::union([shown, heirs]).intersection(&roll.targets).minus(&roll.applied);
         }
+        let unable_before = IdSet::from_iter(replica.unable_before(id, entry).iter().map(|it| it.device.0));
+        roll.unable.join(&unable_before.intersection(&roll.targets));
         roll.applied = roll.applied.minus(&unmoved);
         roll.released = released.intersection(&roll.targets);
         roll.maybe_left =

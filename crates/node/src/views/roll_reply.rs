@@ -169,7 +169,10 @@ impl View<'_> {
         let answers = (self.replica.answers_heard, self.revisions.maydays);
         let receipts = receipts.into_iter().flat_map(Receipts::rungs);
         let entry = id.and_then(|id| self.replica.commands().get(&id));
-        let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
+        // A changed route also depends on the other orders of its evacuation.
+        let is_changed = entry.is_some_and(|entry| entry.replaced || !entry.replaces().is_empty());
+        let others = is_changed.then_some((self.revisions.commands, self.revisions.roll_calls));
+        let state = entry.map(|entry| (entry.expired, entry.cancel.is_some(), others));
         let receipts: u64 = receipts.map(|(_, devices)| devices.len()).sum();
         let doubted = entry.filter(|entry| entry.area().is_some());
         let doubted = doubted.map(|entry| (self.replica.doubted_outsiders(), self.replica.takes_first_word(entry)));
@@ -192,6 +195,9 @@ impl View<'_> {
         let safety = (query.safety != Some(false)).then(|| self.safety(id, entry, &roll)).flatten();
         let safe = safety.as_ref().map(|safety| safety.safe.clone()).unwrap_or_default();
         let (released, reasons) = (self.show_released(id, &roll, &safe), self.reasons(id, &roll));
+        let earlier = self.replica.unable_before(id, entry).into_iter();
+        let earlier = earlier.filter(|it| roll.unable.contains(it.device.0) && !it.reason.is_empty());
+        let reasons = BTreeMap::from_iter(earlier.map(|it| (self.name(it.device), it.reason)).chain(reasons));
         let details = safety.as_ref().and_then(|_| self.replica.receipts_of(id)).map(|all| {
             let accounts = Vec::from_iter(all.accounts().iter().map(|account| account.id()));
             (

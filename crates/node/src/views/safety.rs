@@ -95,6 +95,11 @@ impl View<'_> {
                 naming.entry(device).or_default().push(account);
             }
         }
+        let entry = replica.commands().get(&id).filter(|_| !naming.is_empty());
+        for unable in entry.map(|entry| replica.unable_before(id, entry)).unwrap_or_default() {
+            let has_known = |account: &&Account| account.is_removal || account.follows.contains(&unable.mark);
+            naming.entry(unable.device).and_modify(|all| all.retain(has_known));
+        }
         let holding = |(device, naming): (NodeId, Vec<_>)| {
             let radios = Vec::from_iter(replica.amendments.with_replaced(device));
             Some((device, receipts.account_for(&radios, &naming)?))

@@ -156,6 +156,8 @@ impl Drafting<'_> {
             follows: known.accounts().iter().filter(is_followed).map(|other| other.id()).collect(),
             signature: [0; 64].into(),
         };
+        let unable_before = self.replica.unable_before(id, &self.replica.commands()[&id]).into_iter();
+        account.follows.extend(unable_before.filter(|it| account.devices.contains(it.device.0)).map(|it| it.mark));
         // A removal is the safe side, and others have room for it.
         let most = if asked.remove { ACCOUNTS_MAX * 3 / 2 } else { ACCOUNTS_MAX };
         if known.accounts().iter().filter(|other| other.unit == self.me).count() >= most {

@@ -30,7 +30,14 @@ impl Drafting<'_> {
             )));
         }
         let twins = self.replica.twins(id).map(|(twin, _)| twin).filter(|&twin| self.own.inbox.has(twin));
-        twins.chain([id]).for_each(|id| self.draft_said(draft, id, answer));
+        // An "unable" may have been on its way as the route was changed. Only the safe side carries over.
+        let later = self
+            .replica
+            .routes()
+            .replaced_by(id)
+            .filter(|&new| *reply == Answer::Unable && self.own.inbox.has(new))
+            .collect::<Vec<_>>();
+        twins.chain([id]).chain(later).for_each(|id| self.draft_said(draft, id, answer));
         Ok(Answered { id: self.command_name(id), reply: *reply })
     }
 

@@ -1,5 +1,6 @@
 //! An evacuation whose route is changed.
 
+mod answers;
 mod audience;
 mod rivals;
 

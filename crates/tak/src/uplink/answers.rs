@@ -76,7 +76,11 @@ pub async fn save(
     attempt: &Attempt<'_>,
 ) -> Result<(), CallError> {
     let (gateway, waiting, number) = (attempt.gateway, attempt.waiting, words::number(order));
-    let (own, other) = if reply == Answer::Accepted { ("ACCEPT", "UNABLE") } else { ("UNABLE", "ACCEPTED") };
+    let (own, other, saved) = match reply {
+        Answer::Accepted => ("ACCEPT", "UNABLE", "ACCEPTED"),
+        Answer::Unable => ("UNABLE", "ACCEPTED", "UNABLE"),
+        Answer::Safe => ("SAFE", "another answer", "SAFE"),
+    };
     let refuse = || {
         attempt.say(format!(
             "NOT SENT: your {own} for order {number} had to wait, and {other} stands, which may be newer. Answer again."
@@ -86,10 +90,11 @@ pub async fn save(
     let (text, loss) = reason.map(super::shortened).unzip();
     // The node's answer may have been given while this one waited, or after a backup of the gateway's disk.
     if waiting.has_waited() {
-        let AtNode { differs, is_stale, reason } = at_node(order, reply, attempt).await?;
+        let AtNode { differs, is_less_than_safe, is_stale, reason } = at_node(order, reply, attempt).await?;
         if gateway.uplink.errands.is_followed(waiting) {
             return Ok(());
         }
+        let differs = differs || (reply == Answer::Safe && is_less_than_safe);
         if differs && !is_newer_than_other(order, reply, attempt).await? {
             return refuse();
         }
@@ -104,7 +109,7 @@ pub async fn save(
             return Ok(());
         }
         // A radio that is cut off may stay stale, and those in reach must hear an UNABLE.
-        if is_stale && waiting.is_from_disk && reply == Answer::Accepted {
+        if is_stale && waiting.is_from_disk && reply != Answer::Unable {
             return Err(CallError::Refused(ApiError::new(ErrorCode::CatchingUp, "the radio has yet to catch up")));
         }
     }
@@ -115,13 +120,12 @@ pub async fn save(
         return refuse();
     }
     gateway.uplink.accepted.0.send_modify(|accepted| {
-        _ = if reply == Answer::Accepted { accepted.insert(order.id.clone()) } else { accepted.remove(&order.id) }
+        _ = if reply == Answer::Unable { accepted.remove(&order.id) } else { accepted.insert(order.id.clone()) }
     });
     gateway.uplink.accepted.1.send_modify(|versions| _ = versions.remove(&order.id));
     // An UNABLE may follow at once, and needs this answer's version. If the read fails, it goes without.
     _ = gateway.uplink.accepted.read(gateway).await;
-    let word = if reply == Answer::Accepted { "ACCEPTED" } else { "UNABLE" };
-    attempt.say(format!("Saved on the radio: {word} for order {number}.{}", loss.unwrap_or_default()));
+    attempt.say(format!("Saved on the radio: {saved} for order {number}.{}", loss.unwrap_or_default()));
     Ok(())
 }
 
@@ -155,6 +159,8 @@ async fn is_newer_than_other(order: &Command, reply: Answer, attempt: &Attempt<'
 struct AtNode {
     /// Whether that is the other answer.
     differs: bool,
+    /// Whether its holder has accepted the order, and does not count as safe.
+    is_less_than_safe: bool,
     reason: Option<String>,
     is_stale: bool,
 }
@@ -162,10 +168,16 @@ struct AtNode {
 async fn at_node(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<AtNode, CallError> {
     let query = RollCallQuery { names: Some(true), ..RollCallQuery::default() };
     let roll_call = ask!(attempt.gateway.node, Request::RollCall { id: order.id.clone(), query } => RollCall)?;
+    let is_less_than_safe = roll_call.accepted > roll_call.safe.unwrap_or(0);
     let those_who_differ = match reply {
         Answer::Accepted | Answer::Safe => roll_call.unable,
         Answer::Unable => roll_call.accepted_names.unwrap_or_default(),
     };
     let reason = roll_call.reasons.get(&attempt.device).cloned();
-    Ok(AtNode { differs: those_who_differ.contains(&attempt.device), reason, is_stale: roll_call.stale })
+    Ok(AtNode {
+        differs: those_who_differ.contains(&attempt.device),
+        is_less_than_safe,
+        reason,
+        is_stale: roll_call.stale,
+    })
 }

@@ -232,7 +232,8 @@ impl Errands {
             if let Errand::Answer(order, ..) = &errand {
                 follows_accept = gateway.uplink.accepted.0.borrow().contains(&order.id)
                     || queue.iter().filter(|earlier| earlier.errand.is_related(&errand)).any(|earlier| {
-                        earlier.follows_accept || matches!(earlier.errand, Errand::Answer(_, Answer::Accepted, _))
+                        earlier.follows_accept
+                            || matches!(earlier.errand, Errand::Answer(_, Answer::Accepted | Answer::Safe, _))
                     });
                 if !queue.iter().any(|earlier| earlier.errand.is_related(&errand)) {
                     follows_version = gateway.uplink.accepted.version(&order.id);

@@ -3,11 +3,21 @@
 #[cfg(test)]
 mod model;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Routes};
+use std::collections::{BTreeMap, BTreeSet};
+
+use echelon_crdt::{AccountId, CommandId, Entry, IdSet, Receipts, Routes, fingerprint};
 use echelon_incident::NodeId;
 
 use crate::replica::Replica;
 use crate::signing::Statement;
+
+/// An "unable" that stays on a roll call though the route has changed.
+pub struct UnableBefore {
+    pub device: NodeId,
+    pub reason: String,
+    /// An account that follows this knew of the answer.
+    pub mark: AccountId,
+}
 
 impl Replica {
     pub fn routes(&self) -> Routes<'_> {
@@ -82,27 +92,39 @@ impl Replica {
         IdSet::union(rungs.filter_map(|(old, rung)| self.receipts.get(&old)?.rung(rung)))
     }
 
-    /// Those who said that they were unable to obey an earlier order of this evacuation, and have answered no later one. Each is with
-    /// that order. The answer is that of a call sign's last radio to give one.
-    pub fn unable_before(&self, id: CommandId) -> Vec<(NodeId, CommandId)> {
-        let Some(entry) = self.commands.get(&id) else { return Vec::new() };
-        let answer = |order: CommandId, device: NodeId| {
-            let receipts = self.receipts_of(order)?;
-            self.amendments.with_replaced(device).filter_map(|radio| receipts.answer(radio)).last()
+    /// Those who said that they were unable to take another route of this evacuation, and have answered neither this order nor one that
+    /// replaces the other.
+    pub fn unable_before(&self, id: CommandId, entry: &Entry) -> Vec<UnableBefore> {
+        let Some(&first) = entry.replaces().first() else { return Vec::new() };
+        let is_later = |order| order == id || self.replacements.of(id).any(|new| new == order);
+        let others = BTreeSet::from_iter(self.replacements.of(first).chain([first]).filter(|&order| !is_later(order)));
+        let orders = others.iter().copied().chain([id]);
+        let receipts = BTreeMap::from_iter(orders.filter_map(|order| Some((order, self.receipts_of(order)?))));
+        let last_to_answer = |order: CommandId, device: NodeId| {
+            let all = receipts.get(&order)?;
+            self.amendments.with_replaced(device).filter(|&radio| all.answer(radio).is_some()).last()
         };
-        let mut all = Vec::new();
-        for &old in entry.replaces() {
-            let Some(receipts) = self.receipts.get(&old) else { continue };
-            let on_rungs = receipts.ladder().filter(|&(rung, _)| Receipts::answer_on(rung) == Some(true));
-            let said = receipts.later_answers().filter(|(_, said)| said.is_unable).map(|(radio, _)| radio);
-            let radios = on_rungs.flat_map(|(_, radios)| radios.iter().map(NodeId)).chain(said);
-            let is_open = |&device: &NodeId| {
-                let mut later = self.replacements.of(old).filter(|new| *new == id || entry.replaces().contains(new));
-                answer(old, device) == Some(true) && later.all(|new| answer(new, device).is_none())
-            };
-            let devices = radios.map(|radio| self.amendments.current_radio(radio));
-            all.extend(devices.filter(is_open).map(|device| (device, old)));
+        let mut unable = Vec::new();
+        for (&order, all) in receipts.iter().filter(|(order, _)| **order != id) {
+            let on_rungs = all.ladder().filter(|&(rung, _)| Receipts::answer_on(rung) == Some(true));
+            let radios = on_rungs.flat_map(|(_, radios)| radios.iter().map(NodeId));
+            let radios = BTreeSet::from_iter(radios.chain(all.later_answers().map(|(radio, _)| radio)));
+            for radio in radios.into_iter().filter(|&radio| all.answer(radio) == Some(true)) {
+                let device = self.amendments.current_radio(radio);
+                let mut later = self.replacements.of(order).chain([id]);
+                if last_to_answer(order, device) == Some(radio)
+                    && later.all(|new| last_to_answer(new, device).is_none())
+                {
+                    let said = all.said(radio).filter(|said| said.is_unable);
+                    let [mark @ .., _, _] = fingerprint(&(order, radio, all.setbacks(radio))).to_be_bytes();
+                    unable.push(UnableBefore {
+                        device,
+                        reason: said.map(|it| it.reason.to_string()).unwrap_or_default(),
+                        mark,
+                    });
+                }
+            }
         }
-        all
+        unable
     }
 }
