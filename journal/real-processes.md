@@ -214,3 +214,45 @@ Alternating between `baseline` and `fd34110` on an idle machine, each with its o
 
 The old emulator was later by 70 to 100 ms, so some of the gain for orders is the drill's. The backlog of orders and the division's CPU have not
 improved since the baseline. On seed 9703 the first order and the held maydays were slower than the baseline's; each run has only one return.
+
+## One sync for an order
+
+The fix of [203](bugs/203-commits-lost-in-silence.md) gave every commit a second sync, for the file that says where the log ends. An order waited for both on each radio.
+
+`strace` on one device for ten seconds of a drill, and `perf` on 60 of them, gave this account of each second, with one event and a fifth of an order in it:
+
+| | measured | floor | why the floor |
+| --- | ---: | ---: | --- |
+| wakings of the main thread | 9 | 4 | the client's call, the end of the sync, the crew's acknowledgment, and a second try for half of the frames |
+| of those, by the timer | 6 | 1 | |
+| packets sent | 4.1 | about 3 | two tries of each event at 30% loss each way, and an order's acknowledgment and receipt |
+| syncs for each commit | 2 | 1 | |
+| pages in an event's commit | 3 of 1 KiB, and the witness's block | one block of 4 KiB | |
+
+No function had over 2% of the device's time, and two thirds of it was outside the kernel. That is the mark of cold caches: the cost is in waking, whatever is then done.
+
+| option | gain | kept |
+| --- | --- | --- |
+| **Only a client's own write waits for the witness.** Any other batch writes it at once and syncs it within 3 s, which on a radio the next event does for nothing | below | yes |
+| Telemetry does not wait for it either | about 7 KiB of flash for each event, by 203's figures | no. A test requires that a power cut can't take back the witness of a client's write, and that test is right |
+| Both syncs at once | none here, by reasoning: the devices share one queue, and it would have as much to do. A power cut during a commit would also look like damage | no |
+| A ring of blocks that holds each small batch, synced once, with SQLite synced later | by arithmetic, about 8 KiB for each commit, as SQLite still writes its pages | not built. It needs a new store format, and a salvage that trusts no order of writes in the log |
+
+The cost: if the power is cut within 3 s of a batch that no client wrote, and that batch is damaged too, the node gives no warning. It is then an old disk, as any start may be, and its neighbours send the order again.
+
+Timed in turn on an idle virtual machine of 32 cores, `35e4cbac` against `f345a845`, with `division.toml` cut to 100 s on 2,242 processes. Seeds 13101 to 13103 were new, and every promise held.
+
+| ms | two syncs | one |
+| --- | --- | --- |
+| applied, p50 | 654, 637, 629 | 484, 507, 492 |
+| applied, p99 | 817, 893, 808 | **909**, 782, 736 |
+| confirmed, p50 | 1,178, 1,177, 1,187 | 990, 1,018, 1,053 |
+| confirmed, p99 | 1,395, 1,505, 1,483 | **1,570**, 1,495, 1,279 |
+| emulator late, p99 | 26, 24, 25 | 106, 97, 89 |
+| core-seconds of waiting for the host | 6, 5, 5 | 59, 31, 15 |
+| flash for each event, KiB | 19.6, 20.1, 20.1 | 18.7, 19.0, 19.1 |
+| a device's share of a core, % | 0.24, 0.24, 0.25 | 0.23, 0.23, 0.23 |
+
+The median gained 130 to 170 ms. I expected the p99 to gain as much, and it did not: one run of three was worse. The emulator is four times as late, so the likely cause is that the disk used to spread out the work of 2,000 devices,
+which now all want the 32 cores at once. The host also took more from those runs, so that is not proved.
+**The goals of 0.12% of a core and 8 KiB are missed.** The first needs fewer wakings by the timer, and the second the ring.

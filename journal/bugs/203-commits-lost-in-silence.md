@@ -22,7 +22,7 @@ commit. And nothing inside a log can tell a spoilt or missing end from a commit 
 - The pages that a damaged commit replaced are salvaged too, as it may have moved their rows to the page that is lost.
 - An open mayday's row has its event, so a lost critical event is made again from it.
 
-The witness is synced with every batch, before its reply.
+The witness is synced before the reply to any write of a client. Other batches [do not wait for that](../real-processes.md#one-sync-for-an-order).
 
 ## What failed
 - A second, empty commit to vouch for the first. A log that is cut or zeroed loses both.
