@@ -311,7 +311,7 @@ impl Replicating<'_> {
         }
     }
 
-    /// Finding a new way up takes a quarter of a minute. Until then the second way is watched, and so carries presence too.
+    /// Finding a new way up takes a quarter of a minute. Until then the standby link is watched, and so carries presence too.
     fn divert(&mut self) {
         let (now, is_prompt, tree) = (self.now, self.is_prompt(), &self.incident.tree);
         let Some(parent) = self.replica.parent() else { return };
@@ -341,7 +341,8 @@ impl Replicating<'_> {
         let way = |key, held| custody.way_of(now, key).or(second.filter(|_| is_silent || is_late(key, held)));
         let due = Vec::from_iter(custody.held.iter().filter_map(|(&key, held)| Some((key, way(key, held)?))));
         let is_spare = |peer: &&mut Peer| !peer.is_upstream && !peer.is_attached();
-        if let Some(peer) = second.filter(|_| is_silent).and_then(|id| self.peers.get_mut(&id)).filter(is_spare) {
+        // The ring is not watched, as divisions that told each other who is present would each repeat the other's word.
+        if let Some(peer) = standby.filter(|_| is_silent).and_then(|id| self.peers.get_mut(&id)).filter(is_spare) {
             peer.watch(now);
             self.changes.push_back(Change::Watched);
         }
