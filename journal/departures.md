@@ -38,7 +38,7 @@ Three kinds of radio are recorded as followed by a node that holds the roll call
 
 - **A crew that has gone home** is named by no order, or a season's would add up at 7 B each. So an unnamed one shows nothing. Its radios are followed if the issuer listed them, or if they were retired after the order.
 - **An earlier release** named no departures. Its orders follow a converted departure if the crew has not answered, and it had been asked or the issuer had listed one of its radios.
-- **A radio that the issuer knew to have joined the crew** may never have been heard by that crew. It is followed if it was there by the order, or by the node's start. At first we asked for proof that it was earlier than the order, [which a restart loses](bugs/3281-emptied-crew-departs-without-a-radio.md).
+- **A radio that moved into the crew** may never have been heard by it. [Its card says](unheard-radios.md) which departures it belongs to. At first we asked for proofs by time, which a restart loses.
 
 ## Wrong guesses
 

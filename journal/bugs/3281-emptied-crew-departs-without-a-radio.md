@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3281: A departure leaves out a radio that had joined its crew
 
@@ -23,17 +23,15 @@ It needs no lost disk. If the crew is cut off with the deputy, only its team hea
 A departure that omits a radio is taken as proof that the radio was not there. A crew that has caught up only with one side of a partition can't know that.
 `also_owed` makes up for it only if the issuer had listed the radio, and its move is proved to be earlier than the order. A restart loses that proof. Messages have no such rule.
 
+## The first fix
+A post or the crew added a radio to the departure if its move into the crew was proved to be earlier than the crew's move, or if its card was on a disk that lacked the departure.
+An evacuation also followed a radio that was proved to have come before it, and a listed one that was in the crew by the order or by the node's start.
+
+One history still failed, in 3 of 4 runs. A team is cut off, and a radio walks into one of its crews. The team evacuates itself 12 s later.
+The radio is switched off, the crew's relay loses its disk, and `ic` moves the crew to another division. After the heal every roll call was whole without the radio, which never got the order.
+
 ## Fix
-A post or the crew adds a radio to the departure if its move into the crew is proved to be earlier than the crew's move, or if its card was on a disk that lacked the departure. That serves messages too.
-An evacuation also follows a radio that is proved to have come before it, and a listed one that was in the crew by the order or by the node's start.
-At first we followed every listed one that was not proved later. That took in a later joiner whose card came with no exact age.
-
-To add every radio that can't be proved later than the departure would be simpler. But a restart loses that proof, so each old evacuation would then follow all who had ever joined the crew.
-So a message can still pass over a radio that joins a crew after the crew's move is made, and is never heard by that crew. It joined too late, as far as any record shows.
-
-## What is left
-That message, and one history on real processes that failed in one run of two after the fix. A team is cut off, and a radio walks into one of its crews. The team evacuates itself 12 s later.
-The radio is switched off, the crew's relay loses its disk, and `ic` moves the crew to another division. After the heal every roll call was whole without the radio, which never got the order. It is not traced, and has no test.
+A card names the departures of its crew that the radio knew, and the radio [belongs to every other](../unheard-radios.md). The proofs by time are deleted.
 
 ## Test
-`roll_calls::departures::an_evacuation_follows_a_radio_that_its_emptied_crew_has_forgotten`, which failed before the fix.
+`roll_calls::unheard`, and `a_radio_that_its_crew_never_heard_is_bound_in_shuffled_orders` in the `shuffles` suite.

@@ -40,7 +40,7 @@ pub struct Memo {
 pub struct Rulings {
     /// The departures from its unit that its sender knew, or that a unit held before it was sent. It follows all others.
     pub spared: BTreeSet<DepartureId>,
-    /// The crews and radios that it followed under a release that had no departures.
+    /// The radios that it follows though no departure lists them. Under a release that had no departures, their crews too.
     pub carried_off: IdSet,
     /// How many thefts of its unit's relays were known to the last one that saved it.
     pub thefts: u32,

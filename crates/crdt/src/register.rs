@@ -1,6 +1,8 @@
 //! Records with one writer, where the higher version wins.
 
-use echelon_incident::{Incident, NodeId, RadioSignature, Topology};
+use std::collections::BTreeSet;
+
+use echelon_incident::{Departure, DepartureId, Incident, NodeId, RadioSignature, Topology};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Duty, Incarnation, Join, Lineage, Mark, OWN_MOVE, Values, Visits, fingerprint, raise};
@@ -62,11 +64,22 @@ pub struct Provenance {
     /// The radio's signature, if its crew [needs one](Card::to_prove).
     #[serde(skip)]
     pub proof: Option<Box<RadioSignature>>,
+    /// The tags of the last departures of its crew that are known to be earlier than its arrival there. The radio names those that
+    /// it held, and any unit adds those that its own clock proves.
+    #[serde(skip)]
+    pub came_after: BTreeSet<[u8; 4]>,
 }
 
 impl Provenance {
     /// Only a card of a lost disk calls for a second raise. It keeps a card within one item, whatever a captured device sends.
     const RAISES_MAX: usize = 16;
+    /// A crew has one last departure of its own, and one for each moved team that it has been in. To leave one out only binds the radio.
+    const DEPARTURES_MAX: usize = 16;
+
+    pub fn name_departures(&mut self, tags: impl IntoIterator<Item = [u8; 4]>) {
+        self.came_after.extend(tags);
+        self.came_after = self.came_after.iter().copied().take(Self::DEPARTURES_MAX).collect();
+    }
 }
 
 /// Few cards have been raised, or have a question, later tries or a duty, and the others spend no byte on that.
@@ -80,12 +93,17 @@ enum Past<P, Raises> {
     DutyAlone(Duty),
     Whole(P, Raises, Option<Values>, u32, Duty),
     Proved(P, Raises, Option<Values>, u32, Duty, Box<RadioSignature>),
+    AfterDepartures(P, Raises, Option<Values>, u32, Duty, Option<Box<RadioSignature>>, BTreeSet<[u8; 4]>),
 }
 
 fn unless_blank<S: Serializer>(past: &Provenance, serializer: S) -> Result<S::Ok, S::Error> {
     let form = match (&past.raised_from[..], &past.maybe_set) {
         _ if *past == Provenance::default() => Past::Blank,
         _ if *past == (Provenance { duty: past.duty, ..Provenance::default() }) => Past::DutyAlone(past.duty),
+        (raises, other) if !past.came_after.is_empty() => {
+            let (proof, came_after) = (past.proof.clone(), past.came_after.clone());
+            Past::AfterDepartures(past, raises, other.clone(), past.later_tries, past.duty, proof, came_after)
+        }
         (raises, other) if let Some(proof) = &past.proof => {
             Past::Proved(past, raises, other.clone(), past.later_tries, past.duty, proof.clone())
         }
@@ -109,6 +127,9 @@ fn or_blank<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Provenance, D:
         }
         Past::Proved(past, raised_from, maybe_set, later_tries, duty, proof) => {
             Provenance { raised_from, maybe_set, later_tries, duty, proof: Some(proof), ..past }
+        }
+        Past::AfterDepartures(past, raised_from, maybe_set, later_tries, duty, proof, came_after) => {
+            Provenance { raised_from, maybe_set, later_tries, duty, proof, came_after, ..past }
         }
         Past::Plain(past) => past,
         Past::Raised(past, raised_from) => Provenance { raised_from, ..past },
@@ -139,9 +160,17 @@ impl Card {
         let Provenance { moved_by, visits: Visits(visits), set_by, raised_from, .. } = &self.past;
         tree.is_crew(self.crew.value)
             && raised_from.len() <= Provenance::RAISES_MAX
+            && self.past.came_after.len() <= Provenance::DEPARTURES_MAX
             && [moved_by, set_by].iter().all(|lineage| lineage.starts.len() <= Lineage::STARTS_MAX)
             && visits.len() <= Visits::MAX
             && visits.iter().all(|visit| tree.is_crew(visit.crew))
+    }
+
+    /// Whether the radio may have moved into its crew before that departed, as the card does not name the departure or a later one.
+    pub fn may_predate(&self, tree: &Topology, departure: &Departure) -> bool {
+        let crew = self.crew.value;
+        let named = Vec::from_iter(self.past.came_after.iter().map(|&tag| DepartureId { crew, tag }));
+        crew == departure.crew && !self.past.visits.0.is_empty() && tree.is_unknown_to(&named, departure)
     }
 
     /// What the radio must sign, if the version of its crew is one that only a lie leads to. A relay can forge any lower one, and the
@@ -257,12 +286,17 @@ impl Join for Card {
             (self.crew, self.tag) = (other.crew.clone(), other.tag);
             self.past = Provenance { set_by, maybe_set: self.past.maybe_set.take(), ..other.past.clone() };
         }
+        let has_more_proof = !other.past.came_after.is_empty() && other.crew_rank() == self.crew_rank() && {
+            let before = self.past.came_after.clone();
+            self.past.name_departures(other.past.came_after.iter().copied());
+            self.past.came_after != before
+        };
         let is_set = other.capabilities_rank() > self.capabilities_rank();
         if is_set {
             self.take_capabilities_of(other);
         }
         self.past.later_tries = later_tries.max(other.past.later_tries);
         self.past.duty = duty.max(other.past.duty);
-        has_moved || is_set || self.past.later_tries > later_tries || self.past.duty > duty
+        has_moved || has_more_proof || is_set || self.past.later_tries > later_tries || self.past.duty > duty
     }
 }

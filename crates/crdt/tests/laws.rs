@@ -154,9 +154,10 @@ fn card() -> impl Strategy<Value = Card> {
             option::of(values()),
             0..3u32,
             (0..6u32).prop_map(echelon_crdt::Duty),
+            vec(name(), 0..3).prop_map(FromIterator::from_iter),
         )
-            .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty)| {
-                Provenance { moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty, proof: None }
+            .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty, came_after)| {
+                Provenance { moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty, proof: None, came_after }
             });
     (register_of(crew()), register_of(values()), option::of(name()), past)
         .prop_map(|(crew, capabilities, tag, past)| Card { crew, capabilities, tag, past })

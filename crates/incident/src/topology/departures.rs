@@ -125,8 +125,12 @@ impl Topology {
 
     /// The shortest list that shows its writer to know every departure of a crew that is held here. Sorted.
     pub fn last_departures_of(&self, crew: NodeId) -> Vec<DepartureId> {
-        let all = self.departures_of(crew);
-        let is_last = |it: &&Arc<Departure>| !all.iter().any(|later| self.comes_after(later.id(), it));
+        self.last_departures_among(&Vec::from_iter(self.departures_of(crew).iter().map(Arc::as_ref)))
+    }
+
+    /// Likewise for some of a crew's departures, which are in order.
+    pub fn last_departures_among(&self, all: &[&Departure]) -> Vec<DepartureId> {
+        let is_last = |it: &&&Departure| !all.iter().any(|later| self.comes_after(later.id(), it));
         let mut ids = Vec::from_iter(all.iter().filter(is_last).map(|it| it.id()));
         ids.dedup();
         ids

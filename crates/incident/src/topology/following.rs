@@ -4,6 +4,7 @@
 //! to those who are bound. So a radio passes from one set to the other in a single step, in whatever order the records arrive.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use super::Topology;
 use crate::{Departure, DepartureId, IdSet, NodeId};
@@ -35,7 +36,7 @@ impl Topology {
     /// What a new order signs, sorted: the departures that `came_at` its issuer last, but for the crews that have gone home. One that
     /// is left out is followed until a unit proves it earlier, which is easier the older it is.
     pub fn departures_to_sign(&self, to: Addressed, came_at: impl Fn(DepartureId) -> Option<i64>) -> Vec<DepartureId> {
-        let known = self.followed_departures(to, |departure| self.is_over(departure));
+        let known = self.followed_among(self.departures(), to, |departure| self.is_over(departure));
         let mut ids = Vec::from_iter(known.map(|(departure, _)| departure.id()));
         ids.dedup();
         ids.sort_by_key(|&id| Reverse(came_at(id)));
@@ -44,16 +45,16 @@ impl Topology {
         ids
     }
 
-    /// The departures that take radios out of an order's reach and are not spared, each with those radios.
-    pub fn followed_departures(
+    /// Those of these departures that take radios out of an order's reach and are not spared, each with those radios.
+    pub fn followed_among<'a>(
         &self,
+        departures: &'a [Arc<Departure>],
         to: Addressed,
         is_spared: impl Fn(&Departure) -> bool,
-    ) -> impl Iterator<Item = (&Departure, IdSet)> {
+    ) -> impl Iterator<Item = (&'a Departure, IdSet)> {
         // No one leaves the incident.
         let is_for_all = self.is_post(to.issuer) && *to.named == IdSet::of(self.top().0);
-        let all = self
-            .departures()
+        let all = departures
             .iter()
             .take_while(move |_| !is_for_all)
             .filter_map(move |it| Some((it.as_ref(), self.taken_by(it, to)?)));

@@ -228,7 +228,7 @@ fn an_old_disks_last_move_takes_a_crew_out_of_its_first_division() {
     let converted = stored.with_departures([stored.departure_by(crew, &last, Cause::Converted).into()]);
     let to = Addressed { issuer: division, named: &IdSet::of(division.0) };
     assert!(!converted.may_contain(division, crew));
-    assert_eq!(converted.followed_departures(to, |_| false).count(), 1);
+    assert_eq!(converted.followed_among(converted.departures(), to, |_| false).count(), 1);
 }
 
 #[test]

@@ -60,6 +60,7 @@ impl Lookup<'_> {
         let source = tree.lineage(memo.to).find(|&it| tree.contains(it, own) || tree.contains(tree.team_of(own), it));
         awaited.extend(source.filter(|&it| !self.is_out_of_reach(it) && !self.progress.caught_up.contains(it.0)));
         awaited.extend(self.replica.lacks_a_departure_for(memo).then_some(memo.to));
+        awaited.extend(self.posts_with_additions(|| !self.replica.departures_followed_by(memo).is_empty()));
         // A departure can overtake the enrolment of a radio that it names.
         let followed = self.replica.radios_followed_by(memo).minus(&memo.received);
         let is_coming =

@@ -11,6 +11,14 @@ use super::Lookup;
 use super::{Outcome, bad_request};
 
 impl Lookup<'_> {
+    /// A departure can overtake the radios that a post has added to it. So a reply that `follows_any` awaits the posts that are in reach
+    /// and have more on its way.
+    pub fn posts_with_additions(&self, follows_any: impl FnOnce() -> bool) -> Vec<NodeId> {
+        let posts = self.incident.tree.posts().intersection(self.replica.reach()).minus(&self.progress.caught_up);
+        let behind = Vec::from_iter(posts.iter().map(NodeId).filter(|&post| post != self.me));
+        if !behind.is_empty() && follows_any() { behind } else { Vec::new() }
+    }
+
     pub fn require_ready(&self, stale: Option<Stale>) -> Outcome<()> {
         if self.progress.ready || stale.is_some() {
             return Ok(());

@@ -229,13 +229,16 @@ impl Decode<Stored> for Snapshot {
     }
 }
 
-/// It ends its row, in its raises, its question, its later tries and its duty if it has any.
+/// It ends its row, in its raises, its question, its later tries, its duty, its proof and its departures if it has any.
 impl Encode<Stored> for Provenance {
     fn encode(&self, out: &mut Vec<u8>) {
         Encode::<Stored>::encode(&(&self.moved_by, self.order, &self.visits, &self.set_by), out);
-        if self.duty.was_ever_set() || self.proof.is_some() {
+        if self.duty.was_ever_set() || self.proof.is_some() || !self.came_after.is_empty() {
             Encode::<Stored>::encode(&(&self.raised_from, &self.maybe_set, self.later_tries, self.duty.0), out);
-            Encode::<Stored>::encode(&Tail(self.proof.clone()), out);
+            match Vec::from_iter(self.came_after.iter().copied()) {
+                tags if tags.is_empty() => Encode::<Stored>::encode(&Tail(self.proof.clone()), out),
+                tags => Encode::<Stored>::encode(&(&self.proof, tags), out),
+            }
         } else if self.later_tries > 0 {
             Encode::<Stored>::encode(&(&self.raised_from, &self.maybe_set, self.later_tries), out);
         } else if !self.raised_from.is_empty() || self.maybe_set.is_some() {
@@ -248,7 +251,7 @@ impl Decode<Stored> for Provenance {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let (moved_by, order, visits, set_by) = Decode::<Stored>::decode(bytes)?;
         let (Tail(raised_from), Tail(maybe_set), Tail(later_tries), Tail(duty)) = Decode::<Stored>::decode(bytes)?;
-        let Tail(proof) = Decode::<Stored>::decode(bytes)?;
+        let (Tail(proof), Tail(came_after)): (_, Tail<Vec<[u8; 4]>>) = Decode::<Stored>::decode(bytes)?;
         Ok(Self {
             moved_by,
             order,
@@ -259,6 +262,7 @@ impl Decode<Stored> for Provenance {
             later_tries,
             duty: echelon_crdt::Duty(duty),
             proof,
+            came_after: came_after.into_iter().collect(),
         })
     }
 }

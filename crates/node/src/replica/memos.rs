@@ -1,6 +1,7 @@
 //! The memos that are still being passed on, and who needs each. All others are on disk alone.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use echelon_crdt::{IdSet, Incarnation, Memo, MemoId, Rulings, Time, fingerprint};
 use echelon_incident::{Addressed, Departure, NodeId};
@@ -106,10 +107,19 @@ impl Interest {
 impl Replica {
     /// The departures from a message's unit that it does not spare, each with its radios.
     pub fn departures_followed_by(&self, memo: &Memo) -> Vec<(&Departure, IdSet)> {
+        self.followed_by_among(memo, self.tree().departures())
+    }
+
+    /// The radios that those leave out.
+    pub fn unheard_followed_by(&self, memo: &Memo) -> IdSet {
+        IdSet::union(self.followed_by_among(memo, self.unheard.additions()).into_iter().map(|(_, radios)| radios))
+    }
+
+    fn followed_by_among<'a>(&self, memo: &Memo, all: &'a [Arc<Departure>]) -> Vec<(&'a Departure, IdSet)> {
         let (tree, to) = (self.tree(), Addressed { issuer: memo.to, named: &IdSet::of(memo.to.0) });
         let is_spared = |it: &Departure| memo.rulings.spared.contains(&it.id()) || tree.is_over(it);
         let may_follow = memo.is_for_devices(tree) && !tree.is_crew(memo.to);
-        if may_follow { tree.followed_departures(to, is_spared).collect() } else { Vec::new() }
+        if may_follow { tree.followed_among(all, to, is_spared).collect() } else { Vec::new() }
     }
 
     /// The radios that a message is for wherever they are.
@@ -166,7 +176,7 @@ impl Replica {
     pub fn yet_to_receive(&self, memo: &Memo) -> Option<IdSet> {
         let sender = IdSet::of(self.amendments.current_radio(memo.id.from).0);
         let all = || {
-            let followed = self.radios_followed_by(memo);
+            let followed = IdSet::union([self.radios_followed_by(memo), self.unheard_followed_by(memo)]);
             let followed = [self.on_roster(&followed), self.leaving().intersection(&followed)];
             IdSet::union([self.on_the_ground_in(memo.to), self.leaving_in(memo.to)].into_iter().chain(followed))
         };

@@ -24,6 +24,7 @@ mod start_order;
 mod summary;
 mod targets;
 mod tree;
+mod unheard;
 mod wards;
 mod watermarks;
 
@@ -94,6 +95,7 @@ pub struct Replica {
     pub predates_departures: bool,
     taken_along: commands::TakenAlong,
     replacements: echelon_crdt::Replacements,
+    pub unheard: unheard::Unheard,
     pub amendments: Amendments,
     cards: PackedMap<Card>,
     /// The crews of the devices that are not in their home crew.
@@ -168,6 +170,7 @@ impl Replica {
             predates_departures: false,
             taken_along: Default::default(),
             replacements: Default::default(),
+            unheard: Default::default(),
             amendments: Amendments::default(),
             cards: PackedMap::default(),
             away: BTreeMap::new(),

@@ -141,6 +141,7 @@ impl Replicating<'_> {
     fn turn_to(&mut self, upstream: NodeId) {
         self.bring_own_clearings(upstream);
         self.introduce_to(upstream);
+        self.offer_cards_of(&self.replica.unheard.radios());
     }
 
     pub fn note(&mut self, change: &Change) {

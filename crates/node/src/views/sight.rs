@@ -217,6 +217,7 @@ impl View<'_> {
         followed.for_each(|unit| _ = sources.insert_all(&tree.units_in(unit)));
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         let mut behind = self.behind(&sources, self.progress.caught_up_for(self.replica, id));
+        awaited.extend(self.posts_with_additions(|| !self.replica.later_departures(id).is_empty()));
         // A list can overtake the enrolment of a radio that it names.
         let is_unknown = |radio| tree.is_device(radio) && self.replica.lacks_name(radio);
         let mut serving = entry.targets().filter(|radio| !self.replica.amendments.retired().contains(radio.0));

@@ -42,7 +42,8 @@ impl Writing<'_> {
 }
 
 impl Drafting<'_> {
-    /// A card that changes the crew also says which it has left, and how long after the move before.
+    /// A card that changes the crew also says which it has left, how long after the move before, and which of the new crew's
+    /// departures it knew.
     pub(super) fn note_departure(&self, draft: &mut Draft, card: &mut Card) {
         let (held, last) = (self.replica.card(self.me).crew, self.replica.last_move(self.me));
         if card.crew == held {
@@ -66,5 +67,9 @@ impl Drafting<'_> {
         }
         let stays = visits.0.iter().map(stay_of).chain([(card.crew.value, card.crew.version)]);
         draft.own.writes.push(put(key, &stays.filter(|stay| heard.contains(stay)).collect::<Vec<_>>()));
+        if card.crew.value != held.value {
+            card.past.came_after.clear();
+            card.past.name_departures(self.incident.tree.last_departures_of(card.crew.value).iter().map(|it| it.tag));
+        }
     }
 }

@@ -12,6 +12,7 @@ mod reshaped;
 mod retired_meanwhile;
 mod retirees;
 mod sight;
+mod unheard;
 mod unreadable;
 mod visitors;
 

@@ -1,10 +1,11 @@
-//! The radios that an evacuation follows, as their crews have left its target. The rule itself is in `Topology::followed_departures`.
+//! The radios that an evacuation follows, as their crews have left its target. The rule itself is in `Topology::followed_among`.
 
 #[cfg(test)]
 mod model;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use echelon_crdt::{Action, Audience, CommandId, Entry, IdSet, Receipts, Time};
 use echelon_incident::{Addressed, Cause, Departure, DepartureId, NodeId};
@@ -54,19 +55,28 @@ impl Replica {
         if action.is_evacuation() { self.tree().departures_to_sign(to, came_at).into() } else { Box::default() }
     }
 
-    /// The departures from an evacuation's target that it does not name, each with its radios.
-    fn unnamed_departures(&self, id: CommandId) -> Vec<(&Departure, IdSet)> {
-        let entry = self.commands.get(&id).filter(|it| it.is_evacuation() && !self.tree().departures().is_empty());
+    /// Those of these departures from an evacuation's target that it does not name, each with its radios.
+    fn unnamed_among<'a>(&'a self, id: CommandId, all: &'a [Arc<Departure>]) -> Vec<(&'a Departure, IdSet)> {
+        let entry = self.commands.get(&id).filter(|it| it.is_evacuation() && !all.is_empty());
         let Some(entry @ Entry { header, body: Some(body), .. }) = entry else { return Vec::new() };
         let to = Addressed { issuer: entry.first_issuer(id), named: &self.named_by(header.target, &body.action) };
-        self.tree().followed_departures(to, |it| body.departures.binary_search(&it.id()).is_ok()).collect()
+        self.tree().followed_among(all, to, |it| body.departures.binary_search(&it.id()).is_ok()).collect()
     }
 
     /// Those of them that are not proved to be earlier than the order.
-    pub fn later_departures(&self, id: CommandId) -> Vec<(&Departure, IdSet)> {
-        let mut all = self.unnamed_departures(id);
+    fn later_among<'a>(&'a self, id: CommandId, all: &'a [Arc<Departure>]) -> Vec<(&'a Departure, IdSet)> {
+        let mut all = self.unnamed_among(id, all);
         all.retain(|(departure, _)| !self.is_proved_earlier(id, departure.id()));
         all
+    }
+
+    pub fn later_departures(&self, id: CommandId) -> Vec<(&Departure, IdSet)> {
+        self.later_among(id, self.tree().departures())
+    }
+
+    /// Likewise for the radios that those leave out.
+    pub fn later_additions(&self, id: CommandId) -> Vec<(&Departure, IdSet)> {
+        self.later_among(id, self.unheard.additions())
     }
 
     fn is_proved_earlier(&self, id: CommandId, departure: DepartureId) -> bool {
@@ -91,7 +101,7 @@ impl Replica {
         }
         let listed = self.on_roster(&self.rung_of(id, Receipts::LISTED)).minus(self.travelled());
         let gone = listed.minus(&self.bound_by(id, entry)).minus(&self.taken_along(id));
-        let unnamed = if gone.is_empty() { Vec::new() } else { self.unnamed_departures(id) };
+        let unnamed = if gone.is_empty() { Vec::new() } else { self.unnamed_among(id, self.tree().departures()) };
         let departed = IdSet::union(unnamed.into_iter().map(|(_, radios)| radios));
         let gone = gone.minus(&self.amendments.successors_of(&departed)).minus(&departed);
         gone.iter().filter(|&radio| self.tree().has_moved(NodeId(radio))).collect()

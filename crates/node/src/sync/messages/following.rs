@@ -1,5 +1,5 @@
 //! Sends a message after the radios that have left its unit with their crews. The rule is that of evacuations
-//! (`Topology::followed_departures`), so nothing here decides whom it follows.
+//! (`Topology::followed_among`), so nothing here decides whom it follows.
 
 use echelon_crdt::{IdSet, Memo, MemoId, Rulings};
 use echelon_incident::{Departure, NodeId};
@@ -33,6 +33,16 @@ impl Replicating<'_> {
         let earlier = followed.filter(|it| !self.is_device && self.replica.held_departure_before(it, memo.at));
         let rulings = Rulings { spared: earlier.map(Departure::id).collect(), ..Rulings::default() };
         self.merge_memo_receipts(id, &IdSet::default(), &rulings, None);
+        self.follow_unheard(id);
+    }
+
+    /// This node may drop the cards of those radios before a post has added them to the departure.
+    pub(in crate::sync) fn follow_unheard(&mut self, id: MemoId) {
+        let memo = &self.replica.memos.open[&id].memo;
+        let carried_off = self.replica.unheard_followed_by(memo);
+        if !carried_off.is_empty() && self.route.interest.holds_receipts_of(self.replica, memo) && !self.is_device {
+            self.merge_memo_receipts(id, &IdSet::default(), &Rulings { carried_off, ..Rulings::default() }, None);
+        }
     }
 
     /// A side that got a message before it was spared keeps no receipts but its own, so it would go on offering the message.

@@ -32,6 +32,9 @@ impl Replicating<'_> {
         }
         let was_known = self.replica.cards().get(&device).is_some();
         let changed = self.replica.join_card(device, card);
+        if is_later {
+            self.replica.prove_later_arrival(device);
+        }
         let may_answer = !self.is_device || device == self.me;
         let is_ours_newer = self.replica.card(device) != *card;
         self.answer_source(source, Key::Card(device), may_answer && is_ours_newer);
@@ -63,6 +66,7 @@ impl Replicating<'_> {
         let about: Vec<NodeId> = left.chain([self.replica.crew_of(device), from, device, heir]).collect();
         let is_unmoved = was_known
             && !is_later
+            && card.past.came_after.is_subset(&held.past.came_after)
             && card.past.duty <= held.past.duty
             && card.past.later_tries <= held.past.later_tries;
         self.spread_card(device, &about, is_unmoved, source);
@@ -73,8 +77,14 @@ impl Replicating<'_> {
             if device == self.me {
                 self.changes.push_back(Change::OwnMove { from, bound_before });
             }
+        } else if !is_unmoved {
+            self.review_departures_of_crew_of(device);
         }
-        if device == self.me && source.is_some() {
+        let is_own_word = |mut joined: Card| {
+            joined.past.came_after.clone_from(&held.past.came_after);
+            joined != held
+        };
+        if device == self.me && source.is_some() && is_own_word(self.replica.card(device)) {
             self.changes.push_back(Change::DiskWasOld(Forgotten::Card));
         }
     }

@@ -1,6 +1,8 @@
 //! Sends an evacuation after the radios that it follows (`replica/commands/followed.rs`), and records what only some units can tell
 //! of them. Each such receipt is proved by what its writer holds, so any unit may write it at any time.
 
+use std::sync::Arc;
+
 use echelon_crdt::{CommandId, IdSet, Receipts};
 use echelon_incident::{Cause, Departure, NodeId, Tier, TreeChange};
 
@@ -32,8 +34,8 @@ impl Replicating<'_> {
     /// A radio may have come into its crew before a departure that leaves it out.
     pub(in crate::sync) fn review_departures_of_crew_of(&mut self, radio: NodeId) {
         let (replica, crew) = (&*self.replica, self.replica.crew_of(radio));
-        if replica.tree().departures_of(crew).iter().any(|departure| !departure.radios.contains(radio.0)) {
-            self.state.roll_calls.are_departures_weighed = false;
+        let omits = |departure: &Arc<Departure>| !departure.radios.contains(radio.0);
+        if replica.travelled().contains(radio.0) && replica.tree().departures_of(crew).iter().any(omits) {
             self.add_unheard_newcomers(crew);
         }
     }
@@ -41,6 +43,7 @@ impl Replicating<'_> {
     /// At every tick.
     pub(in crate::sync) fn review_departures(&mut self) {
         self.replica.routes().replacements.all().into_iter().for_each(|id| self.follow_old_route(id));
+        self.replica.unheard.crews().iter().for_each(|crew| self.replica.review_unheard_in(NodeId(crew)));
         let are_weighed = std::mem::replace(&mut self.state.roll_calls.are_departures_weighed, true);
         let all = self.replica.evacuations().take_while(|_| !self.replica.tree().departures().is_empty());
         for id in Vec::from_iter(all.map(|(id, _)| id)) {
@@ -65,7 +68,11 @@ impl Replicating<'_> {
     pub(in crate::sync) fn weigh_departures_from(&mut self, id: CommandId) {
         self.follow_old_route(id);
         let replica = &*self.replica;
-        let later = if self.is_device { Vec::new() } else { replica.later_departures(id) };
+        let mut later = Vec::new();
+        if !self.is_device {
+            later.extend(replica.later_departures(id).into_iter().map(|(it, radios)| (it, radios, true)));
+            later.extend(replica.later_additions(id).into_iter().map(|(it, radios)| (it, radios, false)));
+        }
         if later.is_empty() {
             return;
         }
@@ -73,9 +80,12 @@ impl Replicating<'_> {
         let first = replica.commands()[&id].replaces().first().unwrap_or(&id);
         let (issued, known) = (first.earliest(replica.commands(), self.now), self.known_on_the_ground(id));
         let [mut earlier, mut taken, mut others] = <[IdSet; 3]>::default();
-        for (departure, radios) in later {
-            let is_bound = !replica.may_go_unnamed(departure);
-            let owed = if holds_roll_call { self.also_owed(id, departure, &radios, &known) } else { IdSet::default() };
+        for (departure, radios, is_record) in later {
+            let is_bound = is_record && !replica.may_go_unnamed(departure);
+            let owed = match holds_roll_call && !is_bound {
+                true => self.also_owed(id, departure, &radios, &known),
+                false => IdSet::default(),
+            };
             if (is_bound || !owed.is_empty()) && replica.held_departure_before(departure, issued) {
                 earlier.insert(Receipts::mark_of(departure.id()));
             } else {
@@ -115,14 +125,8 @@ impl Replicating<'_> {
             let is_owed = (has(Receipts::CREWS_ASKED) || known.meets(radios)) && !has(Receipts::CREWS);
             if is_owed { radios.clone() } else { IdSet::default() }
         } else {
-            // The crew may not have heard of a radio's move into it. A restart loses the proof that a listed one came in time.
-            let (issued, issued_by) = (id.earliest(replica.commands(), self.now), replica.span_of(id, self.now).latest);
-            let is_owed = |&radio: &u32| {
-                let moved = replica.last_move(NodeId(radio));
-                Some(moved.by) < issued || (known.contains(radio) && moved.by <= issued_by.max(self.started_at))
-            };
-            let unheard = replica.members(crew).minus(&departure.radios).intersection(replica.travelled());
-            unheard.iter().filter(is_owed).collect()
+            // Their cards put them in it, and no post has signed that yet.
+            radios.clone()
         }
     }
 

@@ -74,41 +74,30 @@ impl Replicating<'_> {
         }
     }
 
-    /// On a post and on the crew itself. A radio that was enrolled in the crew with no knowledge of a departure may have been there
-    /// before it. So it joins that departure, unless the crew knew of it. So does one that had moved itself there unknown to the crew.
+    /// A post or the crew adds to its departures the radios that those leave out (`replica/unheard.rs`). Until that has come, any other
+    /// unit follows them for the orders and messages that it holds.
     pub(in crate::sync) fn add_unheard_newcomers(&mut self, crew: NodeId) {
-        if !(self.progress.ready && (crew == self.me || self.incident.tree.is_post(self.me))) {
-            return;
-        }
-        let tree = self.replica.tree().clone();
-        for same in tree.departures_of(crew).chunk_by(|one, next| one.id() == next.id()) {
-            let (replica, first) = (&*self.replica, &same[0]);
-            let known = IdSet::union(same.iter().flat_map(|it| [&it.radios, &it.elsewhere]));
-            let unheard = tree.spares_in(crew).intersection(replica.amendments.enrolled()).minus(&known);
-            let may_be_earlier = |&radio: &u32| {
-                let mut enrolments = replica.amendments.of(NodeId(radio)).filter(|it| it.newcomer().is_some());
-                enrolments.any(|it| tree.is_unknown_to(it.departures(), first))
-            };
-            let enrolled = replica.on_roster(&unheard).iter().filter(may_be_earlier).collect();
-            let taken = IdSet::union(same.iter().map(|it| &it.radios));
-            let radios = IdSet::union([enrolled, self.came_before(first).minus(&taken)]);
-            if !radios.is_empty() && first.cause != Cause::Converted {
-                let addition = Departure { radios, elsewhere: IdSet::default(), ..Departure::clone(first) };
+        let known = self.replica.unheard.radios();
+        self.replica.review_unheard_in(crew);
+        if self.progress.ready && (crew == self.me || self.incident.tree.is_post(self.me)) {
+            for addition in self.replica.additions_due_to(crew) {
                 self.merge_departure(Arc::new(addition.signed_with(self.signing_key)), None);
             }
+            return self.replica.review_unheard_in(crew);
+        }
+        if self.replica.unheard.crews().contains(crew.0) && !self.is_device {
+            self.offer_cards_of(&self.replica.unheard.radios().minus(&known));
+            let orders = Vec::from_iter(self.replica.evacuations().map(|(id, _)| id));
+            orders.into_iter().for_each(|id| self.weigh_departures_from(id));
+            Vec::from_iter(self.replica.memos.open.keys().copied()).into_iter().for_each(|id| self.follow_unheard(id));
         }
     }
 
-    /// The radios that had moved themselves into a crew before its move was made, or that were there on a disk which lacked the departure.
-    fn came_before(&self, departure: &Departure) -> IdSet {
-        let replica = &*self.replica;
-        let made_since = replica.tree_changed_at.get(&departure.moved).copied();
-        let is_news = replica.departures_came_at.contains_key(&departure.id());
-        let came_before = |&radio: &u32| {
-            let moved = replica.last_move(NodeId(radio));
-            Some(moved.by) < made_since || (is_news && !moved.is_exact && moved.by == self.started_at)
-        };
-        replica.members(departure.crew).intersection(replica.travelled()).iter().filter(came_before).collect()
+    /// No comparison covers the cards of a crew that has left the division, and ours may be the last copies.
+    pub(in crate::sync) fn offer_cards_of(&mut self, radios: &IdSet) {
+        for radio in radios.iter().map(NodeId).filter(|_| !self.is_device).collect::<Vec<_>>() {
+            self.spread_card(radio, &[], false, None);
+        }
     }
 
     fn sign_departure(&mut self, departure: Departure) {
