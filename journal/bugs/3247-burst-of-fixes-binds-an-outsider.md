@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3247: After a burst of fixes, a radio takes the order of an area that it is far from
 
@@ -12,7 +12,7 @@ A radio saved a flood of critical events at one moment, each with a position. It
 `Course` keeps 128 fixes, and a fix replaces only those that are surely half a second older. When it has to drop one, it notes only the time, and no fix can spare the radio until that is 60 s old. It does not note the source, so a later fix can't replace the dropped one. This errs on the safe side.
 
 ## Fix
-None was tried. `Course::dropped` could keep the source while all that it has dropped have the same one. A measured fix of that source that is surely later would then clear it.
+`Course` notes the latest time that it has dropped for each source. A measured fix of that source which is surely later clears it, as it would have replaced those fixes.
 
 ## Test
-`open_a_later_fix_replaces_those_of_its_source_that_there_was_no_room_for` in `crates/crdt/tests/bursts_of_fixes.rs`, which is expected to fail.
+`a_later_fix_replaces_those_of_its_source_that_there_was_no_room_for` in `crates/crdt/tests/bursts_of_fixes.rs`, which failed before the fix.

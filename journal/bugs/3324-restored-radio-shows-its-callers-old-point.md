@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3324: A radio on an old disk draws its own handset's mayday at an old point
 
@@ -12,7 +12,7 @@ A caller moved and fell silent, and the radio was then started on a copy of its 
 This is from reading. `spread_location` never sends a position down to the side that has its radio. A radio gets its own track back, but a source's position is in no track.
 
 ## Fix
-None was tried. A crew could send it once to a radio that has started.
+A unit sends the positions of a side's own sources to that side once, when it attaches. A unit that learns one from above passes it down to the radio.
 
 ## Test
-`open_3324_a_radio_on_an_old_disk_learns_where_its_caller_was_last` is expected to fail.
+`sources::a_radio_on_an_old_disk_learns_where_its_caller_was_last`, which failed before the fix.

@@ -3,6 +3,8 @@
 //! Any point can bind a device to an area, and only a recent, measured one can spare it. A point stops counting only once its own
 //! source has given one that is surely later and as good. So to know less of a fix, or to hear it again, spares no one.
 
+use std::collections::BTreeMap;
+
 use geo::{Distance, Haversine};
 
 use crate::{Area, Fix, Ground, Point, SECOND, Time};
@@ -60,8 +62,8 @@ fn seconds(span: Time) -> f64 {
 pub struct Course {
     /// In the order of their arrival, each with the most that its speed can have been, in m/s.
     kept: Vec<(GivenFix, f64)>,
-    /// The latest time of those that there was no room for.
-    dropped: Option<Time>,
+    /// For each source, the latest time of those that there was no room for, while they may count.
+    dropped: BTreeMap<Option<SourceId>, Time>,
 }
 
 impl Course {
@@ -92,10 +94,15 @@ impl Course {
             self.kept.retain(|(kept, _)| !fix.replaces(kept, BASELINE_MIN));
             self.kept.push((fix, speed));
         }
+        let is_replaced = |source, latest| {
+            fix.is_measured && fix.source == source && fix.earliest > Some(latest + BASELINE_MIN)
+        };
+        self.dropped.retain(|&source, &mut latest| latest >= fix.latest - Area::FIX_LASTS && !is_replaced(source, latest));
         if self.kept.len() > KEPT_MAX {
             // A measured fix counts for a minute, and any other point may count for good.
             let oldest = self.fixes().position(|fix| fix.is_measured).unwrap_or(0);
-            self.dropped = self.dropped.max(Some(self.kept.remove(oldest).0.latest));
+            let (GivenFix { source, latest, .. }, _) = self.kept.remove(oldest);
+            self.dropped.entry(source).and_modify(|known| *known = latest.max(*known)).or_insert(latest);
         }
     }
 
@@ -119,7 +126,7 @@ impl Course {
             fix.is_clear_of(ground, speed * seconds(now - fix.earliest.unwrap_or(since).max(since)))
         };
         self.recent(now).next().is_some()
-            && self.dropped < Some(since)
+            && self.dropped.values().all(|&latest| latest < since)
             && self.kept.iter().filter(|(fix, _)| counts(fix)).all(is_clear)
     }
 }

@@ -90,8 +90,13 @@ pub struct Note {
     pub kind: Option<String>,
     pub text: Option<String>,
     pub stamp: Stamp,
-    /// Of a mayday that follows this source, and not its radio.
+    /// Of a mayday that follows this source, and not its radio. Or else [`Self::OLD_POINT`].
     pub source: Option<SourceId>,
+}
+
+impl Note {
+    /// No source has this id. It marks a mayday that follows its radio, and whose point is older than the call.
+    pub const OLD_POINT: SourceId = [0; 4];
 }
 
 /// One event, whole. A time of `None` is unknown, and counts as older than any other.
@@ -109,7 +114,18 @@ impl Sample {
     }
 
     pub fn source(&self) -> Option<SourceId> {
-        self.note.as_ref()?.source
+        self.note.as_ref()?.source.filter(|&source| source != Note::OLD_POINT)
+    }
+
+    /// Whether its point may be older than the event itself.
+    pub fn may_have_old_point(&self) -> bool {
+        self.note.as_ref().is_some_and(|note| note.source.is_some())
+    }
+
+    /// Its point, as the position of its radio.
+    pub fn fix(&self) -> Option<Fix> {
+        let is_old = self.note.as_ref().is_some_and(|note| note.source == Some(Note::OLD_POINT));
+        self.point.map(|point| Fix { point, at: self.at.filter(|_| !is_old) })
     }
 
     pub fn text(&self) -> &str {
@@ -137,7 +153,7 @@ impl Snapshot {
     /// Takes in an event's values. The caller counts it in its class.
     pub fn observe(&mut self, sample: &Sample) {
         self.at = sample.at;
-        self.fix = sample.point.map(|point| Fix { point, at: sample.at }).or(self.fix);
+        self.fix = sample.fix().or(self.fix);
         self.readings.overlay(&sample.readings);
         self.guess.iter_mut().for_each(|guess| guess.observe(sample));
     }

@@ -3,18 +3,35 @@
 use echelon_api::{EventClass, NewEvent, Position, Readings, is_mayday_kind};
 use serde_json::{Map, Value};
 
-/// Reads a body that is not a valid event, if it would be one without those two fields. Whatever is not a number there
-/// becomes NaN, which the node leaves out and reports. Telemetry is excused only for what programs write for NaN and
-/// infinity, as anything else is its client's mistake.
+/// Reads a body that is not a valid event, if only its readings, its position or what it says of that position are at fault.
+/// Whatever is not a number in the first two becomes NaN, which the node leaves out and reports. Telemetry is excused only for
+/// what programs write for NaN and infinity, as anything else is its client's mistake.
 pub fn event(body: &[u8]) -> Option<NewEvent> {
-    let mut fields: Map<String, Value> = serde_json::from_slice(&without_bare_words(body)).ok()?;
+    let parse = |not_finite: &[u8]| serde_json::from_slice::<Map<String, Value>>(&without_bare_words(body, not_finite)).ok();
+    let (mut fields, marked) = (parse(b"null")?, parse(b"[]")?);
+    // What can't be read of a position's worth must not pass for nothing said, as that could spare the radio an order.
+    let mut has_mistake = false;
+    let mut is_unreadable = |name: &str, fits: fn(&Value) -> bool| {
+        let odd = fields.get(name).is_some_and(|value| !fits(value)).then(|| fields.remove(name)).flatten();
+        has_mistake |= odd.as_ref().is_some_and(|value| !value.is_null());
+        odd.is_some() && !marked[name].is_null()
+    };
+    let (has_any_error, is_estimated) =
+        (is_unreadable("error_m", Value::is_number), is_unreadable("estimated", Value::is_boolean));
+    let is_undated = is_unreadable("uptime_ms", Value::is_u64) | is_unreadable("latest_uptime_ms", Value::is_u64);
     let [position, readings] = ["position", "readings"].map(|name| fields.remove(name).unwrap_or_default());
-    let event: NewEvent = serde_json::from_value(fields.into()).ok()?;
+    let mut event: NewEvent = serde_json::from_value(fields.into()).ok()?;
+    event.error_m = event.error_m.or(has_any_error.then_some(f64::INFINITY));
+    event.estimated |= is_estimated;
+    if is_undated {
+        (event.uptime_ms, event.latest_uptime_ms) = (Some(0), None);
+    }
     let is_critical = event.class == EventClass::Critical || event.kind.as_deref().is_some_and(is_mayday_kind);
     let extras = entries(&position).filter(|(name, _)| !["lat", "lon"].contains(&name.as_str()));
     let mut unknown: Vec<String> = extras.map(|(name, _)| format!("position.{name}")).collect();
     unknown.extend((!readings.is_null() && !readings.is_object()).then(|| "readings".to_owned()));
-    let is_sound = unknown.is_empty()
+    let is_sound = !has_mistake
+        && unknown.is_empty()
         && (position.is_null() || entries(&position).count() == 2)
         && entries(&position).chain(entries(&readings)).all(|(_, value)| value.is_number() || value.is_null());
 
@@ -36,15 +53,15 @@ fn is_not_finite(word: &str) -> bool {
     number.is_some_and(|number| !number.is_finite()) || word.trim_start_matches(['+', '-']).starts_with("1.#")
 }
 
-/// Puts `null` for each number that is not finite, and `[]`, which no field takes, for any other word that is not JSON.
+/// Puts `not_finite` for each number that is not finite, and `[]`, which no field takes, for any other word that is not JSON.
 /// Strings stay as they are.
-fn without_bare_words(json: &[u8]) -> Vec<u8> {
+fn without_bare_words(json: &[u8], not_finite: &[u8]) -> Vec<u8> {
     let is_in_word = |byte: &u8| !byte.is_ascii_whitespace() && !br#"{}[],:"\"#.contains(byte);
     let (mut out, mut is_in_string, mut is_escaped) = (Vec::new(), false, false);
     for token in json.chunk_by(|one, next| is_in_word(one) && is_in_word(next)) {
         let is_bare = !is_in_string && is_in_word(&token[0]) && serde_json::from_slice::<Value>(token).is_err();
         out.extend_from_slice(match is_bare {
-            true if str::from_utf8(token).is_ok_and(is_not_finite) => b"null",
+            true if str::from_utf8(token).is_ok_and(is_not_finite) => not_finite,
             true => b"[]",
             false => token,
         });
@@ -56,7 +73,7 @@ fn without_bare_words(json: &[u8]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use super::event;
+    use super::*;
 
     #[test]
     fn a_number_that_is_not_finite_costs_only_itself_and_text_stays_as_it_is() {
@@ -83,6 +100,20 @@ mod tests {
                 assert_eq!((event.readings["battery_pct"], event.text.unwrap().as_str()), (7.0, r#"a " NaN \"#));
             }
         }
+    }
+
+    #[test]
+    fn what_cannot_be_read_of_a_positions_worth_counts_as_the_worst() {
+        let of = |class: &str, field: &str| event(format!(r#"{{"class": "{class}", {field}}}"#).as_bytes());
+        for (class, wild) in [("telemetry", "Infinity"), ("telemetry", "NaN"), ("critical", "-nan"), ("critical", "\"?\"")] {
+            let with = |name: &str| of(class, &format!(r#""{name}": {wild}"#)).expect(name);
+            assert_eq!(with("error_m").error_m, Some(f64::INFINITY), "bug 3326");
+            assert!(with("estimated").estimated);
+            assert_eq!([with("uptime_ms").uptime_ms, with("latest_uptime_ms").uptime_ms], [Some(0); 2]);
+        }
+        assert_eq!(of("telemetry", r#""error_m": "?""#), None);
+        let nulls = r#""error_m": null, "estimated": null, "uptime_ms": null, "latest_uptime_ms": null"#;
+        assert_eq!(of("telemetry", nulls), Some(NewEvent::new(EventClass::Telemetry)));
     }
 
     #[test]

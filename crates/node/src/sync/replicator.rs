@@ -171,6 +171,7 @@ impl Replicating<'_> {
             Change::Side(id) => {
                 self.introduce_gaps(id);
                 self.introduce_to_deputy(id);
+                self.return_locations_to(id);
             }
             Change::Tree(ref reshaping) => {
                 self.answer_all_as_crew();

@@ -156,8 +156,8 @@ pub struct Whereabouts {
 
 impl Whereabouts {
     pub fn new(now: Time, Sighting { start, rank, events, fix }: Sighting, call: Option<(EventId, &Sample)>) -> Self {
-        // A source may have called from the point of an old fix.
-        let is_as_new = |event: &Sample| event.at == fix.at || (event.at > fix.at && event.source().is_none());
+        // A caller may have called from the point of an old fix.
+        let is_as_new = |event: &Sample| event.at == fix.at || (event.at > fix.at && !event.may_have_old_point());
         let is_the_events = call.is_some_and(|(_, event)| event.point == Some(fix.point) && is_as_new(event));
         Self {
             start: Some(start).filter(|&start| call.is_none_or(|(id, _)| id.track.incarnation != start)),

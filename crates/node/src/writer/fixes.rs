@@ -5,7 +5,7 @@
 use std::cell::Cell;
 
 use echelon_api::{ApiError, ErrorCode, EventClass, NewEvent, Request, is_mayday_kind};
-use echelon_crdt::{Area, Course, GivenFix, MILLISECOND, Point, SECOND, Sighting, SourceId, Time, fingerprint};
+use echelon_crdt::{Area, Course, GivenFix, MILLISECOND, Note, Point, SECOND, Sighting, SourceId, Time, fingerprint};
 
 use super::{Drafting, Own, Writing};
 use crate::RequestId;
@@ -57,8 +57,12 @@ impl Own {
     }
 }
 
-pub(super) fn source_of(event: &NewEvent) -> Option<SourceId> {
-    event.source.as_ref().map(|name| (fingerprint(name) as u32).to_be_bytes())
+fn source_of(event: &NewEvent) -> Option<SourceId> {
+    event.source.as_ref().map(|name| (fingerprint(name) as u32).max(1).to_be_bytes())
+}
+
+fn has_reversed_bounds(event: &NewEvent) -> bool {
+    event.latest_uptime_ms.is_some() && event.latest_uptime_ms < event.uptime_ms
 }
 
 fn is_telemetry(event: &NewEvent) -> bool {
@@ -73,16 +77,24 @@ impl Lookup<'_> {
 
     /// The earliest and the latest that an event's point can be from.
     fn bounds_of(&self, event: &NewEvent) -> (Option<Time>, Time) {
+        if has_reversed_bounds(event) {
+            return (None, self.now);
+        }
         let uptime_ms = self.uptime_ms();
         let at = |ms: u64| self.now - uptime_ms.saturating_sub(ms) as Time * MILLISECOND;
         let (earliest, latest) = (event.uptime_ms, event.latest_uptime_ms);
         let is_known = earliest.map_or(latest.is_none(), |ms| ms > 0 && ms.abs_diff(uptime_ms) <= NEW_WITHIN_MS);
-        let latest = earliest.max(latest).filter(|&ms| ms > 0);
+        let latest = latest.or(earliest).filter(|&ms| ms > 0);
         (is_known.then(|| earliest.map_or(self.now, at)), latest.map_or(self.now, at))
     }
 
+    /// What a mayday's note says of its point.
+    pub(super) fn source_of_mayday(&self, event: &NewEvent, fix: Option<GivenFix>) -> Option<SourceId> {
+        source_of(event).or(fix.filter(|fix| fix.earliest < Some(self.now)).map(|_| Note::OLD_POINT))
+    }
+
     fn fix_of(&self, event: &NewEvent, point: Point) -> GivenFix {
-        let ((earliest, latest), error_m) = (self.bounds_of(event), event.error_m.map(f64::abs));
+        let ((earliest, latest), error_m) = (self.bounds_of(event), event.error_m.map(|it| it.abs().min(f64::MAX)));
         GivenFix { source: source_of(event), point, error_m, is_measured: !event.estimated, earliest, latest }
     }
 
@@ -97,6 +109,12 @@ impl Drafting<'_> {
     pub(super) fn draft_fix(&self, event: &NewEvent, point: Point, ignored: &mut Vec<String>) -> (GivenFix, bool) {
         let fixes = &self.own.fixes;
         let fix = fixes.course.complete(self.fix_of(event, point));
+        if has_reversed_bounds(event) {
+            ignored.push("latest_uptime_ms is before uptime_ms, so the position's age is unknown".to_owned());
+        }
+        if event.error_m.is_some_and(|error_m| !error_m.is_finite()) {
+            ignored.push("error_m is not a number, so the position may be any distance out".to_owned());
+        }
         let is_followed = |source| self.replica.maydays.callers_on(self.me).any(|caller| caller.source == source);
         if fix.source.is_none() && is_telemetry(event) {
             fixes.own_at.set(Some(self.now));

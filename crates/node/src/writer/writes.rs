@@ -15,7 +15,6 @@ use echelon_incident::NodeId;
 
 use super::Draft;
 use super::Drafting;
-use super::fixes::source_of;
 use crate::client::{Measured, Whereabout, check_length};
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Logged, Row, put, put_mayday, put_receipts};
@@ -113,7 +112,7 @@ impl Drafting<'_> {
             let proof = proof_of(self.signing_key, id.event(track.snapshot.criticals + 1), stamp.token);
             stamp.seal = Some(seal_of(self.me, proof));
         }
-        let source = stamp.seal.and(source_of(event));
+        let source = stamp.seal.and(self.source_of_mayday(event, fix));
         let note = Note { kind: event.kind.clone(), text: event.text.clone(), stamp, source };
         let (at, note) = (self.date_of(event), (note != Note::default()).then(|| Box::new(note)));
         let mut sample = Sample { at, point: None, readings, note };

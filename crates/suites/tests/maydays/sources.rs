@@ -86,6 +86,27 @@ fn a_call_from_the_point_of_an_old_fix_does_not_make_that_new() {
 }
 
 #[test]
+fn nor_does_a_call_that_names_no_source() {
+    for age_ms in [8_000, 30_000] {
+        let mut cluster = Cluster::ready("1x1x2x2", 3);
+        cluster.run_for(MINUTE);
+        let uptime_ms = Some(cluster.at(DEVICE).status().uptime_ms - age_ms);
+        cluster.at(DEVICE).emit(NewEvent { uptime_ms, ..call(40.0) });
+        for elapsed_ms in (0..30_000).step_by(500) {
+            for (node, mayday) in HOLDERS.iter().filter_map(|node| Some((node, listed(&mut cluster, node).pop()?))) {
+                let is_true = mayday.last_position_age_ms.is_none_or(|shown| shown >= age_ms + elapsed_ms);
+                assert!(is_true && mayday.age_ms < Some(elapsed_ms + 5_000), "bug 3326, {node}: {mayday:?}");
+            }
+            cluster.run_for(SECOND / 2);
+        }
+        assert_all_draw(&mut cluster, 40.0);
+        cluster.at(DEVICE).emit(fix(40.5));
+        cluster.run_for(30 * SECOND);
+        assert_all_draw(&mut cluster, 40.5);
+    }
+}
+
+#[test]
 fn a_handset_does_not_move_the_mayday_of_a_radio_that_has_its_own_gps() {
     let mut cluster = Cluster::ready("1x1x2x2", 4);
     cluster.at(DEVICE).emit(fix(40.0));
@@ -151,8 +172,7 @@ fn the_deputy_follows_the_handset_too() {
 }
 
 #[test]
-#[should_panic(expected = "the radio's own list")]
-fn open_3324_a_radio_on_an_old_disk_learns_where_its_caller_was_last() {
+fn a_radio_on_an_old_disk_learns_where_its_caller_was_last() {
     let mut cluster = Cluster::ready("1x1x2x2", 8);
     cluster.at(DEVICE).emit(of_handset(call(40.0)));
     drive(&mut cluster, 30 * SECOND);

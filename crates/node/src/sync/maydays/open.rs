@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use echelon_crdt::{Caller, Clearing, EventId, Fix, IdSet, SECOND, Sample, Sighting, Time, TrackId, Witness};
+use echelon_crdt::{Caller, Clearing, EventId, IdSet, SECOND, Sample, Sighting, Time, TrackId, Witness};
 use echelon_incident::NodeId;
 
 use crate::change::Change;
@@ -142,10 +142,7 @@ impl Replicating<'_> {
             self.save_mayday_again(id);
         }
         let caller = Caller { device: id.device(), source: event.source() };
-        let of_call = event
-            .point
-            .filter(|_| caller.source.is_none())
-            .and_then(|point| self.replica.location_of_call(id, Fix { point, at: event.at }));
+        let of_call = event.fix().filter(|_| caller.source.is_none()).and_then(|fix| self.replica.location_of_call(id, fix));
         of_call.into_iter().chain(location).for_each(|seen| _ = self.replica.maydays.locate(self.now, caller, seen));
         background.maybe_cleared_by.into_iter().for_each(|issuer| self.note_old_notice(id, issuer));
         if !self.is_from_above(Some(from)) || self.route.interest.keeps_events_of(self.replica, id.device()) {
@@ -300,6 +297,8 @@ impl Replicating<'_> {
         let device = caller.device;
         // The deputy learns where radios are from the divisions' telemetry, which has no source's position.
         let is_for_deputy = caller.source.is_some() && !self.is_device && !self.is_from_above(source);
+        // It is news from above only to a side that has lost it.
+        let is_for_own_side = caller.source.is_some() && source.is_some() && self.is_from_above(source);
         self.each_onward(source, |replica, peer, way, exchange| {
             let side = &exchange.interest;
             let goes = match way {
@@ -307,7 +306,7 @@ impl Replicating<'_> {
                 _ if !ways.contains(&way) => false,
                 Way::Up if caller.source.is_some() => replica.speaks_for(device),
                 Way::Up => !replica.is_of_device() && replica.is_located_beyond_tracks(device),
-                Way::Down => side.wants_maydays_of(replica, device) && !side.members().contains(device.0),
+                Way::Down => side.wants_maydays_of(replica, device) && (is_for_own_side || !side.members().contains(device.0)),
                 Way::Spare => false,
             };
             if goes {
@@ -315,6 +314,16 @@ impl Replicating<'_> {
             }
             goes
         });
+    }
+
+    /// A side that has just attached may be on an old disk, and no track brings back the position of its callers' sources.
+    pub(in crate::sync) fn return_locations_to(&mut self, peer: NodeId) {
+        let (maydays, Some(exchange)) = (&self.replica.maydays, self.peers.exchange_mut(peer)) else { return };
+        let devices = maydays.callers().filter(|device| exchange.interest.members().contains(device.0));
+        let callers = devices.flat_map(|device| maydays.callers_on(device)).filter(|caller| caller.source.is_some());
+        for caller in Vec::from_iter(callers.take(FEW_CALLERS)) {
+            exchange.outbox.mark(Class::Roster, Key::MaydayFix(caller));
+        }
     }
 
     /// The newest mayday of each of the last few callers on our side.

@@ -81,6 +81,25 @@ fn a_fix_spares_a_radio_only_beyond_its_stated_error() {
 }
 
 #[test]
+fn a_fix_whose_bounds_are_reversed_or_whose_error_is_no_number_spares_no_one() {
+    let odd: [fn(u64) -> NewEvent; 3] = [
+        |now| NewEvent { uptime_ms: Some(now), latest_uptime_ms: Some(now - 5_000), ..north(FAR) },
+        |_| NewEvent { error_m: Some(f64::INFINITY), ..north(FAR) },
+        |_| NewEvent { error_m: Some(f64::NAN), ..north(FAR) },
+    ];
+    for event in odd {
+        let (mut cluster, id) = spared(drainage("ic"));
+        for _ in 0..20 {
+            let now = cluster.at(DEVICE).status().uptime_ms;
+            let reply = body_of!(Emitted)(cluster.call(DEVICE, emit(event(now))).unwrap());
+            assert_eq!(reply.ignored.len(), 1, "bug 3326");
+            cluster.run_for(4 * SECOND);
+        }
+        assert_eq!(cluster.at(DEVICE).entries_for(&id).len(), 1, "bug 3326");
+    }
+}
+
+#[test]
 fn an_outsider_that_is_released_is_no_target_only_if_it_was_in_contact() {
     for (release, is_in_contact) in [retirement(CREW, false), retirement(CREW, true), revocation(DEVICE)]
         .into_iter()
