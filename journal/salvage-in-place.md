@@ -59,7 +59,7 @@ Until then the node keeps the first and last key of each page that is left in me
 
 - A new store needs up to 64 KiB. With less, the node runs as on an empty disk, says so, and erases nothing.
 - A program that takes every block the moment it is free gets whatever the reserve gives, with or without a salvage.
-- If the program or the catalogue changes while the mending is still unsaved, the mending may differ. The start then salvages both layers again, and a line of the inbox may be lost for each one that the damage had taken. That was not tested.
+- If the program or the catalogue changes while the mending is still unsaved, the mending may differ. The start then salvages both layers again. That [could lose lines of the inbox](bugs/3301-upgrade-during-an-unsaved-salvage.md) until the mending ceased to renumber them.
 
 ## Tests
 

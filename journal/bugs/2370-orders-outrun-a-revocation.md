@@ -36,6 +36,17 @@ and needs a rule for each of spare links, pieces and broadcasts. An unsigned hin
 For lower units we also weighed holding an order on each link until the revocation is acknowledged. That needs no list, but a link that is open only one way would then hold up an evacuation.
 To put the post's signature in the order would cost about 80 B for each radio.
 
+Four ways past the 32 were weighed later, also on paper.
+
+| option | why not |
+| --- | --- |
+| Sign runs of ids | It covers one lost crew, and moves the bug to 32 runs. |
+| Sign ranges that cover them all | It bars radios that were not revoked from an evacuation. |
+| Let a full list make the order wait for the revocations on a link that has just returned | At about 80 B each, 34 cost that side 1.6 s and 500 cost it 23 s. |
+| Put the rest in an unsigned list on each copy, cut down to the radios of that link's side | This alone has no cap and no wait. A copy without the list must lift the bar, or a captured relay could silence a radio on every path. It needs a rule for each of spare links, pieces and broadcasts, and was not built. |
+
+Some such list must cross with the order, or ahead of it, as the crew has no other way to tell these radios from the rest.
+
 That a cut-off division can't revoke is no fault. If its relay could, so could whoever had captured it, and each radio that it revoked would have no mayday. The packets of the two are the same.
 
 ## Cost

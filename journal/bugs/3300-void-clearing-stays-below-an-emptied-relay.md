@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3300: A thief's clearing stays in force below a relay that has lost its disk
 
@@ -13,7 +13,8 @@ After 15 minutes the mayday was open on the deputy, the division and the team. I
 This is from reading. A crew forgets a retired unit of another division, but keeps that unit's clearings. It learns that one is void only from a neighbour that holds the void change. The emptied team holds neither that change nor the clearing, so it has nothing to pass down.
 
 ## Fix
-None has been tried. A node could keep the change that gave a key for as long as it keeps a clearing by that key. Command has the mayday meanwhile.
+A node keeps the changes of each unit whose clearing it holds. It can then tell by itself that the clearing is void. It reads its clearings only when it has history to drop.
+A neighbour still sends the void change to a node whose earlier release had dropped it.
 
 ## Test
-`void_records::open_3300_it_is_undone_below_a_relay_that_has_lost_its_disk`, in the `slow` suite, is expected to fail.
+`void_records::it_is_undone_below_a_relay_that_has_lost_its_disk`, in the `slow` suite, which failed before the fix.

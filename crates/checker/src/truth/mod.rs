@@ -258,7 +258,10 @@ impl<'a> Truth<'a> {
         }
         let related = placements.ends_in(order.target, unit) || placements.ends_in(unit, order.target);
         let strayed = !placements.ends_in(order.target, order.within);
-        (!strayed || !(related || self.tree.commands(unit, order.within))).then_some(related)
+        // A unit that went home before it had saved a move stays under its new parent on paper.
+        let is_over_issuer = self.tree.commands(unit, order.within)
+            || (!self.tree.exists(order.within) && self.units_above(order.within).contains(&unit));
+        (!strayed || !(related || is_over_issuer)).then_some(related)
     }
 
     /// The congestion on the uplinks between a node and a unit above it.

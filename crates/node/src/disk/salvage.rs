@@ -10,7 +10,7 @@ use std::collections::btree_map::Entry::Vacant;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Card, CommandId, Entry, IdSet, Incarnation, Join, Sample, StreamId, Sweep, Time, Totals, Track, TrackId,
+    Action, Card, CommandId, Entry, IdSet, Incarnation, Join, Sample, StreamId, Sweep, Time, Totals, Track, TrackId,
 };
 use echelon_incident::layout::{self, Decode};
 use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology, TreeChange};
@@ -22,7 +22,7 @@ use super::layouts::Stored;
 use super::maydays::{OpenRow, is_sound_mayday};
 use super::rebuilding::{Heard, Later, rank_own_starts, unfold};
 use super::schema::{
-    CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, critical_key, decode, get, put,
+    CardParts, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Table, critical_key, decode, get, put,
 };
 use super::sound;
 use super::tokens::put_token;
@@ -67,7 +67,7 @@ pub fn mend_salvaged(
     mending.hide_wards_events()?;
     let tracks = mending.list_in_tracks(held, credentials.node)?;
     mending.bridge_history(&tracks)?;
-    meta.clock = meta.clock.max(mending.number_inbox()?).max(mending.last_issue()?);
+    meta.clock = meta.clock.max(mending.bridge_inbox()?).max(mending.last_issue()?);
     mending.count_replies()?;
     let tree = &incident.tree;
     mending.keep(Table::Catalogue, |_, _: Entries| true)?;
@@ -275,16 +275,20 @@ impl Mending<'_> {
         Ok(())
     }
 
-    /// Returns the latest time in the inbox.
-    fn number_inbox(&mut self) -> Result<Time, DiskError> {
-        let (tree, mut lines) = (self.tree, Vec::new());
-        self.keep(Table::Inbox, |_, line: InboxLine| {
-            lines.extend((sound::inbox_line(tree, &line) && sound::time(line.at)).then_some(line));
-            false
+    /// A void line fills each gap. No line changes its place, so none can hide another if only part of this is saved. Returns the latest
+    /// time in the inbox.
+    fn bridge_inbox(&mut self) -> Result<Time, DiskError> {
+        let (tree, mut kept) = (self.tree, Vec::new());
+        self.keep(Table::Inbox, |key, line: InboxLine| {
+            let place = place_of(key).filter(|_| sound::inbox_line(tree, &line) && sound::time(line.at));
+            place.inspect(|&place| kept.push((place, line.id, line.at))).is_some()
         })?;
-        self.writes.extend(lines.iter().zip(0..).map(|(line, place)| put(Table::Inbox.nth(place), line)));
-        self.ledger.counts.inbox = lines.len() as u64;
-        Ok(lines.iter().map(|line| line.at).max().unwrap_or(0))
+        for &(place, id, at) in &kept {
+            let void = InboxLine { kind: LineKind::Void, id, at, action: Action::Notice, text: String::new() };
+            self.writes.extend((self.ledger.counts.inbox..place).map(|gap| put(Table::Inbox.nth(gap), &void)));
+            self.ledger.counts.inbox = place + 1;
+        }
+        Ok(kept.iter().map(|&(.., at)| at).max().unwrap_or(0))
     }
 
     /// The clock had reached this, even if the record of it is lost.

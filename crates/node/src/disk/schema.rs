@@ -348,7 +348,7 @@ pub enum LineKind {
     BeforeStart,
     OrderUnknown,
     AgeUnknown,
-    /// The place of an entry whose order ended before it could be shown. Cursors count it, and no reader gets it.
+    /// The place of an entry whose order ended before it could be shown, or that damage has taken. Cursors count it, and no reader gets it.
     Void,
     /// The cancellation of an order that this inbox lacks, and that an earlier start may have shown.
     CancelledAlone,

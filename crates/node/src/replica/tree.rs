@@ -244,14 +244,15 @@ impl Replica {
     }
 
     /// The history of other divisions: their superseded changes, and their units that have gone home, unless an order or a roll call
-    /// here names those. The departures by those changes go with them. Each list is sorted.
-    pub fn needless_history(&self, side: &Interest) -> (Vec<TreeChangeId>, Vec<DepartureKey>) {
+    /// here names those, or they are among the `signers` of other records. The departures by those changes go with them. Each list is sorted.
+    pub fn needless_history(&self, side: &Interest, signers: &IdSet) -> (Vec<TreeChangeId>, Vec<DepartureKey>) {
         let tree = self.tree();
         if tree.tier(self.me) <= Tier::Division || tree.changes().is_empty() {
             return Default::default();
         }
         let around = side.surroundings(tree).with_visitors(self);
         let of_orders = self.commands().iter().flat_map(|(id, entry)| [id.issuer(), entry.header.target]);
+        let of_orders = of_orders.chain(signers.iter().map(NodeId));
         let of_orders = tree.with_all_ever_above(of_orders.filter(|&node| tree.is_unit(node)));
         let units = of_orders
             .iter()

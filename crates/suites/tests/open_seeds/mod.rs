@@ -52,7 +52,6 @@ fn a_moved_crew_and_its_new_team_do_not_go_on_listing_an_old_order_to_an_area() 
 }
 
 #[test]
-#[should_panic(expected = "which doesn't bind it")]
-fn open_3100_a_division_lists_no_order_of_a_team_that_was_moved_to_it_and_retired() {
+fn a_division_may_list_the_order_of_a_team_that_was_moved_to_it_and_retired() {
     assert_never_shows("which doesn't bind it", include_str!("../../../../journal/bugs/3100-310000077.toml"));
 }

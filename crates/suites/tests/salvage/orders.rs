@@ -56,3 +56,27 @@ fn a_device_shows_each_order_once_and_applies_none_again() {
         device.expect(&mut cluster, "ic has the new one", |_, cluster| cluster.at("ic").has_critical(&critical));
     }
 }
+
+/// A full disk saves the mending in the order of its keys, as far as there is room, while the node runs on the rest of it in memory.
+/// Another program then mends all that is on the disk.
+#[test]
+fn a_mending_that_is_only_partly_saved_hides_no_line_of_the_inbox() {
+    for saved in 0..8 {
+        let (mut cluster, _, mut orders) = lived_in(1);
+        cluster.kill(DEVICE);
+        let mut damaged = cluster.disk(DEVICE);
+        let lines = Vec::from_iter(damaged.keys().filter(|key| key[0] == b'I').cloned());
+        damaged.remove(&lines[1]);
+        let in_memory = mended(&cluster, DEVICE, damaged.clone());
+        let mut device = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), in_memory.clone(), 0).unwrap();
+        orders.push(cluster.at("ic").evacuate("ic"));
+        device.run_for(&mut cluster, 2 * MINUTE);
+        let is_on_disk = |(key, value): &(Vec<u8>, Vec<u8>)| *key < lines[saved] || in_memory.get(key) != Some(value);
+        damaged.extend(device.image().into_iter().filter(is_on_disk));
+
+        let again = mended(&cluster, DEVICE, damaged);
+        let mut device = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), again, SECOND).unwrap();
+        let counts = Vec::from_iter(orders.iter().map(|order| device.entries_for(order).len()));
+        assert_eq!(counts, [1; 9], "bug 3301, with {saved} lines saved");
+    }
+}

@@ -2,7 +2,7 @@
 //! exactly those whom the order binds. The subjects are the division, and a deputy that was off throughout.
 
 use echelon_api::{Area, NewCommand, Partial, RollCall};
-use echelon_sim::{Cluster, SECOND};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
 
 use crate::records::Records;
@@ -11,6 +11,8 @@ use crate::replay::Subject;
 /// They are enrolled in the crew before the division is cut off, and after.
 const KNOWN: &str = "Known";
 const UNKNOWN: &str = "Unknown";
+/// It moves itself into the crew, unheard by that, and is switched off.
+const WALKER: &str = "d2-s2-c1-u1";
 const ONE_MOVE: &[(&str, &str)] = &[(CREW, "d2-s1")];
 const SEVERAL_MOVES: [&[(&str, &str)]; 3] = [
     &[(STRIKE, "d2"), (CREW, "d2-s1")],
@@ -82,6 +84,11 @@ struct History {
 }
 
 fn play(audience: Audience, moves: &[(&str, &str)], subject: &'static str) -> History {
+    play_with(audience, moves, subject, false)
+}
+
+/// With a walker, the crew has departed before the radio's card comes out of its old crew.
+fn play_with(audience: Audience, moves: &[(&str, &str)], subject: &'static str, has_walker: bool) -> History {
     let (mut cluster, mut records) = (Cluster::changing("2x2x1x1", true, &[], 1), Records::default());
     cluster.run_for(20 * SECOND);
     let deputys_disk = cluster.disk("ic2");
@@ -90,6 +97,11 @@ fn play(audience: Audience, moves: &[(&str, &str)], subject: &'static str) -> Hi
     cluster.run_for(20 * SECOND);
     cluster.partition([&["d1"], &["ic", "ic2", STRIKE, "d1-s2"]]);
     enrol(&mut cluster, newcomer(UNKNOWN, CREW));
+    if has_walker {
+        cluster.cut(WALKER);
+        cluster.call(WALKER, place(CREW)).unwrap();
+        cluster.kill(WALKER);
+    }
     let id = cluster.at("d1").issue(audience.order());
     for &(unit, parent) in moves {
         cluster.call("ic", transfer(unit, parent)).unwrap();
@@ -100,6 +112,14 @@ fn play(audience: Audience, moves: &[(&str, &str)], subject: &'static str) -> Hi
     let disk = if subject == "d1" { cluster.disk("d1") } else { deputys_disk };
     cluster.kill(subject);
     cluster.heal();
+    if has_walker {
+        // Nothing may bring it the order, which would end the wait for it.
+        cluster.cut("d2");
+        cluster.start(WALKER, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        cluster.kill(WALKER);
+        cluster.heal();
+    }
     cluster.run_for(MINUTE);
     records.collect(&mut cluster, "ic", "ic2");
     History { cluster, id, subject: Subject { name: subject, source: "ic", disk }, records }
@@ -151,6 +171,23 @@ fn after_several_moves_an_evacuation_binds_the_same_radios_in_shuffled_orders() 
         let roll = subject.answers(&cluster, orders, |it| Roll::from(it.node.roll_call(&id)));
         assert!(roll.awaits(audience.followed()) && roll.left.is_empty(), "{roll:?}");
     });
+}
+
+/// A post's addition to the departure is among the records, or else the subject must work it out from the radio's card.
+#[test]
+fn a_radio_that_its_crew_never_heard_is_bound_in_shuffled_orders() {
+    for (moves, subject) in [ONE_MOVE, SEVERAL_MOVES[0]].into_iter().flat_map(|it| [(it, "d1"), (it, "ic2")]) {
+        for has_addition in [true, false] {
+            println!("on {subject}, after {moves:?}, with the addition: {has_addition}");
+            let History { cluster, id, subject, mut records } = play_with(Audience::Unit, moves, subject, true);
+            if !has_addition {
+                records.drop_word_of(cluster.id(WALKER));
+            }
+            let orders = [records.in_order()].into_iter().chain((0..24).map(|seed| records.shuffled(seed)));
+            let roll = subject.answers(&cluster, orders, |it| Roll::from(it.node.roll_call(&id)));
+            assert!(roll.awaits(&[WALKER, DEVICE]) && roll.left.is_empty(), "bug 3281: {roll:?}");
+        }
+    }
 }
 
 /// A roll call is whole only on a node that hears the crews. So each shuffled disk goes back into a history of its own.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use echelon_incident::NodeId;
 use echelon_node::wire::{Advert, Asker, Attachment, Dating, Item, LastItem, Message, Section};
 use echelon_sim::{Cluster, SECOND};
 use echelon_suites::*;
@@ -92,6 +93,15 @@ impl Records {
         if !is_talk(&item) && !self.0.iter().any(is_copy) {
             self.0.push(item);
         }
+    }
+
+    /// Leaves only a radio's own card to say that it was anywhere.
+    pub fn drop_word_of(&mut self, radio: NodeId) {
+        self.0.retain(|item| match item {
+            Item::Departure(departure) => !departure.radios.contains(radio.0),
+            Item::Receipts { devices, .. } => !devices.contains(radio.0),
+            _ => true,
+        });
     }
 
     /// As they were collected, with no restart.

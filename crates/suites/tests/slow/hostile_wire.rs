@@ -72,6 +72,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
     let card = Card {
         tag: Some([1; 4]),
         past: Provenance {
+            came_after: [[1; 4]].into(),
             proof: None,
             moved_by: lineage.clone(),
             order: Some([3; 4]),

@@ -223,7 +223,7 @@ fn both_posts_can_be_revoked() {
         .assert_same_in_every_order(["ic2", "ic"]);
 }
 
-/// Teams and crews drop the history of units that have gone home from other divisions.
+/// Teams and crews have had time to drop the history of units that have gone home from other divisions.
 fn with_a_clearing_by_a_forgotten_relay() -> Cluster {
     const ADDED: &str = "d2-s1-c2";
     let mut cluster = Cluster::changing("2x1x1x1", true, &[("d2-s1", "1")], 1);
@@ -245,8 +245,6 @@ fn with_a_clearing_by_a_forgotten_relay() -> Cluster {
     cluster.call("ic", retirement(ADDED, true)).unwrap();
     cluster.kill(ADDED);
     cluster.run_for(30 * MINUTE);
-    let held = ["d1", STRIKE].map(|node| cluster.at(node).counter("held_tree_changes"));
-    assert!(held[1] < held[0], "{held:?}");
     cluster
 }
 
@@ -263,16 +261,21 @@ fn open_maydays(cluster: &mut Cluster) -> [u64; 5] {
         .map(|node| cluster.call(node, Request::Maydays(Default::default())).map(body_of!(Maydays)).unwrap().total)
 }
 
+/// An earlier release kept no change for the sake of a clearing.
 #[test]
 fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
     let mut cluster = with_a_clearing_by_a_forgotten_relay();
+    cluster.kill(DEVICE);
+    let mut image = cluster.disk(DEVICE);
+    assert_eq!(image.extract_if(.., |key, _| key[0] == b'N').count(), 2);
     void_all_of_ic(&mut cluster);
-    assert_eq!(open_maydays(&mut cluster), [1; 5]);
+    let mut radio = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), image, 0).unwrap();
+    radio.run_for(&mut cluster, 2 * MINUTE);
+    assert_eq!(radio.call(Request::Maydays(Default::default())).map(body_of!(Maydays)).unwrap().total, 1);
 }
 
 #[test]
-#[should_panic(expected = "bug 3300")]
-fn open_3300_it_is_undone_below_a_relay_that_has_lost_its_disk() {
+fn it_is_undone_below_a_relay_that_has_lost_its_disk() {
     let mut cluster = with_a_clearing_by_a_forgotten_relay();
     cluster.kill(STRIKE);
     void_all_of_ic(&mut cluster);

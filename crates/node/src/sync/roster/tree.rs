@@ -236,7 +236,15 @@ impl Replicating<'_> {
 
     /// Below a division, which has the memory for a season's. A neighbour that brings one of these back is answered from there.
     pub(in crate::sync) fn drop_history_of_tree(&mut self) {
-        let (ids, departures) = self.replica.needless_history(&self.route.interest);
+        let (mut ids, mut departures) = self.replica.needless_history(&self.route.interest, &IdSet::default());
+        // Only the change that gave a unit its key can show that its clearing has become void.
+        if !ids.is_empty() && !self.replica.maydays.cleared().is_empty() {
+            let Ok(clearings) = self.saver.clearings_where(&self.replica.maydays, |it| it.by_unit().is_some()) else {
+                return;
+            };
+            let signers = clearings.values().filter_map(|it| it.by_unit()).map(|(unit, _)| unit.0).collect();
+            (ids, departures) = self.replica.needless_history(&self.route.interest, &signers);
+        }
         if !(ids.is_empty() && departures.is_empty()) {
             ids.iter().for_each(|&id| self.saver.mark(self.now, Row::TreeChange(id)));
             departures.iter().for_each(|&key| self.saver.mark(self.now, Row::Departure(key)));

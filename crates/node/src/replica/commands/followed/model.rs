@@ -1,6 +1,8 @@
 //! An exhaustive search of whom an evacuation binds, on a real replica. It takes every history of a few moves of one crew and of its
 //! team, every point at which the issuer was cut off, every kind of target, and every order in which the other records arrive.
 
+mod newcomer;
+
 use std::sync::Arc;
 
 use echelon_crdt::{
