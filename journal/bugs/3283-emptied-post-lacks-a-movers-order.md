@@ -12,17 +12,18 @@ The list was `partial`, and had the notice five seconds after that.
 ## Cause
 My first guess, by reading, was this, and the trace below corrects it: an order to a radio is in the share of the chain that has its crew. It had left `d1`'s share before `d1` gave its word, and had not yet reached `d2`.
 
-## Fix
-A list of orders is `stale` while a unit below is between two chains by a move that may be older than this start, and is in reach but behind. That changes no traffic.
-The other way is for the old chain to hold its word back until it has offered such orders. That is nearer the cause, and would also cover a crew that is out of reach, whose lists are only `partial`. It was not tried.
-
-Under `redraw = 10` the same scenario leaves one radio's lists `partial` at the check, with this fix and without. That is not traced: see [3285](3285-lists-stay-partial-after-many-moves.md).
-
-## Test
-`scenarios/once-failed/tree-2381421.toml` fails without the fix, under today's draw only. No test sets the race up without a draw.
+## The first fix
+A list of orders was `stale` while a unit below was between two chains by a move that might be older than this start, and was in reach but behind. That guarded one view, and has been deleted.
 
 ## A trace of the division
 The notice is for a radio of the crew that both posts move. That crew leaves `d1`'s side at 52.2 s and comes back at 54.2 s, during `d1`'s first round with the empty `ic`.
 The orders were compared while `d1` did not want the notice. The round ended at 55.0 s, and by then it was wanted again, so the search for strays passed it over. It was neither compared nor offered when `d1` gave its word.
 
-A tree change that adds members to a side could outdate the round's orders, as `Cue::TreeChanged { is_of_chain: true }` does. `compare_maydays_of` is the like guard for maydays. That was not built.
+We took that for a change to the tree, but one of those already outdates the round. A second trace showed that the crew was on a detour. It belonged to `d2`, and `d1` began to *carry* it again at 54.3 s.
+A unit gives its word for itself without waiting for the wider comparison of those that it carries.
+
+## Fix
+Until that comparison has ended, a unit looks for strays as if it carried no one. It then offers the notice before it gives its word.
+
+## Test
+`scenarios/once-failed/tree-2381421.toml` failed with neither fix, and passed with only this one. With it, none of 60 other draws showed the bug. No test sets the race up without a draw.

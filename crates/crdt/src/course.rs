@@ -94,10 +94,10 @@ impl Course {
             self.kept.retain(|(kept, _)| !fix.replaces(kept, BASELINE_MIN));
             self.kept.push((fix, speed));
         }
-        let is_replaced = |source, latest| {
-            fix.is_measured && fix.source == source && fix.earliest > Some(latest + BASELINE_MIN)
-        };
-        self.dropped.retain(|&source, &mut latest| latest >= fix.latest - Area::FIX_LASTS && !is_replaced(source, latest));
+        let is_replaced =
+            |source, latest| fix.is_measured && fix.source == source && fix.earliest > Some(latest + BASELINE_MIN);
+        self.dropped
+            .retain(|&source, &mut latest| latest >= fix.latest - Area::FIX_LASTS && !is_replaced(source, latest));
         if self.kept.len() > KEPT_MAX {
             // A measured fix counts for a minute, and any other point may count for good.
             let oldest = self.fixes().position(|fix| fix.is_measured).unwrap_or(0);

@@ -144,21 +144,31 @@ fn card() -> impl Strategy<Value = Card> {
         })
     };
     let visit = crew().prop_map(|crew| Visit { crew, version: 1, before_s: 0, is_exact: true });
-    let past =
-        (
-            lineage(),
-            option::of(name()),
-            vec(visit, 0..2).prop_map(Visits),
-            lineage(),
-            vec(0..2u64, 0..2),
-            option::of(values()),
-            0..3u32,
-            (0..6u32).prop_map(echelon_crdt::Duty),
-            vec(name(), 0..3).prop_map(FromIterator::from_iter),
-        )
-            .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty, came_after)| {
-                Provenance { moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty, proof: None, came_after }
-            });
+    let past = (
+        lineage(),
+        option::of(name()),
+        vec(visit, 0..2).prop_map(Visits),
+        lineage(),
+        vec(0..2u64, 0..2),
+        option::of(values()),
+        0..3u32,
+        (0..6u32).prop_map(echelon_crdt::Duty),
+        vec(name(), 0..3).prop_map(FromIterator::from_iter),
+    )
+        .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set, later_tries, duty, came_after)| {
+            Provenance {
+                moved_by,
+                order,
+                visits,
+                set_by,
+                raised_from,
+                maybe_set,
+                later_tries,
+                duty,
+                proof: None,
+                came_after,
+            }
+        });
     (register_of(crew()), register_of(values()), option::of(name()), past)
         .prop_map(|(crew, capabilities, tag, past)| Card { crew, capabilities, tag, past })
 }

@@ -7,7 +7,8 @@ use serde_json::{Map, Value};
 /// Whatever is not a number in the first two becomes NaN, which the node leaves out and reports. Telemetry is excused only for
 /// what programs write for NaN and infinity, as anything else is its client's mistake.
 pub fn event(body: &[u8]) -> Option<NewEvent> {
-    let parse = |not_finite: &[u8]| serde_json::from_slice::<Map<String, Value>>(&without_bare_words(body, not_finite)).ok();
+    let parse =
+        |not_finite: &[u8]| serde_json::from_slice::<Map<String, Value>>(&without_bare_words(body, not_finite)).ok();
     let (mut fields, marked) = (parse(b"null")?, parse(b"[]")?);
     // What can't be read of a position's worth must not pass for nothing said, as that could spare the radio an order.
     let mut has_mistake = false;
@@ -105,7 +106,9 @@ mod tests {
     #[test]
     fn what_cannot_be_read_of_a_positions_worth_counts_as_the_worst() {
         let of = |class: &str, field: &str| event(format!(r#"{{"class": "{class}", {field}}}"#).as_bytes());
-        for (class, wild) in [("telemetry", "Infinity"), ("telemetry", "NaN"), ("critical", "-nan"), ("critical", "\"?\"")] {
+        for (class, wild) in
+            [("telemetry", "Infinity"), ("telemetry", "NaN"), ("critical", "-nan"), ("critical", "\"?\"")]
+        {
             let with = |name: &str| of(class, &format!(r#""{name}": {wild}"#)).expect(name);
             assert_eq!(with("error_m").error_m, Some(f64::INFINITY), "bug 3326");
             assert!(with("estimated").estimated);

@@ -239,12 +239,6 @@ impl Replica {
         self.tree().parent(device).expect("a device has a home crew")
     }
 
-    /// Whether any of a unit's moves that are in force may have been made before this start.
-    pub fn was_moved_by_start(&self, unit: NodeId) -> bool {
-        let mut moves = self.tree().changes_of(unit).filter(|change| change.is_move());
-        moves.any(|change| self.tree_changed_at.get(&change.id()).is_none_or(|&at| at < self.started_at))
-    }
-
     pub fn crew_of(&self, device: NodeId) -> NodeId {
         self.away.get(&device).copied().unwrap_or_else(|| self.home_crew(device))
     }

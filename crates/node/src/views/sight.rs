@@ -45,21 +45,7 @@ impl View<'_> {
                 unheard.extend(Some(self.name(issuer)).filter(|name| !unheard.contains(name)));
             }
         }
-        for mover in self.unheard_movers().filter(|&mover| tree.contains(unit, mover) || tree.contains(mover, unit)) {
-            stale = true;
-            unheard.extend(Some(self.name(mover)).filter(|name| !unheard.contains(name)));
-        }
         (stale, unheard)
-    }
-
-    /// The units below this one that were between two chains at its start, and are in reach but behind. The orders to their radios
-    /// may have left the old chain's share before they joined the new one's, so neither chain's word covers them.
-    fn unheard_movers(&self) -> impl Iterator<Item = NodeId> {
-        let tree = &self.incident.tree;
-        tree.unsaved_moves().map(|(mover, _)| mover).filter(move |&mover| {
-            let is_behind = self.replica.reach().contains(mover.0) && !self.progress.caught_up.contains(mover.0);
-            is_behind && mover != self.me && tree.contains(self.me, mover) && self.replica.was_moved_by_start(mover)
-        })
     }
 
     /// Any unit above `unit` or in it may have given an order. A device's own orders come only from above it.

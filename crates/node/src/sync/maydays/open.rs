@@ -142,7 +142,8 @@ impl Replicating<'_> {
             self.save_mayday_again(id);
         }
         let caller = Caller { device: id.device(), source: event.source() };
-        let of_call = event.fix().filter(|_| caller.source.is_none()).and_then(|fix| self.replica.location_of_call(id, fix));
+        let of_call =
+            event.fix().filter(|_| caller.source.is_none()).and_then(|fix| self.replica.location_of_call(id, fix));
         of_call.into_iter().chain(location).for_each(|seen| _ = self.replica.maydays.locate(self.now, caller, seen));
         background.maybe_cleared_by.into_iter().for_each(|issuer| self.note_old_notice(id, issuer));
         if !self.is_from_above(Some(from)) || self.route.interest.keeps_events_of(self.replica, id.device()) {
@@ -306,7 +307,9 @@ impl Replicating<'_> {
                 _ if !ways.contains(&way) => false,
                 Way::Up if caller.source.is_some() => replica.speaks_for(device),
                 Way::Up => !replica.is_of_device() && replica.is_located_beyond_tracks(device),
-                Way::Down => side.wants_maydays_of(replica, device) && (is_for_own_side || !side.members().contains(device.0)),
+                Way::Down => {
+                    side.wants_maydays_of(replica, device) && (is_for_own_side || !side.members().contains(device.0))
+                }
                 Way::Spare => false,
             };
             if goes {

@@ -1,6 +1,7 @@
 //! A move leaves commands on nodes that no longer need them, so no comparison covers those copies. After lost disks
 //! they may be the only ones. Each such *stray* is therefore handed to any upstream that lacks it.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, StreamId, TrackId};
@@ -8,6 +9,8 @@ use echelon_incident::NodeId;
 
 use crate::change::Change;
 use crate::peer::{Class, Key, Part, Peer};
+use crate::replica::{Interest, Replica};
+use crate::router::Route;
 use crate::sync::Replicating;
 use crate::sync::comparison::probe::ANSWERS_MAX;
 use crate::wire::{Item, Message, Section, Stock};
@@ -44,6 +47,15 @@ impl Strays {
 
     pub fn awaits(&self, stream: StreamId) -> bool {
         self.unasked.contains(&stream) || self.asked.contains(&stream)
+    }
+}
+
+/// A unit's word does not wait for the comparison of those that it has only just begun to carry, so their commands are strays until then.
+fn compared_side<'a>(replica: &Replica, route: &'a Route, me: NodeId, is_compared: bool) -> Cow<'a, Interest> {
+    let side = &route.interest;
+    match side.is_device() || side.places().eq([me]) || is_compared {
+        true => Cow::Borrowed(side),
+        false => Cow::Owned(Interest::of_units(replica, vec![me])),
     }
 }
 
@@ -113,17 +125,19 @@ impl Replicating<'_> {
         if !std::mem::replace(&mut exchange.strays.has_offered_maydays, is_current) && is_current {
             self.offer_stray_maydays(id);
         }
-        let (replica, interest) = (&self.replica, &self.route.interest);
+        let replica = &self.replica;
         let Some(Peer { is_upstream, exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
         // On a net they take many turns, and would go ahead of the few records that a device needs to be level.
         let must_be_level = self.is_device && exchange.on_net.is_some();
         let has_taken_all = if must_be_level { exchange.resync.is_level() } else { exchange.resync.has_taken_all() };
+        let is_side_compared = exchange.resync.is_informed_for_side();
         let strays = &mut exchange.strays;
         let found = || {
+            let interest = compared_side(replica, self.route, self.me, is_side_compared);
             let is_stray = |&(&id, entry): &(&CommandId, &Entry)| {
                 interest.stray_part(replica, id, entry).is_some() || interest.has_stray_ended_body(replica, id, entry)
             };
-            replica.commands().iter().filter(is_stray).map(|(id, _)| id.stream)
+            BTreeSet::from_iter(replica.commands().iter().filter(is_stray).map(|(id, _)| id.stream))
         };
         if !std::mem::replace(&mut strays.is_surveyed, has_taken_all) && has_taken_all {
             strays.unasked.extend(found());
@@ -131,11 +145,11 @@ impl Replicating<'_> {
         }
         // The way up is mostly idle until then. It takes only those of issuers beside the upstream, which may be about to
         // get the others, or their cancellations, from where they belong.
-        if *is_upstream && !has_taken_all && !self.is_device && strays.previewed_for != interest.tops() {
-            strays.previewed_for = interest.tops().to_vec();
+        if *is_upstream && !has_taken_all && !self.is_device && strays.previewed_for != self.route.interest.tops() {
+            strays.previewed_for = self.route.interest.tops().to_vec();
             let tree = replica.tree();
             let is_foreign = |issuer| !tree.contains(issuer, id) && !tree.contains(id, issuer);
-            let streams: BTreeSet<_> = found().filter(|stream| is_foreign(stream.issuer)).collect();
+            let streams: BTreeSet<_> = found().into_iter().filter(|stream| is_foreign(stream.issuer)).collect();
             if streams.len() <= EARLY_STREAMS_MAX {
                 strays.unasked.extend(streams);
             }
@@ -191,9 +205,10 @@ impl Replicating<'_> {
         if !peer.is_upstream {
             return;
         }
+        let side = compared_side(self.replica, self.route, self.me, exchange.resync.is_informed_for_side());
         for (&id, entry) in self.replica.commands().range(stream.commands()) {
             let held = |part| if part == Part::Cancel { &stock.cancels } else { &stock.bodies };
-            let stray = self.route.interest.stray_part(self.replica, id, entry);
+            let stray = side.stray_part(self.replica, id, entry);
             if let Some(part) = stray.filter(|&part| !held(part).contains(id.number)) {
                 exchange.queue_command(true, id, part);
             }
