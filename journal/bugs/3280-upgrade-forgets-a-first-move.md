@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # 3280: An upgrade ends the wait for a crew that was moved twice
 
@@ -36,10 +36,15 @@ With both parts, on real processes over emulated radios:
 | both moves come before the orders and messages, which must spare the crew | 0 of 1 |
 | moved into the target and out again, both unknown to the issuer | 1 of 1 |
 
-## Still open
-- The last row. The issuer never listed that crew, and an old order does not say which moves it knew. Its radios are under `maybe_left`.
-- By reading, not by a run: only the first start after the upgrade knows that the disk was old. A crew that restarts again before it saves its move signs no second departure.
-- By reading too: an open message of `431e3c65` spares only the departures that a node converts as it starts. It may follow the second departure to a crew that had left before it was sent.
+## The last row, and a second restart
+The issuer never listed that crew, but it lists the radios as possible targets when it hears of the move. A converted departure now binds those too.
+
+Only the first start after the upgrade knew that the disk was old, so a crew that restarted again before it saved its move signed no second departure. A row now says so until the crew has departed.
+
+## What is left
+By reading, an open message of `431e3c65` spares only the departures that a node converts as it starts. It may follow the second departure to a crew that had left before it was sent.
+That errs on the safe side, and ends with the message. The old disks have neither the earlier move nor its time, so the crew looks the same as one that left afterwards.
 
 ## Test
-`topology::tests::an_old_disks_last_move_takes_a_crew_out_of_its_first_division` covers the first part. The second part and what is still open have no test in the project yet.
+`topology::tests::an_old_disks_last_move_takes_a_crew_out_of_its_first_division` covers the first part, and `an_upgraded_crew_leaves_every_unit_that_it_may_have_been_in_though_it_has_restarted_since` the second.
+`an_evacuation_follows_a_crew_that_was_moved_in_and_out_before_an_upgrade_unknown_to_its_issuer`, in the `shuffles` suite, has the last row.

@@ -200,6 +200,7 @@ impl Saving<'_> {
             Row::HeardAt(id) => replica.notes.heard_at.get(&id).map(|address| put(key, &(id, address))),
             Row::Memo(id, row) => super::memos::write_memo(&replica.memos, id, row),
             Row::MaydaysAdopted => Some(put(key, &true)),
+            Row::PredatesDepartures => replica.predates_departures.then(|| put(key, &true)),
             Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),
             Row::Receipts(id) => replica.receipts.get(&id).map(|receipts| put_receipts(id, receipts)),
         };

@@ -32,6 +32,8 @@ pub enum Table {
     /// Each with those who are known to have saved it.
     TreeChanges = b'N',
     Departures = b'F',
+    /// One row, on a crew, from its upgrade to a release that has departures until it has signed one.
+    PredatesDepartures = b'f',
     Amendments = b'A',
     /// The radios that `ic` revoked before it had heard every unit. A lost disk may have replaced them.
     OpenRevocations = b'V',
@@ -204,6 +206,7 @@ pub enum Row {
     Mayday(EventId),
     Clearing(EventId),
     MaydaysAdopted,
+    PredatesDepartures,
     Memo(echelon_crdt::MemoId, super::MemoRow),
     Sweep(StreamId),
     Catalogue,
@@ -251,6 +254,7 @@ impl Row {
             Self::Memo(id, row) => row.key(id),
             Self::MaydaysAdopted => Table::MaydaysAdopted.key(&[]),
             Self::Catalogue => Table::Catalogue.key(&[]),
+            Self::PredatesDepartures => Table::PredatesDepartures.key(&[]),
             Self::HiddenPlaces => Table::HiddenPlaces.key(&[]),
             Self::Silences => Table::Silences.key(&[]),
             Self::Retirement(radio) => Table::Retirements.key(&radio.0.to_be_bytes()),

@@ -91,7 +91,7 @@ pub struct Replica {
     pub tree_changed_at: BTreeMap<TreeChangeId, Time>,
     /// When each departure that was not on the disk first came here.
     pub departures_came_at: BTreeMap<DepartureId, Time>,
-    /// Whether this start found the disk of a release that had no departures.
+    /// On a crew, whether it has yet to depart since it ran a release that had no departures.
     pub predates_departures: bool,
     taken_along: commands::TakenAlong,
     replacements: echelon_crdt::Replacements,

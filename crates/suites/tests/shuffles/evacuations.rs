@@ -190,6 +190,16 @@ fn a_radio_that_its_crew_never_heard_is_bound_in_shuffled_orders() {
     }
 }
 
+/// An earlier release kept only a crew's last move, and its orders name no departures.
+#[test]
+fn an_evacuation_follows_a_crew_that_was_moved_in_and_out_before_an_upgrade_unknown_to_its_issuer() {
+    let (crew, radio) = ("d2-s1-c1", "d2-s1-c1-u1");
+    let History { cluster, id, subject, mut records } = play(Audience::Unit, &[(crew, STRIKE), (crew, "d2-s2")], "d1");
+    records.convert(&cluster, cluster.id(crew));
+    let roll = subject.answers(&cluster, [records.in_order()].into_iter(), |it| Roll::from(it.node.roll_call(&id)));
+    assert!(roll.awaits(&[radio]), "bug 3280: {roll:?}");
+}
+
 /// A roll call is whole only on a node that hears the crews. So each shuffled disk goes back into a history of its own.
 #[test]
 fn back_among_the_others_a_roll_call_comes_to_be_whole_with_the_same_names_and_never_without_them() {

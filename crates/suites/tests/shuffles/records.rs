@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use echelon_incident::NodeId;
+use echelon_incident::{Cause, Departure, NodeId};
 use echelon_node::wire::{Advert, Asker, Attachment, Dating, Item, LastItem, Message, Section};
 use echelon_sim::{Cluster, SECOND};
 use echelon_suites::*;
@@ -102,6 +102,19 @@ impl Records {
             Item::Receipts { devices, .. } => !devices.contains(radio.0),
             _ => true,
         });
+    }
+
+    /// Leaves of a crew's moves what an upgraded disk has: the last, and then a converted departure for it.
+    pub fn convert(&mut self, cluster: &Cluster, crew: NodeId) {
+        let of_crew = |item: &Item| match item {
+            Item::TreeChange { change, .. } if change.unit == crew => Some(change.clone()),
+            _ => None,
+        };
+        let last = self.0.iter().filter_map(of_crew).max_by_key(|change| change.version()).unwrap();
+        let tree = cluster.incident().tree.with_changes([last.clone()]);
+        let departure = Departure { radios: tree.listed_in(crew), ..tree.departure_by(crew, &last, Cause::Converted) };
+        let signed = departure.signed_with(&cluster.authority().credentials(crew).signing_key());
+        self.0 = vec![Item::TreeChange { change: last, age: None }, Item::Departure(signed.into())];
     }
 
     /// As they were collected, with no restart.

@@ -124,3 +124,25 @@ fn a_reassignment_that_a_radio_is_in_doubt_about_awaits_it_no_longer_once_its_te
         assert_eq!((roll.pending, roll.left), (vec![], vec![DEVICE.to_owned()]), "{node}");
     }
 }
+
+/// The team that it joins was once in `d1`. An old disk can't show that the crew was not there with it.
+#[test]
+fn an_upgraded_crew_leaves_every_unit_that_it_may_have_been_in_though_it_has_restarted_since() {
+    let counts = [6, 5].map(|format| {
+        let (mut cluster, crew) = (Cluster::changing("2x2x1x1", false, &[], 1), "d2-s1-c1");
+        cluster.call("ic", transfer("d1-s2", "d2")).unwrap();
+        cluster.relink("d1-s2", "d2");
+        cluster.run_for(MINUTE);
+        cluster.kill(crew);
+        let mut image = cluster.disk(crew);
+        image.insert(b"!".into(), vec![format]);
+        let mut first = Guest::start(&cluster, crew, cluster.id(crew), image, 0).unwrap();
+        first.run_for(&mut cluster, MINUTE);
+        let mut second = Guest::start(&cluster, crew, cluster.id(crew), first.image(), SECOND).unwrap();
+        let before = cluster.at("ic").counter("held_departures");
+        cluster.call("ic", transfer(crew, "d1-s2")).unwrap();
+        second.run_for(&mut cluster, 2 * MINUTE);
+        cluster.at("ic").counter("held_departures") - before
+    });
+    assert_eq!(counts, [1, 2], "bug 3280");
+}

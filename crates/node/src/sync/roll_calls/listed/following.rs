@@ -122,7 +122,9 @@ impl Replicating<'_> {
         } else if departure.cause == Cause::Converted {
             // For a crew that has answered, the earlier release has recorded whom the order follows.
             let has = |rung| replica.has_receipt(id, rung, crew);
-            let is_owed = (has(Receipts::CREWS_ASKED) || known.meets(radios)) && !has(Receipts::CREWS);
+            // An issuer that hears only afterwards that the crew has been in its target has those radios as possible targets.
+            let is_listed = known.meets(radios) || replica.rung_of(id, Receipts::MAYBE).meets(radios);
+            let is_owed = (has(Receipts::CREWS_ASKED) || is_listed) && !has(Receipts::CREWS);
             if is_owed { radios.clone() } else { IdSet::default() }
         } else {
             // Their cards put them in it, and no post has signed that yet.

@@ -32,8 +32,11 @@ impl Replicating<'_> {
             [Cause::Saved, Cause::Converted].map(|it| tree.departure_by(self.me, &held.change, it));
         // It may have saved earlier moves under a release that has kept no record of them.
         let left = IdSet::union(tree.departures_of(self.me).iter().map(|it| &it.left).chain([&saved.left]));
-        if self.replica.predates_departures && !converted.left.minus(&left).is_empty() {
-            self.sign_with_radios(converted);
+        if std::mem::take(&mut self.replica.predates_departures) {
+            self.saver.mark(self.now, Row::PredatesDepartures);
+            if !converted.left.minus(&left).is_empty() {
+                self.sign_with_radios(converted);
+            }
         }
         self.sign_with_radios(saved);
     }
