@@ -35,6 +35,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A roll call is evidence](roll-calls.md)
 - [Departures, and moves that are kept](departure-records.md)
 - [Whom an evacuation follows](departures.md)
+- [Radios that a departure leaves out](unheard-radios.md)
 - [Orders to a list or an area](areas.md)
 - [Changing an evacuation's route](changed-routes.md)
 
