@@ -233,21 +233,24 @@ impl Records<'_> {
         Some(Item::Command { id, header: entry.header.clone(), dated, age, slack, signed })
     }
 
-    fn is_to_area(&self, id: CommandId) -> bool {
-        self.replica.commands().get(&id).is_some_and(|entry| entry.area().is_some())
+    /// The edge of an area cuts through crews, and people answer one by one.
+    fn is_scattered(&self, id: CommandId, rung: u8) -> bool {
+        matches!(rung, Receipts::ACCEPTED | Receipts::SAFE)
+            || self.replica.commands().get(&id).is_some_and(|entry| entry.area().is_some())
     }
 
     pub fn in_dense_form(&self, item: &Item) -> Option<Item> {
         let &Item::Receipts { id, rung, ref devices } = item else { return None };
         // With fewer, it is shorter to leave out the id of the item before.
-        let is_worth_it =
-            devices.runs().len() > size_of::<CommandId>() / 2 && Receipts::is_of_devices(rung) && self.is_to_area(id);
+        let is_worth_it = devices.runs().len() > size_of::<CommandId>() / 2
+            && Receipts::is_of_devices(rung)
+            && self.is_scattered(id, rung);
         is_worth_it.then(|| Item::DenseReceipts { id, rung, devices: devices.into() })
     }
 
     /// Going up, what is owed is widened to the whole runs that we hold, which join up as a roll call fills.
     fn receipts(&self, exchange: &Exchange, id: CommandId, rung: u8) -> Option<IdSet> {
-        let runs_max = if self.is_to_area(id) { DENSE_RUNS_MAX } else { RECEIPT_RUNS_MAX };
+        let runs_max = if self.is_scattered(id, rung) { DENSE_RUNS_MAX } else { RECEIPT_RUNS_MAX };
         let owed = exchange.outbox.owed_receipts(id, rung)?;
         if rung == Outbox::CREW_PROOFS {
             return Some(owed.runs().take(PROOFS_MAX).collect());

@@ -45,17 +45,33 @@ pub enum NextItem {
         start: Incarnation,
     },
     /// Likewise, a "safe" with details of its own.
-    Safe {
-        step: i32,
-        start: Incarnation,
-        /// North and east of the last, or of zero if that had no place.
-        place: Option<(i32, i32)>,
-        later_s: i32,
-        /// Or 0.
-        people: u32,
-        /// `None` if it is the same.
-        reason: Option<Box<str>>,
-    },
+    Safe(NextSafe),
+    SafeWithText(NextSafe, Box<str>),
+}
+
+/// About 11 B, where the whole answer takes 35 B and its text.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextSafe {
+    step: i32,
+    start: Incarnation,
+    north: i32,
+    east: i32,
+    later_s: i32,
+    /// Or 0.
+    people: u32,
+}
+
+impl NextSafe {
+    /// Returns the step to its device. `None` unless the answer before was a "safe" too.
+    fn apply_to(self, said: &mut Said) -> Option<i32> {
+        give_by(said, self.start);
+        let Detail::Safe(safe) = &mut said.detail else { return None };
+        let moved = |Point { lat, lon }| Point { lat: lat.wrapping_add(self.north), lon: lon.wrapping_add(self.east) };
+        safe.place = safe.place.map(moved);
+        safe.after_s = safe.after_s.map(|after_s| after_s.wrapping_add_signed(self.later_s));
+        safe.people = (self.people > 0).then_some(self.people);
+        Some(self.step)
+    }
 }
 
 /// Puts another start in the place of the one that gave an answer.
@@ -119,14 +135,19 @@ impl LastItem {
                 match before.safe().zip(said.safe()) {
                     None => NextItem::Answer { step: to_device, start },
                     Some((was, safe)) => {
-                        let from = was.place.unwrap_or_default();
-                        NextItem::Safe {
+                        let [from, to] = [was, safe].map(|safe| safe.place.unwrap_or_default());
+                        let next = NextSafe {
                             step: to_device,
                             start,
-                            place: safe.place.map(|to| (to.lat.wrapping_sub(from.lat), to.lon.wrapping_sub(from.lon))),
+                            north: to.lat.wrapping_sub(from.lat),
+                            east: to.lon.wrapping_sub(from.lon),
                             later_s: step(was.after_s.unwrap_or(0), safe.after_s.unwrap_or(0)),
                             people: safe.people.unwrap_or(0),
-                            reason: (said.reason != before.reason).then(|| said.reason.clone()),
+                        };
+                        if said.reason == before.reason {
+                            NextItem::Safe(next)
+                        } else {
+                            NextItem::SafeWithText(next, said.reason.clone())
                         }
                     }
                 }
@@ -177,16 +198,10 @@ impl LastItem {
                 give_by(said, start);
                 (&mut device.0, step)
             }
-            (Item::Answer { device, said, .. }, NextItem::Safe { step, start, place, later_s, people, reason }) => {
-                give_by(said, start);
-                let Detail::Safe(safe) = &mut said.detail else { return None };
-                let Point { lat, lon } = safe.place.unwrap_or_default();
-                safe.place =
-                    place.map(|(north, east)| Point { lat: lat.wrapping_add(north), lon: lon.wrapping_add(east) });
-                safe.after_s = safe.after_s.map(|after_s| after_s.wrapping_add_signed(later_s));
-                safe.people = (people > 0).then_some(people);
-                reason.into_iter().for_each(|reason| said.reason = reason);
-                (&mut device.0, step)
+            (Item::Answer { device, said, .. }, NextItem::Safe(next)) => (&mut device.0, next.apply_to(said)?),
+            (Item::Answer { device, said, .. }, NextItem::SafeWithText(next, reason)) => {
+                said.reason = reason;
+                (&mut device.0, next.apply_to(said)?)
             }
             _ => return None,
         };
@@ -212,6 +227,22 @@ mod tests {
 
     fn bytes_after(before: &Item, item: &Item) -> Option<usize> {
         Some(postcard::to_stdvec(&LastItem::of(before)?.shorten(item)?).unwrap().len())
+    }
+
+    fn safe(device: u32, lat: i32, text: &str) -> Item {
+        let Item::Receipts { id, .. } = receipts(1, 9, 0, device) else { unreachable!() };
+        let place = Some(Point { lat, lon: -12_000_000 });
+        let safe = echelon_crdt::Safe { people: Some(4), place, after_s: Some(600), ..Default::default() };
+        let said = echelon_crdt::Receipts::default().say(NodeId(device), false, [device as u8; 4], &[]);
+        Item::Answer { id, device: NodeId(device), said: said.because(text).with(Detail::Safe(safe.into())) }
+    }
+
+    #[test]
+    fn a_crew_mates_safe_takes_a_third_of_the_bytes() {
+        let first = safe(50, 3_900_000, "Zone 3");
+        assert!(postcard::to_stdvec(&first).unwrap().len() > 40);
+        assert_eq!(bytes_after(&first, &safe(51, 3_900_100, "Zone 3")), Some(12));
+        assert_eq!(bytes_after(&first, &safe(51, 3_900_100, "Zone 4")), Some(19));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A person's answer to a command, and the radio's own corrections to "safe".
 
 use echelon_api::{Answer, Answered, ApiError, ErrorCode, MESSAGE_BYTES_MAX, NewAnswer, PEOPLE_MAX};
-use echelon_crdt::{Area, CommandId, Detail, GivenFix, IdSet, Receipts, SECOND, Safe, Said};
+use echelon_crdt::{Area, CommandId, Detail, GivenFix, IdSet, IssuedAt, Receipts, SECOND, Safe, Said};
 
 use super::{Draft, Drafting, Writing};
 use crate::client::{Outcome, bad_request, check_length};
@@ -41,9 +41,11 @@ impl Drafting<'_> {
         Ok(Answered { id: self.command_name(id), reply: *reply })
     }
 
-    /// `None` if this node does not know the order's age.
+    /// At least, so that nothing that is dated by it looks fresher than it is. `None` if this node does not know the order's age.
     pub(super) fn seconds_since_issue(&self, id: CommandId) -> Option<u32> {
-        ((self.now - self.replica.commands().get(&id)?.issued.known()?) / SECOND).try_into().ok()
+        let earliest = self.replica.commands().get(&id)?.issued.known()?;
+        let latest = self.replica.issued_by(id, self.now).min(earliest + IssuedAt::ERROR_MAX);
+        ((self.now - latest).max(0) / SECOND).try_into().ok()
     }
 
     fn safe_here(&self, draft: &Draft, id: CommandId, people: Option<u32>) -> Safe {

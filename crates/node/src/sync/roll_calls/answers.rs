@@ -34,12 +34,14 @@ impl Replicating<'_> {
         }
         // An answer that loses can still end a "safe".
         let now = self.replica.receipts[&id].verdict(device);
-        let is_last = held.is_none_or(|held| joined.outranks(&held));
+        let calls = |said: &Said| said.safe().map(|safe| safe.has_mayday);
+        let only_tells_of_mayday = |held: &Said| calls(held).zip(calls(&joined)).is_some_and(|(then, now)| then != now);
+        let is_last = held.as_ref().is_none_or(|held| joined.outranks(held) && !only_tells_of_mayday(held));
         if joined.safe().is_some() && matches!(now, Some(Verdict::Accepted | Verdict::Unable)) {
             let fact = || Fact::Answer { id, is_unable: now == Some(Verdict::Unable), text: String::new() };
             (now != verdict).then(|| self.saver.note(self.now, device, fact));
         } else if is_last {
-            let is_details = joined.is_first_safe() && verdict == Some(Verdict::Safe);
+            let is_details = held.is_none() && verdict == Some(Verdict::Safe);
             self.saver.note(self.now, device, || Fact::of_answer(id, &joined, is_details));
         }
         self.spread_answer(id, device, &joined, Some(from));

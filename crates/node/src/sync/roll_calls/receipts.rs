@@ -30,6 +30,10 @@ impl Replicating<'_> {
         if new.is_empty() {
             return;
         }
+        // An answer can overtake its receipt, and stands for it.
+        if matches!(rung, Receipts::ACCEPTED | Receipts::SAFE) {
+            self.merge_receipts(id, Receipts::APPLIED, &new, source);
+        }
         self.replica.receipts.entry(id).or_default().add(rung, &new);
         self.changes.push_back(Change::Receipts { rung });
         self.saver.note_receipts(self.now, self.replica, id, rung, &new);
