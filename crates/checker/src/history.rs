@@ -298,6 +298,12 @@ pub struct RollCallChange {
     pub accepted: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outside: Option<u64>,
+    /// If it says who is safe.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safe: Option<u64>,
+    /// The answers of those whom it adds to [`RollList::Detailed`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub details: Vec<echelon_api::SafeAnswer>,
     /// Whether the reply named those who applied and accepted. If not, those two lists have no changes.
     pub named: bool,
     pub stale: bool,
@@ -332,6 +338,11 @@ pub enum RollList {
     ReleasedUnable,
     /// Those of `released` that have `was_outside`. They are under `Outside` too, and in no other list.
     ReleasedOutside,
+    Safe,
+    /// Those of the safe whose head counts have come.
+    Detailed,
+    Accounted,
+    NotSafe,
     /// `maybe_left` and `maybe_targets`.
     Maybe,
     Outside,
@@ -339,6 +350,10 @@ pub enum RollList {
 
 impl RollList {
     pub const COUNT: usize = Self::Outside as usize + 1;
+
+    pub fn is_of_safety(self) -> bool {
+        matches!(self, Self::Safe | Self::Detailed | Self::Accounted | Self::NotSafe)
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

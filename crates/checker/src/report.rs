@@ -87,6 +87,12 @@ pub struct OrderSpreads {
     pub late_applied_ms: Spread,
     #[serde(default)]
     pub late_confirmed_ms: Spread,
+    /// From a person's answer until the issuer shows it.
+    #[serde(default)]
+    pub answered_ms: Spread,
+    /// From a first "safe" until the issuer also shows what came with it.
+    #[serde(default)]
+    pub detailed_ms: Spread,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

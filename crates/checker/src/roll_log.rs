@@ -29,7 +29,24 @@ impl RollLog {
         let outsiders = Vec::from_iter(outsiders.iter().map(|row| row.device.clone()));
         let outside = roll.outside_names.as_ref().map(|names| [&names[..], &outsiders].concat());
         let maybe = [&roll.maybe_left[..], &roll.maybe_targets].concat();
+        let answers = || roll.safe_answers.iter().flatten();
+        let detailed = || answers().filter(|answer| answer.people.is_some());
+        let safety = [
+            Vec::from_iter(answers().map(|answer| answer.device.clone())),
+            Vec::from_iter(detailed().map(|answer| answer.device.clone())),
+            Vec::from_iter(roll.accounted.iter().flatten().map(|row| row.device.clone())),
+            Vec::from_iter(roll.not_safe.iter().flatten().map(|row| row.device.clone())),
+        ];
+        let [safe, with_details, accounted, not_safe] =
+            safety.each_ref().map(|it| roll.safe_answers.as_ref().and(Some(it)));
+        let was_detailed = &kept[RollList::Detailed as usize];
+        let details =
+            detailed().filter(|answer| was_detailed.binary_search(&answer.device).is_err()).cloned().collect();
         let lists = [
+            (RollList::Safe, safe),
+            (RollList::Detailed, with_details),
+            (RollList::Accounted, accounted),
+            (RollList::NotSafe, not_safe),
             (RollList::Applied, roll.applied_names.as_ref()),
             (RollList::Accepted, roll.accepted_names.as_ref()),
             (RollList::Unable, Some(&roll.unable)),
@@ -37,7 +54,7 @@ impl RollLog {
             (RollList::Left, Some(&roll.left)),
             (RollList::Released, Some(&released(|_| true))),
             (RollList::ReleasedWithOrder, Some(&released(|row| row.had_order))),
-            (RollList::ReleasedAccepted, Some(&released(|row| row.reply == Some(Answer::Accepted)))),
+            (RollList::ReleasedAccepted, Some(&released(|row| row.reply.is_some_and(|it| it != Answer::Unable)))),
             (RollList::ReleasedUnable, Some(&released(|row| row.reply == Some(Answer::Unable)))),
             (RollList::ReleasedOutside, outside.as_ref().and(Some(&outsiders))),
             (RollList::Maybe, Some(&maybe)),
@@ -52,6 +69,8 @@ impl RollLog {
             applied: roll.applied,
             accepted: roll.accepted,
             outside: roll.outside.map(|count| count + outsiders.len() as u64),
+            safe: roll.safe.filter(|_| roll.safe_answers.is_some()),
+            details,
             named: roll.applied_names.is_some(),
             stale: roll.stale,
             partial: roll.partial.clone(),

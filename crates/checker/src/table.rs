@@ -31,6 +31,8 @@ impl Report {
                 ("last_confirmed_ms", spreads.last_confirmed_ms),
                 ("late_applied_ms", spreads.late_applied_ms),
                 ("late_confirmed_ms", spreads.late_confirmed_ms),
+                ("answered_ms", spreads.answered_ms),
+                ("detailed_ms", spreads.detailed_ms),
             ]
             .map(|(name, spread)| (format!("{label}: {name}"), spread))
         });

@@ -59,6 +59,8 @@ pub enum Deed {
     Burst(BurstStep),
     Duty(echelon_api::Duty),
     Say(SayStep),
+    Answer(AnswerStep),
+    Account(AccountStep),
     Clear(ClearStep),
     Replace(ReplaceStep),
     Tree(TreeStep),
@@ -217,6 +219,25 @@ pub struct SayStep {
     pub to: Tier,
 }
 
+/// Each device at or below the step's nodes answers the newest evacuation in its inbox.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AnswerStep {
+    pub reply: echelon_api::Answer,
+    #[serde(default = "ten")]
+    pub over_s: f64,
+}
+
+/// A unit accounts for each device at or below the step's nodes.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccountStep {
+    /// By default `ic`.
+    pub by: Option<String>,
+    #[serde(default)]
+    pub remove: bool,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PartitionStep {
@@ -241,6 +262,10 @@ fn one() -> usize {
 
 fn half() -> f64 {
     0.5
+}
+
+fn ten() -> f64 {
+    10.0
 }
 
 fn minute() -> f64 {
@@ -288,6 +313,8 @@ impl Step {
             "burst" => Deed::Burst(parse(keys)?),
             "duty" => Deed::Duty(parse(keys)?),
             "say" => Deed::Say(parse(keys)?),
+            "answer" => Deed::Answer(parse(keys)?),
+            "account" => Deed::Account(parse(keys)?),
             "clear" => Deed::Clear(parse(keys)?),
             "replace" => Deed::Replace(parse(keys)?),
             "add_unit" | "move_unit" | "replace_relay" | "retire" => Deed::Tree(TreeStep::from_keys(verb, keys)?),
@@ -299,7 +326,7 @@ impl Step {
             _ => {
                 return Err(format!(
                     "do = {verb:?} is unknown; give cut, cut_uplink, partition, link, share_channel, busy, stay, kill, pause, clock, \
-                     disk_full, disk_unreadable, command, move, burst, duty, say, clear, replace, add_unit, move_unit, replace_relay or retire"
+                     disk_full, disk_unreadable, command, move, burst, duty, say, answer, account, clear, replace, add_unit, move_unit, replace_relay or retire"
                 ));
             }
         };
@@ -351,6 +378,11 @@ impl Step {
             Deed::Say(SayStep { to }) => match tiers.iter().find(|&tier| tier <= to) {
                 Some(tier) => Err(format!("nodes has one of tier {}, so `to` must be a higher tier", tier.name())),
                 None => Ok(()),
+            },
+            Deed::Answer(answer) => within("over_s", answer.over_s, SECONDS),
+            Deed::Account(AccountStep { by, .. }) => match by {
+                Some(by) if names.tier("by", by)? == Tier::Device => Err(format!("by {by} is a device; give a unit")),
+                _ => Ok(()),
             },
             // Making the plan has tried each change.
             Deed::Clear(_) | Deed::Tree(_) => Ok(()),

@@ -41,6 +41,9 @@ pub struct Args {
     /// Change the route of every seed's evacuations, and add a few
     #[arg(long, conflicts_with = "RunArgs")]
     pub routes: bool,
+    /// Add an evacuation to every seed, with answers and accounts of who is safe
+    #[arg(long, conflicts_with = "RunArgs")]
+    pub answers: bool,
     /// Let every seed draw these, and no other change to the incident [default: every third seed draws all of them]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
@@ -72,6 +75,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
         None if args.departures => swarm::departure_text(seed),
         None => swarm::scenario_text(seed),
     };
+    let draw = |seed| if args.answers { swarm::with_answers(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.audiences { swarm::with_audiences(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.extras { swarm::with_extras(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.routes { swarm::with_routes(seed, &draw(seed)) } else { draw(seed) };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use echelon_api::{self as api, Answer, Command, CommandKind, CommandState, NewCommand, Partial};
+use echelon_api::{self as api, Command, CommandKind, CommandState, NewCommand, Partial};
 use echelon_incident::NodeId;
 
 use super::{Call, Read, Setup, Write};
@@ -84,6 +84,22 @@ pub struct Roll {
     pub targets_age_ms: Option<u64>,
     /// Since this node's last roll call of the command: each device added to a list (1) or taken from it (-1).
     pub changes: Vec<(NodeId, RollList, i8)>,
+    /// `None` unless it says who is safe.
+    pub safety: Option<Box<Safety>>,
+}
+
+pub struct Safety {
+    pub safe: u64,
+    /// As in [`Roll::changes`], which leaves these lists out.
+    pub changes: Vec<(NodeId, RollList, i8)>,
+    pub details: Vec<api::SafeAnswer>,
+}
+
+/// A call that accounts for devices, or takes that back.
+pub struct Account {
+    pub id: Id,
+    pub devices: Vec<NodeId>,
+    pub is_removal: bool,
 }
 
 #[derive(Default)]
@@ -94,7 +110,8 @@ pub struct Commands {
     /// The places in `issues` of the orders to devices that were refused as their issuers were catching up.
     pub put_off: Vec<usize>,
     pub cancels: Vec<Write<Id>>,
-    pub answers: Vec<Write<(Id, Answer)>>,
+    pub answers: Vec<Write<(Id, api::NewAnswer)>>,
+    pub accounts: Vec<Write<Account>>,
     pub lists: Vec<List>,
     pub rolls: BTreeMap<(Id, NodeId), Vec<Roll>>,
 }
@@ -225,10 +242,24 @@ impl Commands {
                 }
             }
         }
+        let of_safety = changes.extract_if(.., |change| change.1.is_of_safety()).collect();
+        let safety = roll.safe.map(|safe| Box::new(Safety { safe, changes: of_safety, details: roll.details.clone() }));
         let RollCallChange { targets, applied, accepted, named, stale, targets_age_ms, .. } = *roll;
         let (state, outside, partial) = (roll.command.state, roll.outside.unwrap_or(0), roll.partial.clone());
-        let roll =
-            Roll { read, state, targets, applied, accepted, outside, named, stale, partial, targets_age_ms, changes };
+        let roll = Roll {
+            read,
+            state,
+            targets,
+            applied,
+            accepted,
+            outside,
+            named,
+            stale,
+            partial,
+            targets_age_ms,
+            changes,
+            safety,
+        };
         self.rolls.entry((id, read.node)).or_default().push(roll);
     }
 }

@@ -4,7 +4,7 @@ use echelon_api::{Cleared, Clearing, CommandKind, ErrorCode, NewCommand, Reply, 
 use echelon_incident::NodeId;
 
 use super::Facts;
-use super::commands::Issue;
+use super::commands::{Account, Issue};
 use super::events::Detail;
 use crate::HistoryError;
 use crate::findings::Findings;
@@ -65,6 +65,7 @@ enum Kind {
     Issue,
     Cancel,
     Answer,
+    Account,
     Message,
     Change,
 }
@@ -115,7 +116,12 @@ impl Facts {
             }
             Request::Answer { id, answer, .. } => {
                 let id = commands.id(id);
-                Some((Kind::Answer, append(&mut commands.answers, call, (id, answer.reply))))
+                Some((Kind::Answer, append(&mut commands.answers, call, (id, answer.clone()))))
+            }
+            Request::Account { id, account, .. } => {
+                let devices = account.names.iter().filter_map(|name| self.setup.device(name)).collect();
+                let account = Account { id: commands.id(id), devices, is_removal: account.remove };
+                Some((Kind::Account, append(&mut commands.accounts, call, account)))
             }
             Request::ClearMayday { id, clearing: Clearing { text }, .. } => self.maydays.find(id).map(|mayday| {
                 clearing = Some(append(&mut self.maydays.clearings, call, mayday));
@@ -234,6 +240,7 @@ impl Facts {
             (Kind::Duty, _) => self.off_shift[node][slot].call = call,
             (Kind::Message, _) => self.messages.said[slot].call = call,
             (Kind::Cancel, _) => self.commands.cancels[slot].call = call,
+            (Kind::Account, _) => self.commands.accounts[slot].call = call,
             (Kind::Answer, _) => self.commands.answers[slot].call = call,
         }
         Ok(())

@@ -18,7 +18,7 @@ use crate::truth::Truth;
 use crate::truth::orders::{End, Order};
 use crate::waits::Waits;
 
-const POOLED_LABEL: &str = "all";
+pub(super) const POOLED_LABEL: &str = "all";
 
 #[derive(Default)]
 struct OrderWaits {
@@ -92,6 +92,7 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
             last_confirmed_ms: waits.last_confirmed.into_values().collect::<Waits>().spread(),
             late_applied_ms: waits.late_applied.spread(),
             late_confirmed_ms: waits.late_confirmed.spread(),
+            ..OrderSpreads::default()
         };
         report.orders.insert(label.to_owned(), spreads);
     }

@@ -18,6 +18,7 @@ mod rejoin;
 mod roll_call;
 mod roster;
 mod routes;
+mod safety;
 mod summary;
 mod telemetry;
 mod thefts;
@@ -71,6 +72,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     let confirmations = roll_call::judge(truth, findings);
     report.repeats = inbox::judge(truth, findings);
     delivery::judge(truth, &confirmations, findings, report);
+    safety::judge(truth, findings, report);
     command_lists::judge(truth, findings);
     routes::judge(truth, findings);
     wholeness::judge(truth, findings);

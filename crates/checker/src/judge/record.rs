@@ -28,8 +28,13 @@ struct Writes<'a> {
     answers: FxHashMap<(&'a str, NodeId, Recorded), Micros>,
 }
 
-fn line_for(answer: Answer) -> Recorded {
-    if answer == Answer::Unable { Recorded::Unable } else { Recorded::Accepted }
+/// "Safe" shows as a plain "accepted" once it no longer holds.
+fn lines_for(answer: Answer) -> &'static [Recorded] {
+    match answer {
+        Answer::Accepted => &[Recorded::Accepted],
+        Answer::Unable => &[Recorded::Unable],
+        Answer::Safe => &[Recorded::Safe, Recorded::SafeDetails, Recorded::SafeWithdrawn, Recorded::Accepted],
+    }
 }
 
 fn ms(time: Micros) -> i64 {
@@ -39,11 +44,17 @@ fn ms(time: Micros) -> i64 {
 pub fn judge(facts: &Facts, findings: &mut Findings) {
     let commands = &facts.commands;
     let answers = commands.answers.iter().rev().filter(|write| write.call.fate != Fate::Refused);
+    let answers = answers.flat_map(|Write { call, value: (id, answer) }| {
+        lines_for(answer.reply).iter().map(|&what| ((commands.name(*id), call.node, what), call.sent))
+    });
+    let accounts = commands.accounts.iter().rev().filter(|write| write.call.fate != Fate::Refused);
+    let accounts = accounts.flat_map(|Write { call, value }| {
+        let what = if value.is_removal { Recorded::AccountRemoved } else { Recorded::Accounted };
+        value.devices.iter().map(move |&device| ((commands.name(value.id), device, what), call.sent))
+    });
     let writes = &Writes {
         issues: commands.issues.iter().filter_map(|write| Some((commands.name(write.value.id?), write))).collect(),
-        answers: answers
-            .map(|&Write { call, value: (id, answer) }| ((commands.name(id), call.node, line_for(answer)), call.sent))
-            .collect(),
+        answers: answers.chain(accounts).collect(),
     };
     for (&node, record) in facts.records.by_node.iter().filter(|(_, record)| record.is_whole) {
         let firsts = record
@@ -160,7 +171,13 @@ impl<'a> Judge<'a> {
             }
             Recorded::Received | Recorded::Shown => self.shown_from(about, id, false),
             Recorded::CancellationShown => self.shown_from(about, id, true),
-            Recorded::Accepted | Recorded::Unable => self.writes.answers.get(&(id, about, line.what)).copied(),
+            Recorded::Accepted
+            | Recorded::Unable
+            | Recorded::Safe
+            | Recorded::SafeDetails
+            | Recorded::SafeWithdrawn
+            | Recorded::Accounted
+            | Recorded::AccountRemoved => self.writes.answers.get(&(id, about, line.what)).copied(),
             Recorded::Mayday => {
                 let Some(mayday) = facts.maydays.find(id) else { return };
                 (facts.maydays.get(mayday).device == about).then_some(0)
@@ -301,13 +318,18 @@ impl<'a> Judge<'a> {
         // A new radio counts as moved if the one that it replaces has been.
         let is_of_moves = commands.names[id.0 as usize].wording.iter().any(|(_, it)| it.kind == CommandKind::Reassign);
         let is_replaced = |device| self.facts.changes.iter().any(|write| write.value.device == device);
+        let writes = self.writes;
+        let has_said_safe = |device| writes.answers.contains_key(&(commands.name(id), device, Recorded::Safe));
         for roll in commands.rolls[&(id, self.node)].iter().filter(|roll| roll.read.sent >= since) {
-            for &(device, list, _) in roll.changes.iter().filter(|&&(.., sign)| sign > 0) {
+            let changes = roll.changes.iter().chain(roll.safety.iter().flat_map(|safety| &safety.changes));
+            for &(device, list, _) in changes.filter(|&&(.., sign)| sign > 0) {
                 let what = match list {
                     RollList::Applied | RollList::ReleasedWithOrder if !(is_of_moves && is_replaced(device)) => {
                         Recorded::Received
                     }
-                    RollList::Accepted | RollList::ReleasedAccepted => Recorded::Accepted,
+                    RollList::Accepted | RollList::ReleasedAccepted if !has_said_safe(device) => Recorded::Accepted,
+                    RollList::Safe => Recorded::Safe,
+                    RollList::Accounted => Recorded::Accounted,
                     RollList::Unable | RollList::ReleasedUnable => Recorded::Unable,
                     _ => continue,
                 };

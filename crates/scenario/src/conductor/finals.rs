@@ -50,10 +50,10 @@ impl Finals {
     }
 }
 
-fn roll_call(id: String) -> Request {
+fn roll_call(id: String, safety: bool) -> Request {
     Request::RollCall {
         id,
-        query: RollCallQuery { names: Some(true), safety: Some(false), ..RollCallQuery::default() },
+        query: RollCallQuery { names: Some(true), safety: Some(safety), ..RollCallQuery::default() },
     }
 }
 
@@ -80,7 +80,8 @@ impl Conductor {
     }
 
     fn final_reads(&mut self, node: NodeId) -> VecDeque<Request> {
-        let issued = self.finals.issued.remove(&node).unwrap_or_default();
+        let (issued, safety) = (self.finals.issued.remove(&node).unwrap_or_default(), self.watches_safety());
+        let roll_call = |id| roll_call(id, safety);
         let messages = self.script().has_messages.then(|| Request::Messages(CursorQuery::default()));
         let (changes_tree, tree) = (self.script().changes_tree, self.tree());
         let of = |unit| UnitQuery { unit: Some(self.name(unit)), stale: None };
@@ -151,7 +152,7 @@ impl Conductor {
             }
             (_, Outcome::Reply(Reply::Commands(list))) => {
                 let others = list.commands.iter().filter(|command| self.has_second_opinion(node, command));
-                others.map(|command| roll_call(command.id.clone())).collect()
+                others.map(|command| roll_call(command.id.clone(), self.watches_safety())).collect()
             }
             _ => Vec::new(),
         };

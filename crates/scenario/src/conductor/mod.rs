@@ -1,6 +1,7 @@
 //! The conductor: its agenda, and the calls that it has out. Each client, and the parts of a run, have a file beside
 //! this one.
 
+mod answers;
 mod clearings;
 mod disks;
 mod faults;
@@ -33,6 +34,7 @@ use crate::{
     Action, CallId, Chart, Deed, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Nets, Outcome, Report,
     Scenario, Share, Stage, Usage, Whereabouts, generator, micros,
 };
+use answers::{DueAnswer, People};
 use disks::Disks;
 use faults::{Health, Outage};
 use finals::Finals;
@@ -74,6 +76,7 @@ enum Task {
     Draw { step: usize, round: u32 },
     Play(Round),
     Burst(Burst),
+    Answer(DueAnswer),
     Cancel { by: Desk, issuer: NodeId, id: String },
     ChangeRoute(Box<routes::RouteChange>),
     EndFault(FaultId),
@@ -171,6 +174,7 @@ pub struct Conductor {
     /// The retirements whose radios are off.
     departures: Vec<Farewell>,
     finals: Finals,
+    people: People,
     /// For the observers alone.
     rng: Generator,
 }
@@ -197,6 +201,7 @@ impl Conductor {
             duration: micros(scenario.duration_s),
             steps: scenario.steps.iter().zip(0..).map(|(step, n)| (step.clone(), generator(seed, "step", n))).collect(),
             has_messages: scenario.steps.iter().any(|step| matches!(step.deed, Deed::Say(_))),
+            has_answers: scenario.steps.iter().any(|step| matches!(step.deed, Deed::Answer(_) | Deed::Account(_))),
             changes_tree: !changes.is_empty(),
             changes,
             founding: Arc::new(scenario.tree()).into(),
@@ -243,6 +248,7 @@ impl Conductor {
             write_offs: BTreeSet::new(),
             departures: Vec::new(),
             finals: Finals::default(),
+            people: People::default(),
             rng: generator(seed, "observers", 0),
         };
         conductor.begin_start_up(start_up);
@@ -339,12 +345,14 @@ impl Conductor {
             | Task::Draw { .. }
             | Task::Play(_)
             | Task::Burst(_)
+            | Task::Answer(_)
             | Task::Cancel { .. }
             | Task::ChangeRoute(_)
                 if self.stage != Stage::Load => {}
             Task::Arrival(stream) => self.arrive(due, stream),
             Task::Draw { step, round } => self.draw(step, round),
             Task::Play(round) => self.play(due, round),
+            Task::Answer(answer) => self.answer(due, answer),
             Task::Burst(burst) => self.burst(due, burst),
             Task::Cancel { by, issuer, id } => self.cancel(due, by, issuer, id),
             Task::ChangeRoute(change) => self.change_route(due, *change),

@@ -96,10 +96,18 @@ pub(super) fn may_reach_cap(scenario: &Scenario, telemetry_cap_kib: u32) -> bool
 }
 
 impl Conductor {
-    pub(super) fn begin_observing(&mut self) {
+    pub(super) fn watch_inboxes(&mut self) {
         for device in self.own_devices() {
             self.watch(self.now, device, Subject::Inbox);
         }
+    }
+
+    pub(super) fn watches_safety(&self) -> bool {
+        self.script.as_ref().is_some_and(|script| script.has_answers)
+    }
+
+    pub(super) fn begin_observing(&mut self) {
+        self.watch_inboxes();
         for post in self.tree().posts() {
             self.watch(self.now, post, Subject::Events(EventClass::Critical));
         }
@@ -190,7 +198,7 @@ impl Conductor {
                     wait,
                     after,
                     names: Some(true),
-                    safety: Some(false),
+                    safety: Some(self.watches_safety()),
                     ..RollCallQuery::default()
                 },
             },
@@ -205,20 +213,29 @@ impl Conductor {
         let (next, rest) = match (&mut poll.subject, outcome) {
             (Subject::Inbox, Outcome::Reply(Reply::Inbox(inbox))) => {
                 self.follow_inbox(at, poll.node, inbox);
+                self.note_evacuations(at, poll.node, inbox);
                 (Some(&inbox.next), 0)
             }
             (&mut Subject::Events(class), Outcome::Reply(Reply::Events(page))) => {
                 (Some(&page.next), if class == EventClass::Telemetry && !page.more { TELEMETRY_REST } else { 0 })
             }
             (Subject::RollCall { issued, stood, .. }, Outcome::Reply(Reply::RollCall(roll))) => {
+                // Who is safe is watched on the posts too, for as long as the order stands.
+                let awaits_answers = roll.safe.is_some() && roll.command.state == CommandState::Standing;
+                if awaits_answers && !*stood && self.tree().find(&roll.command.issuer) == Some(poll.node) {
+                    self.people.last_evacuation = Some(roll.command.id.clone());
+                    for post in Vec::from_iter(self.tree().posts().filter(|&post| post != poll.node)) {
+                        self.watch_roll_call(at, post, &roll.command.id);
+                    }
+                }
                 *stood |= roll.command.state == CommandState::Standing;
                 let watched = if *stood { CommandState::Standing } else { CommandState::Cancelled };
                 // Those who are outside an area may yet go in, or fall silent.
                 let may_change = roll.outside.is_some_and(|count| (1..=OUTSIDERS_WATCHED_MAX).contains(&count));
-                if (roll.pending.is_empty() && !may_change) || roll.command.state != watched {
+                if (roll.pending.is_empty() && !may_change && !awaits_answers) || roll.command.state != watched {
                     return true;
                 }
-                (Some(&roll.next), roll_call_rest(roll, at.saturating_sub(*issued)))
+                (Some(&roll.next), roll_call_rest(roll, if awaits_answers { 0 } else { at.saturating_sub(*issued) }))
             }
             (Subject::AllClear { .. }, Outcome::Reply(Reply::RollCall(roll))) => {
                 if roll.pending.is_empty() && roll.partial.is_none() && !roll.stale {

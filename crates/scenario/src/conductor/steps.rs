@@ -33,6 +33,8 @@ pub(super) struct Script {
     pub(super) founding: Topology,
     pub(super) changes_tree: bool,
     pub(super) has_messages: bool,
+    /// Whether any step answers or accounts, so that who is safe has to be watched.
+    pub(super) has_answers: bool,
     pub(super) polls_telemetry: bool,
 }
 
@@ -167,6 +169,11 @@ impl Conductor {
                 let words = this.traffic().command_text(rng, TEXT_BYTES);
                 this.say(due, sender, step.to, format!("{}.{}: {words}", round.step + 1, round.number + 1));
             }),
+            Deed::Answer(step) => this.begin_answers(due, step, nodes, rng),
+            Deed::Account(step) => {
+                let by = step.by.as_ref().map_or(TOP, |unit| find(this.tree(), unit));
+                this.account(due, by, step.remove, nodes);
+            }
             Deed::Duty(duty) => nodes.for_each(|device| this.grant(due, device, Wish::SetDuty(*duty), None)),
             Deed::Burst(step) => {
                 let mut devices: Vec<_> = nodes.flat_map(|node| this.whereabouts().below(node, Tier::Device)).collect();

@@ -1,5 +1,6 @@
 //! Small scenarios drawn from a seed, to find the failures that no one thought to write a scenario for.
 
+mod answers;
 mod audiences;
 mod bad_links;
 mod departures;
@@ -18,6 +19,7 @@ use std::num::NonZeroUsize;
 use std::sync::Mutex;
 use std::{fmt, iter, thread};
 
+pub use answers::with_answers;
 pub use audiences::with_audiences;
 pub use bad_links::bad_link_text;
 pub use departures::departure_text;

@@ -60,7 +60,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
         }
     }
     for answer in truth.facts.commands.answers.iter().filter(|answer| answer.call.fate != Fate::Refused) {
-        deeds.answers.entry((answer.value.0, answer.call.node)).or_default().push((answer.call, answer.value.1));
+        deeds.answers.entry((answer.value.0, answer.call.node)).or_default().push((answer.call, answer.value.1.reply));
     }
 
     let mut confirmations = Confirmations::new();
@@ -377,7 +377,9 @@ impl<'a> Replay<'a> {
         let others = self.truth.orders.iter().take_while(|_| first.is_some()).filter(is_other_route);
         let earlier = others.filter_map(|other| self.deeds.answers.get(&(other.id, device))).flatten();
         let said =
-            self.answers(device).iter().chain(earlier).any(|(call, said)| *said == answer && call.sent <= roll.read.at);
+            self.answers(device).iter().chain(earlier).any(|(call, said)| {
+                (*said == Answer::Unable) == (answer == Answer::Unable) && call.sent <= roll.read.at
+            });
         findings.check(Promise::TrueAcknowledgments, said, || {
             format!("{} named {} as {answer:?}, which no one had said", self.what(roll), self.truth.name(device))
         });

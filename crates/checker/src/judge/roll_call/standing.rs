@@ -165,10 +165,12 @@ impl Replay<'_> {
         let last = answers.last().filter(|(call, last)| {
             call.fate == Fate::Saved
                 && faults.keeps(call.done)
+                // It gives way to an answer on a lost disk that it can't be proved to follow.
+                && (*last != Answer::Safe || faults.losses.is_empty())
                 && answers.iter().all(|(other, said)| said == last || other.done < call.sent)
         });
         if let Some(&(_, answer)) = last {
-            let list = if answer == Answer::Accepted { RollList::Accepted } else { RollList::Unable };
+            let list = if answer == Answer::Unable { RollList::Unable } else { RollList::Accepted };
             findings.check_settled(Promise::Converged, self.is_in(list, device), || {
                 format!("{} should name {} as {answer:?}", self.what(roll), truth.name(device))
             });

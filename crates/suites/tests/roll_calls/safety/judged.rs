@@ -1,0 +1,31 @@
+//! Answers and accounts in scenarios, as the checker judges them.
+
+use echelon_sim::swarm::{scenario_text, try_seeds, with_answers, with_audiences};
+use echelon_sim::{Options, run};
+
+const SCENARIO: &str = include_str!("../../../../../scenarios/safety.toml");
+
+#[test]
+fn every_way_in_and_out_of_safety_keeps_the_promises_on_links_and_nets() {
+    for nets in ["", "[net]\ntiers = ['crew', 'strike']\n"] {
+        let scenario = SCENARIO.replacen("[load]", &format!("{nets}[load]"), 1).parse().unwrap();
+        let report = run(&scenario, &Options::default()).unwrap();
+        let spreads = &report.orders["everyone"];
+        assert!(report.ok && spreads.answered_ms.n >= 20 && spreads.detailed_ms.n >= 6, "{report}");
+    }
+}
+
+#[track_caller]
+fn assert_no_fault(seeds: std::ops::RangeInclusive<u64>, draw: impl Fn(u64) -> String + Sync) {
+    let tally = try_seeds(seeds, draw, None, |seed, failure| {
+        failure.filter(|failure| failure.is_fault()).inspect(|failure| println!("seed {seed}: {failure}"));
+    });
+    assert!(tally.faults.is_empty(), "{tally}");
+}
+
+#[test]
+#[ignore = "slow"]
+fn the_first_seeds_of_the_swarm_show_no_fault_with_answers() {
+    assert_no_fault(1..=24, |seed| with_answers(seed, &scenario_text(seed)));
+    assert_no_fault(25..=32, |seed| with_audiences(seed, &with_answers(seed, &scenario_text(seed))));
+}
