@@ -15,6 +15,7 @@ PAGES = [
     "docs/routes.md",
     "docs/messages.md",
     "docs/record.md",
+    "docs/safety.md",
     "README.md",
     *(
         f"docs/{name}.md"

@@ -1,6 +1,6 @@
 //! `echelon up`: a whole incident on this machine or several, until it is stopped.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::mpsc;
 
@@ -32,6 +32,9 @@ pub struct UpArgs {
     /// Feed the nodes no sample events, moves or notices
     #[arg(long)]
     pub no_traffic: bool,
+    /// Play the people too: each accepts any evacuation, and is safe within half a minute. No one calls mayday
+    #[arg(long)]
+    pub people: bool,
     #[command(flatten)]
     pub rig: RigArgs,
 }
@@ -135,7 +138,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
         posts_kbps: settings.posts_kbps,
         net: nets(settings),
         start_up: START_UP_USUAL,
-        load: (!args.no_traffic && tree.devices().next().is_some()).then(|| sample_load(tree)),
+        load: (!args.no_traffic && tree.devices().next().is_some()).then(|| sample_load(tree, args.people)),
         seed,
     };
     let mut rig = site.launch(dir, |_, _| Ok(()))?;
@@ -160,6 +163,9 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
         }
     }
     drop(view);
+    if args.people {
+        conductor.play_people();
+    }
     let nodes = share.nodes().filter(|&node| tree.exists(node)).count();
     let devices = share.nodes().filter(|&node| tree.is_device(node)).count();
     let loss_pct = LinkConditions::default().loss * 100.0;
@@ -203,7 +209,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
                 field.link()
             ));
         }
-        print(format_args!("Or in another terminal, try:\n\n    {}\n\n", example_order(&args.dir)?));
+        print(format_args!("Or in another terminal, try:\n\n    {}\n\n", example_order(args)?));
     }
     print(format_args!("Ctrl-C stops every node{}.\n", if share.is_whole() { "" } else { " on this machine" }));
     loop {
@@ -222,13 +228,13 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
 }
 
 /// Devices report as in a scenario. Maydays and notices are rare enough for one person to read them all.
-fn sample_load(tree: &Chart) -> Load {
+fn sample_load(tree: &Chart, is_everyone_safe: bool) -> Load {
     let (load, devices) = (Load::default(), f64::from(tree.node_count() - tree.unit_count()));
     let one_a_minute = 1.0 / (60.0 * devices * load.events_per_s);
     let capability_changes_per_h = if tree.is_listed() { 0.0 } else { load.capability_changes_per_h };
     Load {
         capability_changes_per_h,
-        critical_share: load.critical_share.min(one_a_minute),
+        critical_share: if is_everyone_safe { 0.0 } else { load.critical_share.min(one_a_minute) },
         commands_per_min: 0.1,
         whole_sentences: true,
         ..load
@@ -236,10 +242,11 @@ fn sample_load(tree: &Chart) -> Load {
 }
 
 /// Names the program as the user did, since after `cargo run` it isn't on the path.
-fn example_order(dir: &Path) -> Result<String> {
-    let (program, dir) = (std::env::args_os().next().unwrap_or_default(), dir.to_string_lossy());
+fn example_order(args: &UpArgs) -> Result<String> {
+    let (program, dir) = (std::env::args_os().next().unwrap_or_default(), args.dir.to_string_lossy());
     let program = program.to_string_lossy();
     let mut words = vec![&*program, "order", "evacuate", "ic", "Leave by the south road", "--wait"];
+    words.extend(args.people.then_some("safe"));
     if dir != DIR_DEFAULT {
         words.extend(["--dir", &dir]);
     }
