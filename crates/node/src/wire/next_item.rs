@@ -82,9 +82,10 @@ fn give_by(said: &mut Said, start: Incarnation) {
     of_setbacks.chain(&mut said.by.starts).filter(|it| Some(**it) == last).for_each(|it| *it = start);
 }
 
-/// A card that is like the one before it but for its capabilities and who set them. Its byte is twice the step to its device, plus that to its crew.
+/// A card that is like the one before it but for its capabilities and who set them. From its high bits down, its number has the step
+/// to its device, one bit for the step to its crew, and the two last bits of which of those setters it keeps.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NextCard(u8, Values, Vec<Incarnation>);
+pub struct NextCard(u16, Values, Vec<Incarnation>);
 
 pub struct LastItem(Item);
 
@@ -106,8 +107,9 @@ impl LastItem {
         let step = |from: u32, to: u32| to.wrapping_sub(from).cast_signed();
         if let (Item::Card { device: last, card: before, .. }, Item::Card { device, card, .. }) = (&self.0, item) {
             let steps = 2 * i64::from(step(last.0, device.0)) + i64::from(card.crew.value != before.crew.value);
+            let number = steps << 2 | i64::from(card.past.set_by.keeping & 3);
             let next =
-                NextCard(steps.try_into().ok()?, card.capabilities.value.clone(), card.past.set_by.starts.clone());
+                NextCard(number.try_into().ok()?, card.capabilities.value.clone(), card.past.set_by.starts.clone());
             return (self.expand_card(next.clone()).as_ref() == Some(item)).then_some(Item::NextCard(next));
         }
         let next = match (&self.0, item) {
@@ -157,9 +159,11 @@ impl LastItem {
         (self.expand(next.clone()).as_ref() == Some(item)).then_some(Item::NextItem(next))
     }
 
-    pub fn expand_card(&self, NextCard(steps, capabilities, set_by): NextCard) -> Option<Item> {
+    pub fn expand_card(&self, NextCard(number, capabilities, set_by): NextCard) -> Option<Item> {
         let mut item = self.0.clone();
         let Item::Card { device, card, .. } = &mut item else { return None };
+        let steps = number >> 2;
+        card.past.set_by.keeping = card.past.set_by.keeping & !3 | number as u8 & 3;
         device.0 = device.0.wrapping_add((steps / 2).into());
         card.crew.value.0 = card.crew.value.0.wrapping_add((steps % 2).into());
         (card.capabilities.value, card.past.set_by.starts) = (capabilities, set_by);
