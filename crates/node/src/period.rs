@@ -72,6 +72,10 @@ impl Timer {
         Self { least, periods }
     }
 
+    pub fn times(self, factor: Time) -> Self {
+        Self::new((factor * self.least).min(Self::MOST), factor * self.periods)
+    }
+
     pub fn at(self, period: Period) -> Time {
         (self.periods * period.time()).min(Self::MOST).max(self.least)
     }

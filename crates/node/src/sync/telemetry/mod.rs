@@ -14,7 +14,7 @@ mod publish;
 mod starts;
 mod summaries;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::Time;
 use echelon_incident::NodeId;
@@ -33,6 +33,8 @@ pub struct Telemetry {
     crowded: starts::Crowded,
     parked: parked::Parked,
     clashes: clashes::Clashes,
+    /// For each unit whose summary this node publishes, when its count of events last changed.
+    events_counted_at: BTreeMap<NodeId, Time>,
 }
 
 impl Telemetry {
@@ -45,6 +47,7 @@ impl Telemetry {
             crowded: Default::default(),
             parked: Default::default(),
             clashes: Default::default(),
+            events_counted_at: BTreeMap::new(),
         }
     }
 

@@ -7,6 +7,7 @@ use echelon_incident::{NodeId, Tier};
 
 use crate::peer::{Class, Key};
 use crate::period::Timer;
+use crate::replica::Published;
 use crate::sync::Replicating;
 use crate::sync::spread::Way;
 
@@ -14,7 +15,11 @@ use crate::sync::spread::Way;
 const PERIOD_TO_UNIT: Timer = Timer::new(4 * SECOND, 6);
 const PERIOD_TO_DEVICE: Timer = Timer::new(12 * SECOND, 8);
 /// Totals that have come to rest don't wait for the period, but for this.
-const PERIOD_ONCE_SETTLED: Timer = Timer::new(2 * SECOND, 3);
+const PERIOD_ONCE_SETTLED: Time = 2 * SECOND;
+/// On a net they would take a tenth of the air, so totals that keep changing go so many times less often.
+const NET_THINNING: Time = 4;
+/// Readings cross a net in lumps, so there totals have come to rest only once none has come for the path's period, or for this.
+const SETTLED_AFTER_MAX: Time = 10 * SECOND;
 /// On a poor link they would take all the air, so each period is this much longer.
 const POOR_LINK_EXTRA: Time = 20 * SECOND;
 /// On a slow link, summaries would take a quarter of the air from a comparison.
@@ -64,10 +69,20 @@ impl Replicating<'_> {
             unit != self.me && self.progress.ready && (is_gone_round || self.replica.has_stopped_publishing(unit))
         };
         for unit in sides.flat_map(|side| side.summaries_needed(tree)).filter(is_bypassed).collect::<BTreeSet<_>>() {
-            if let Some(summary) = self.replica.summarise(unit, self.now) {
+            if let Some(mut summary) = self.replica.summarise(unit, self.now) {
+                summary.is_settled = self.incident.settings.net.is_some() && self.has_settled(unit, &summary);
                 self.replica.summaries.insert(unit, summary);
             }
         }
+    }
+
+    /// For a summary that this node is about to publish.
+    fn has_settled(&mut self, unit: NodeId, summary: &Published) -> bool {
+        let counted_at = self.state.telemetry.events_counted_at.entry(unit).or_insert(self.now);
+        let Some(last) = self.replica.summaries.get(&unit) else { return false };
+        *counted_at = if last.totals.events == summary.totals.events { *counted_at } else { self.now };
+        last.totals == summary.totals
+            && self.now - *counted_at >= self.replica.path_period.time().min(SETTLED_AFTER_MAX)
     }
 
     /// A division's summary goes up at every tick. The others' need not, as their ancestors hold the same rows.
@@ -77,7 +92,7 @@ impl Replicating<'_> {
         if self.progress.ready
             && let Some(mut summary) = self.replica.summarise(me, now)
         {
-            summary.is_settled = self.replica.summaries.get(&me).is_some_and(|last| last.totals == summary.totals);
+            summary.is_settled = self.has_settled(me, &summary);
             self.replica.summaries.insert(me, summary);
         }
         if !self.is_device {
@@ -96,7 +111,7 @@ impl Replicating<'_> {
     }
 
     fn send_summaries(&mut self, goes_up: bool) {
-        let now = self.now;
+        let (now, has_nets) = (self.now, self.incident.settings.net.is_some());
         let divisions = self.route.below.intersection(&self.incident.tree.child_set(self.incident.tree.top()));
         let is_poor = |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.estimate().is_poor());
         let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_poor).collect();
@@ -114,8 +129,8 @@ impl Replicating<'_> {
             if way == Way::Spare {
                 return false;
             }
-            let period =
-                if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT }.at(exchange.period);
+            let period = if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT };
+            let period = period.times(if exchange.on_net.is_some() { NET_THINNING } else { 1 }).at(exchange.period);
             let silence = 2 * PERIOD_TO_DEVICE.at(replica.path_period);
             let is_to_post = way == Way::Up || exchange.interest.has_over(replica.tree(), replica.tree().top());
             let rising = divisions.iter().filter(|_| is_to_post && goes_up).map(|division| (NodeId(division), 0));
@@ -123,16 +138,16 @@ impl Replicating<'_> {
             let mut any = false;
             for (unit, period) in rising.chain(needed).collect::<Vec<_>>() {
                 let Some(summary) = replica.summaries.get(&unit) else { continue };
+                // A unit passes settled totals on to its net sooner than others, so it must be told when they have settled.
+                let tells_settling = has_nets && !exchange.interest.is_device() && period > 0;
+                let hash = fingerprint(&summary.totals) ^ u64::from(tells_settling && summary.is_settled);
                 let is_due = exchange.summaries_sent.get(&unit).is_none_or(|&(at, sent)| {
                     let is_current = summary.at > Some(at - silence);
-                    let is_news = || fingerprint(&summary.totals) != sent;
+                    let is_news = || hash != sent;
                     (now - at >= period + extra && (is_current || is_news()))
-                        || (now - at >= PERIOD_ONCE_SETTLED.at(exchange.period) + extra
-                            && summary.is_settled
-                            && is_news())
+                        || (now - at >= PERIOD_ONCE_SETTLED + extra && summary.is_settled && is_news())
                 });
                 if is_due {
-                    let hash = fingerprint(&summary.totals);
                     let last = exchange.summaries_sent.insert(unit, (now, hash));
                     let ends_silence = |at| now - at > silence + extra;
                     if last.is_none_or(|(at, sent)| sent != hash && (summary.is_settled || ends_silence(at))) {
