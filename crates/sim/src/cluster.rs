@@ -10,7 +10,7 @@ use echelon_incident::{Authority, Incident, NodeId, Settings, Tree};
 use echelon_radio::{LinkConditions, LinkOverride};
 use echelon_scenario::{
     Action, CallId, Chart, CutDirection, Fault, FaultId, LinkChange, LinkGraph, MILLISECOND, Micros, Outcome, SECOND,
-    SnapshotId, StartDisk,
+    Scenario, SnapshotId, StartDisk,
 };
 
 use crate::Image;
@@ -66,6 +66,21 @@ impl Cluster {
     pub fn ready(shape: &str, seed: u64) -> Self {
         let tree = Tree::from_shape(shape.parse().expect("bad shape"));
         let mut cluster = Self::new(tree, Settings::default(), LinkConditions::default(), seed);
+        cluster.run_until_ready();
+        cluster
+    }
+
+    /// The same on shared nets, which are given as a scenario's `[net]` table.
+    pub fn ready_on_nets(shape: &str, net: &str, seed: u64) -> Self {
+        let scenario: Scenario = format!("shape = '{shape}'\nduration_s = 1\n[net]\n{net}").parse().expect("bad nets");
+        let (tree, settings) = (Tree::from_shape(shape.parse().expect("bad shape")), scenario.settings());
+        let (chart, cap_kib) = (Chart::from(tree.clone()), settings.telemetry_cap_kib);
+        let graph =
+            LinkGraph::new(chart.clone(), settings.neighbours, scenario.link).with_nets(scenario.net.clone(), seed);
+        let mut world = World::new(tree, chart, settings, cap_kib, seed, seed).expect("bad settings");
+        scenario.net.into_iter().for_each(|nets| world.add_nets(nets, seed));
+        let mut cluster = Self { world, graph, faults: BTreeMap::new(), outcomes: BTreeMap::new(), serial: 0 };
+        cluster.refresh_links();
         cluster.run_until_ready();
         cluster
     }
@@ -315,6 +330,7 @@ impl Cluster {
 
     fn change_links(&mut self, changes: Vec<LinkChange>) {
         changes.into_iter().for_each(|(ends, state)| self.apply(Action::Link { ends, state }));
+        self.graph.retunings().into_iter().for_each(|(radio, tuning)| self.apply(Action::Tune { radio, tuning }));
     }
 
     fn apply(&mut self, action: Action) {

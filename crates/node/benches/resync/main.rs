@@ -81,7 +81,7 @@ fn main() {
     let interest = Interest::of_units(&replica, vec![NodeId(1)]);
     let list = |section| shared(&replica, &interest, None, section, 0..u64::MAX);
     println!("listing one division's records among {} commands", replica.commands().len());
-    for section in Section::ALL {
+    for section in Section::ROUND {
         let time = median_time(|| drop(black_box(list(section))));
         println!("{:>10} {:>7} records {time:>10.2?}", format!("{section:?}"), list(section).len());
     }

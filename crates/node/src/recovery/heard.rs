@@ -28,6 +28,8 @@ pub struct Heard {
     pub(super) arrived: IdSet,
     /// Those that were added after this start, so that no lost disk can have known more of them.
     pub added: IdSet,
+    /// The crews that have been heard of, and whose cards have yet to come.
+    pub(super) cards_to_come: IdSet,
     /// Whether an upstream has said whom it has heard.
     pub(super) is_told: bool,
     /// The unheard teams and divisions that have lately had devices, by a roster that had caught up. Each is with when it last had.
@@ -49,6 +51,7 @@ impl Heard {
             nodes: IdSet::of(me.0),
             arrived: IdSet::default(),
             added: IdSet::default(),
+            cards_to_come: IdSet::default(),
             is_told: false,
             manned: BTreeMap::new(),
         }
@@ -156,7 +159,9 @@ impl Heard {
 
 impl Recovering<'_> {
     pub(super) fn hear_of(&mut self, units: &IdSet) {
-        if self.progress.heard.nodes.join(&units.minus(&self.incident.tree.devices())) {
+        let units = units.minus(&self.incident.tree.devices()).minus(&self.progress.heard.nodes);
+        if self.progress.heard.nodes.join(&units) {
+            self.await_cards_of(&units);
             self.changes.push_back(Change::Heard);
         }
     }

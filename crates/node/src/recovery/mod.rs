@@ -10,6 +10,7 @@ mod fence;
 mod heard;
 mod late_copies;
 mod muster;
+mod other_teams;
 mod own_card;
 mod silence;
 #[cfg(test)]
@@ -61,6 +62,8 @@ pub struct Progress {
     pub ready: bool,
     /// A comparison has brought it the changes to the tree of other divisions.
     pub has_whole_tree: bool,
+    /// One has brought it the cards of the other strike teams, which go last where there are nets.
+    has_had_other_teams: bool,
     pub heard: Heard,
     /// The units from which all has come that an outage held back.
     pub caught_up: IdSet,
@@ -121,6 +124,7 @@ impl Progress {
             has_been_informed: false,
             ready: false,
             has_whole_tree: false,
+            has_had_other_teams: false,
             may_apply: false,
             host_awaited_since: None,
             watch: Watch::default(),
@@ -161,6 +165,7 @@ impl Recovering<'_> {
         self.note_for_muster(change);
         if let Change::Compared(section, upstream) = *change {
             self.progress.has_whole_tree |= section == Section::History;
+            self.progress.has_had_other_teams |= section == Section::OtherTeams;
             let mut readiness = self.progress.readiness;
             if let Some(informed) = readiness.informed.get_mut(section as usize) {
                 *informed = true;
@@ -230,7 +235,9 @@ impl Recovering<'_> {
         };
         let has_summaries =
             self.replica.units_above().all(|unit| self.replica.summaries.contains_key(&unit) || !is_in_reach(unit));
-        let is_told = if stands_by { self.progress.heard.is_told } else { has_summaries || waited };
+        // A net sends summaries last. A read of one that has yet to come says so.
+        let is_on_net = self.peers.live_upstreams().flat_map(|(_, peer)| &peer.exchange).any(|it| it.on_net.is_some());
+        let is_told = if stands_by { self.progress.heard.is_told } else { has_summaries || waited || is_on_net };
         self.progress.has_been_informed |= self.is_informed() && is_told;
         if (self.progress.has_been_informed || (is_root && is_told)) && gathered && may_show {
             self.progress.ready = true;

@@ -28,7 +28,7 @@ impl Peer {
     }
 
     /// Its advert, if that is so for all that we carry as well.
-    fn level_advert(&self) -> Option<&Advert> {
+    pub(super) fn level_advert(&self) -> Option<&Advert> {
         let is_current = self.has_given_all() || self.exchange.as_ref()?.resync.is_informed_for_side();
         self.own_level_advert().filter(|_| is_current)
     }
@@ -109,6 +109,10 @@ impl Recovering<'_> {
                 let late_copies = self.progress.late_copies.told.clone();
                 Word { late_copies, ..self.with_caught_up(id, peer, self.word_up(id, with.resync.is_current())) }
             }
+            // Its comparison of those cards need not wait for the rest of our word.
+            Some(with) if peer.is_attached() => {
+                Word { has_cards_to_come: self.has_cards_to_come(with, &IdSet::default()), ..Word::default() }
+            }
             _ => Word::default(),
         }
     }
@@ -151,7 +155,9 @@ impl Recovering<'_> {
             true => view.minus(&tree.posts()).minus(&told),
             false => view.minus(&view_of(tree, self.replica.unit_of(self.me))).minus(&self.route.below).minus(&told),
         };
-        Word { heard: self.progress.heard.nodes.intersection(&view).minus(&lapsed), in_touch, ..Word::default() }
+        let heard = self.progress.heard.nodes.intersection(&view).minus(&lapsed);
+        let has_cards_to_come = peer.exchange.as_ref().is_some_and(|with| self.has_cards_to_come(with, &heard));
+        Word { heard, has_cards_to_come, in_touch, ..Word::default() }
     }
 
     /// It waits for our own catching up, so that all below are told once. A side on a detour needs what its own parent
@@ -178,6 +184,7 @@ impl Recovering<'_> {
         self.progress.heard.is_told |= self.peers.live_upstreams().any(|(_, peer)| has_told(peer));
         self.hear_of(&vouched);
         self.take_early_words();
+        self.hear_of_cards();
     }
 
     /// Only an upstream's word on the rest of the incident needs no proof.

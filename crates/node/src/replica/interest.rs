@@ -1,6 +1,7 @@
 //! What the nodes on the lower side of a link need. Both ends work it out alike, so they can compare digests of it.
 
 mod amendments;
+mod other_teams;
 mod parts;
 
 pub use amendments::names_radio;

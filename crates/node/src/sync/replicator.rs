@@ -108,6 +108,7 @@ impl Replicating<'_> {
         self.review_names();
         self.review_just_shut_out();
         self.review_early_cards();
+        self.queue_cards_of_other_teams();
         self.confirm_tree_changes();
         self.review_departures();
         self.review_possible_targets();

@@ -128,10 +128,16 @@ impl View<'_> {
         let unit = self.widest_in_view(query.unit.as_deref(), "the roster of its own division only", |unit| {
             tree.contains(widest, unit)
         })?;
+        let (stale, mut unheard) = self.staleness(unit);
+        for name in self.progress.heard.with_cards_to_come(self.replica, unit).into_iter().map(|it| self.name(it)) {
+            if !unheard.contains(&name) {
+                unheard.push(name);
+            }
+        }
         let rows = RosterRows {
             unit,
             name: self.name(unit),
-            staleness: self.staleness(unit),
+            staleness: (stale || !unheard.is_empty(), unheard),
             partial: api::Partial { whole_on: self.larger_host(unit), ..Default::default() }.if_any(),
             digest: 0,
             doubts: self.doubts_of_roster(unit).chain(self.clash_doubts(&self.replica.placed_in(unit))).collect(),

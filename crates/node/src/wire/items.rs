@@ -85,9 +85,22 @@ pub struct Attachment {
 
 /// How far those below a node can take its word.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
 pub struct Readiness {
     /// Whether it has the orders, and the roster, of the nodes above it, or none is in reach.
     pub(crate) informed: [bool; 2],
+}
+
+impl From<u8> for Readiness {
+    fn from(byte: u8) -> Self {
+        Self { informed: [byte & 1 != 0, byte & 2 != 0] }
+    }
+}
+
+impl From<Readiness> for u8 {
+    fn from(Readiness { informed: [orders, roster] }: Readiness) -> Self {
+        Self::from(orders) | Self::from(roster) << 1
+    }
 }
 
 impl Readiness {
@@ -107,10 +120,13 @@ pub enum Section {
     History,
     /// Devices' starts.
     Tracks,
+    /// Where there are nets, the cards of those who have always been in another strike team. They have a round of their own.
+    OtherTeams,
 }
 
 impl Section {
-    pub const ALL: [Self; 4] = [Self::Orders, Self::Roster, Self::History, Self::Tracks];
+    /// Those of an ordinary round.
+    pub const ROUND: [Self; 4] = [Self::Orders, Self::Roster, Self::History, Self::Tracks];
     /// A link is level once these agree.
     pub const PICTURE: [Self; 2] = [Self::Orders, Self::Roster];
 }

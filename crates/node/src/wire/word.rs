@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct Word {
     /// The units that the sender has heard from since its start, however long ago.
     pub heard: IdSet,
+    /// Whether that leaves out cards of the other strike teams, which go last where there are nets.
+    pub has_cards_to_come: bool,
     /// Those whose records are all coming through now: units, and devices that have turned to another crew. It stands
     /// in for a unit's own word, when that unit is on a detour.
     pub in_touch: IdSet,
@@ -58,6 +60,7 @@ impl Word {
         let responses = self.response.as_ref().zip(other.response.as_ref());
         Self {
             heard: self.heard.intersection(&other.heard),
+            has_cards_to_come: self.has_cards_to_come || other.has_cards_to_come,
             in_touch: self.in_touch.intersection(&other.in_touch),
             response: responses
                 .map(|(a, b)| Challenge { since: a.since.min(b.since), nodes: a.nodes.intersection(&b.nodes) }),

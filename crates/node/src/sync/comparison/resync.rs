@@ -19,7 +19,7 @@ use std::ops::Range;
 use echelon_crdt::{StreamId, Time};
 use echelon_incident::NodeId;
 pub use machine::Resync;
-use machine::{Conditions, Difference, Lack, Step, Upstream};
+use machine::{Cards, Conditions, Difference, Lack, Step, Upstream};
 use sections::rules;
 
 use super::probe::Probe;
@@ -117,6 +117,13 @@ impl Replicating<'_> {
         let has_backlog = [Class::Repair, Class::Archive].into_iter().any(|class| exchange.outbox.has_waiting(class));
         let has_word_waiting =
             self.progress.gathered && exchange.ours.1.attachment.as_ref().is_some_and(|side| !side.has_given_all);
+        let word =
+            exchange.advert().filter(|advert| advert.readiness.can_answer(Section::Roster)).map(|advert| &advert.word);
+        let other_teams = match word {
+            Some(word) if word.has_cards_to_come => Cards::ToCome,
+            Some(_) if !self.route.interest.crews_of_other_teams(self.replica).is_empty() => Cards::AllSent,
+            _ => Cards::Untold,
+        };
         let conditions = Conditions {
             readiness: exchange.advert().map(|advert| advert.readiness).unwrap_or_default(),
             round_trip: estimate.and_then(|estimate| estimate.round_trip()).unwrap_or(0),
@@ -129,6 +136,7 @@ impl Replicating<'_> {
             has_word_waiting,
             is_gathering,
             reaches_post,
+            other_teams,
         };
         let (side, is_filled) = (&self.route.interest, self.saver.meta.filled);
         let steps = exchange.with_resync(|resync, exchange| {
@@ -142,6 +150,9 @@ impl Replicating<'_> {
                     self.ask_for_dates_at_once(id);
                 }
                 Step::Informed | Step::Level | Step::Current => self.changes.push_back(Change::Level),
+                Step::Compared(section @ Section::OtherTeams) => {
+                    self.changes.extend([Change::Compared(section, id), Change::Level]);
+                }
                 Step::Compared(section) => self.changes.push_back(Change::Compared(section, id)),
             }
         }

@@ -107,7 +107,7 @@ pub fn shared(
             listing.own_card();
         }
         Section::Roster => {
-            listing.roster();
+            listing.cards(section);
             listing.void_enrolments();
             listing.maydays();
         }
@@ -118,6 +118,7 @@ pub fn shared(
             listing.tracks(true);
         }
         Section::Tracks => listing.tracks(false),
+        Section::OtherTeams => listing.cards(section),
     }
     listing.amendments(section);
     listing.tree(section);
@@ -312,7 +313,7 @@ impl Listing<'_> {
             Section::Orders => Nearness::Chain,
             Section::Roster => Nearness::Division,
             Section::History => Nearness::Far,
-            Section::Tracks => return,
+            Section::Tracks | Section::OtherTeams => return,
         };
         let place_of = |unit: NodeId, tag: [u8; 4]| TREE + (u64::from(unit.0) << 10 | u64::from(tag[0]) << 2);
         for departure in replica.tree().departures() {
@@ -343,7 +344,7 @@ impl Listing<'_> {
         }
     }
 
-    fn roster(&mut self) {
+    fn cards(&mut self, section: Section) {
         let Self { replica, interest, .. } = *self;
         let tree = replica.tree();
         let id = |place: u64| NodeId(place.min(u32::MAX.into()) as u32);
@@ -351,7 +352,12 @@ impl Listing<'_> {
         // Nearly every card is of a device whose home division is wanted, and need not be looked into.
         let divisions = tree.children(tree.top()).filter(|&division| interest.wants_roster_of(tree, division));
         let at_home = IdSet::union(divisions.map(|division| tree.listed_in(division)));
+        let others = interest.crews_of_other_teams(replica);
         for card in replica.cards().range(ids) {
+            let goes_last = !others.is_empty() && replica.has_stayed_in(&others, card.id, &card.unpack());
+            if goes_last != (section == Section::OtherTeams) {
+                continue;
+            }
             let wanted = at_home.contains(card.id.0) || interest.wants_card(replica, card.id, card.unpack().crew.value);
             self.add(card.id.0.into(), Key::Card(card.id), || wanted.then(|| card.fingerprint()));
         }

@@ -9,11 +9,13 @@ mod enrolment_ages;
 mod heard_at;
 mod just_shut_out;
 mod move_ages;
+mod other_teams;
 mod post_starts;
 mod thefts;
 pub(super) mod tree;
 
 pub use heard_at::last_heard_at;
+pub use other_teams::OwedCards;
 
 #[derive(Default)]
 pub struct Roster {
@@ -23,4 +25,5 @@ pub struct Roster {
     /// Whether the clearings that it holds have been checked against every theft that it knows of.
     has_weighed_thefts: bool,
     early_cards: early_cards::EarlyCards,
+    batches: other_teams::Batches,
 }

@@ -19,6 +19,9 @@ impl Replicating<'_> {
             self.counters.items_unauthorised += 1;
             return;
         }
+        if exchange.resync.is_peer_filled().is_none() && !asker.is_filled && self.incident.settings.net.is_some() {
+            exchange.resync.owed_cards.note_empty_peer();
+        }
         exchange.resync.take_probe(serial, asker, probe);
         self.answer_probes(id);
     }
@@ -88,6 +91,14 @@ impl Replicating<'_> {
             awaited.extend(cards());
         }
         owed.retain(|record| !(matches!(record.key, Key::Mayday(_)) && exchange.was_just_given(self.now, record.key)));
+        for record in owed.extract_if(.., |_| probe.section == Section::OtherTeams) {
+            if let Key::Card(device) = record.key
+                && !exchange.is_pending(record.key)
+            {
+                exchange.owe_card_last(device);
+            }
+            awaited.push(record.key);
+        }
         self.offer_maydays_to_net(id, &owed);
         for record in owed {
             let keys = self.spell_out(id, record.key);

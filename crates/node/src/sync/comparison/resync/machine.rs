@@ -10,6 +10,7 @@
 //! | [`Resync::answer_after`], on the upper node | each answer, from [`Resync::release_answers`] |
 
 mod marks;
+mod other_teams;
 mod round;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,8 @@ use std::ops::Range;
 use echelon_crdt::{SECOND, StreamId, Time};
 use echelon_incident::NodeId;
 use marks::OwedMarks;
+pub use other_teams::Cards;
+use other_teams::OtherTeams;
 use rand::Rng;
 use round::Round;
 
@@ -28,10 +31,13 @@ use super::stall::Stall;
 use crate::peer::{Cue, Key};
 use crate::period::{Period, Timer};
 use crate::sync::probe::Probe;
+use crate::sync::roster::OwedCards;
 use crate::sync::shared::Record;
 use crate::wire::{Asker, Item, Message, Readiness, Section, Verdict};
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
+/// On a net a round costs each station several turns. So each that finds nothing doubles the period, up to so many times.
+const DOUBLINGS_ON_NET_MAX: u8 = 3;
 const BACKLOG_PATIENCE: Time = 300 * SECOND;
 /// Time for what an outage held back to cross, or to show as a backlog.
 const SETTLING: Timer = Timer::new(5 * SECOND, 3);
@@ -56,6 +62,7 @@ pub struct Conditions {
     pub is_gathering: bool,
     /// Whether this is a device whose upstreams all lead to a command post.
     pub reaches_post: bool,
+    pub other_teams: Cards,
 }
 
 /// What a round needs of the link and of our records.
@@ -112,6 +119,8 @@ pub struct Resync {
     urgent: bool,
     /// Whether this one expected none.
     is_routine: bool,
+    /// How many rounds in a row have found no difference, counting this one.
+    idle_rounds: u8,
     /// Whether a round has left the tracks out, as most of what differs was still on its way.
     owes_tracks: bool,
     /// Whether a device has found rows that its crew lacks, and will drop them if a crew that reaches a post still does.
@@ -123,6 +132,7 @@ pub struct Resync {
     /// Whether our side has grown since this round began to compare commands and roster.
     is_wider: bool,
     stall: Stall,
+    other_teams: OtherTeams,
     /// When the link was last seen not to be level.
     unlevel_at: Time,
     /// On an empty disk, until when more of the roster is expected from below.
@@ -136,6 +146,7 @@ pub struct Resync {
     is_peer_filled: Option<bool>,
     has_been_asked_for_roster: bool,
     pub marks: OwedMarks,
+    pub owed_cards: OwedCards,
     /// How many units were at the top of the peer's side when we last looked.
     tops: usize,
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
@@ -169,6 +180,11 @@ impl Resync {
         self.is_current
     }
 
+    /// Whether it has also brought the cards of the other strike teams level.
+    pub fn has_other_teams(&self) -> bool {
+        self.other_teams.is_level
+    }
+
     /// Whether a round has begun, and the upstream has not said that it is still catching up itself.
     pub fn is_under_way(&self) -> bool {
         self.round.as_ref().map_or(self.is_level, |round| !round.awaits_mark())
@@ -183,6 +199,9 @@ impl Resync {
 // When rounds run.
 impl Resync {
     pub fn note(&mut self, now: Time, cue: Cue) {
+        if matches!(cue, Cue::NewRole | Cue::SideGrew | Cue::TreeChanged { .. }) {
+            self.other_teams.outdate();
+        }
         match cue {
             Cue::NewRole => {
                 (self.round, self.urgent) = (None, true);
@@ -225,6 +244,9 @@ impl Resync {
             self.begin(now, upstream);
             steps.push(Step::Began);
         }
+        if self.is_current && may_begin && self.other_teams.tick(now, conditions, upstream) {
+            steps.push(Step::Compared(Section::OtherTeams));
+        }
         let Some(round) = &mut self.round else { return steps };
         // The rest of a round can take long, and commands and the roster must not wait for it.
         if self.is_wider && self.is_level && may_begin {
@@ -250,7 +272,11 @@ impl Resync {
             }
             if let Some(round) = self.round.take_if(|round| round.is_finished()) {
                 // What it compared first may have differed ever since, however long the rest took.
-                self.start_by((round.began_at + random.random_range(PERIOD)).max(now + SETTLING.at(self.period)));
+                let doublings =
+                    if self.period == Period::NONE { 0 } else { self.idle_rounds.min(DOUBLINGS_ON_NET_MAX) };
+                self.start_by(
+                    (round.began_at + (random.random_range(PERIOD) << doublings)).max(now + SETTLING.at(self.period)),
+                );
             }
         }
         steps.extend(ended.into_iter().map(Step::Compared));
@@ -266,6 +292,8 @@ impl Resync {
 
     fn begin(&mut self, now: Time, upstream: &impl Upstream) {
         self.is_routine = !self.urgent;
+        self.idle_rounds = if self.is_routine { self.idle_rounds.saturating_add(1) } else { 0 };
+        self.other_teams.compare_again();
         let split = std::mem::take(&mut self.urgent) && !self.is_current;
         (self.due, self.is_wider, self.owes_tracks) = (None, false, upstream.is_being_introduced());
         let sections = sections_where(|rules| !(self.owes_tracks && rules.waits_for_introductions));
@@ -285,11 +313,13 @@ impl Resync {
     /// For each item that the peer sends.
     pub fn note_item(&mut self, item: &Item) {
         self.stall.note(item);
+        self.other_teams.note_item(item);
     }
 
     /// Whatever has become of a question or its answer, the comparison goes on. If it has stalled, the next tick probes
     /// again, and this returns the streams whose ages must be asked for again.
-    pub fn review_stall(&mut self, now: Time, has_peer_all_questions: impl FnOnce() -> bool) -> Option<Vec<StreamId>> {
+    pub fn review_stall(&mut self, now: Time, has_peer_all_questions: impl Fn() -> bool) -> Option<Vec<StreamId>> {
+        self.other_teams.review_stall(now, self.period, &has_peer_all_questions);
         let is_waiting = self.round.as_ref().is_some_and(Round::awaits_answers) && has_peer_all_questions();
         let has_stalled = self.stall.review(now, self.period, is_waiting);
         let round = self.round.as_mut().filter(|_| has_stalled)?;
@@ -306,9 +336,12 @@ impl Resync {
         verdict: Verdict,
         shared: impl FnOnce(Section, Range<u64>) -> Vec<Record>,
     ) -> Option<Difference> {
-        let difference = self.round.as_mut()?.take_verdict(verdict, shared)?;
+        let Some(round) = self.round.as_mut().filter(|round| round.has_asked(verdict.probe)) else {
+            return self.other_teams.take_verdict(verdict, shared);
+        };
         self.stall.end();
-        Some(difference)
+        self.idle_rounds *= u8::from(verdict.differs == 0);
+        round.take_verdict(verdict, shared)
     }
 
     pub fn take_mark(&mut self, section: Section, mark: [u8; 8]) {
@@ -405,6 +438,9 @@ impl Resync {
     /// The answers that need wait no longer. `drop_delivered` is as for [`Upstream`].
     pub fn release_answers(&mut self, drop_delivered: impl Fn(&mut Vec<Key>)) -> Vec<Message> {
         let is_ready = |(section, _, owed): &mut (Section, Message, Vec<Key>)| {
+            if self.owed_cards.holds_up(*section) {
+                return false;
+            }
             drop_delivered(owed);
             owed.is_empty() && (self.unlisted.is_empty() || !rules(*section).has_clearings)
         };
@@ -413,7 +449,8 @@ impl Resync {
 
     /// The verdicts that would need wait no longer, if the peer had these records.
     pub fn verdicts_if(&self, has: impl Fn(Key) -> bool) -> impl Iterator<Item = Verdict> {
-        self.answers.iter().filter_map(move |(_, answer, owed)| match *answer {
+        self.answers.iter().filter_map(move |(section, answer, owed)| match *answer {
+            _ if self.owed_cards.holds_up(*section) => None,
             Message::Verdict(verdict) if self.unlisted.is_empty() && owed.iter().rev().all(|&key| has(key)) => {
                 Some(verdict)
             }
@@ -432,7 +469,8 @@ impl Resync {
         self.answers.len() + self.unanswered.len()
     }
 
+    /// Whether the peer waits for more than the cards of other teams.
     pub fn is_answering(&self) -> bool {
-        !self.answers.is_empty() || self.marks.are_waiting()
+        self.answers.iter().any(|(section, ..)| *section != Section::OtherTeams) || self.marks.are_waiting()
     }
 }

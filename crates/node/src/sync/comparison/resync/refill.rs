@@ -88,6 +88,7 @@ impl Replicating<'_> {
             peer.and_then(|peer| peer.exchange.as_ref()?.resync.is_peer_filled()) == Some(true)
         });
         let is_ours = self.incident.tree.contains(self.me, device);
+        let is_fetching = may_wait && self.progress.is_fetching_other_teams(self.replica, &self.route.interest);
         self.each_onward(source, |replica, _, way, to| {
             let goes = match way {
                 Way::Up if is_copy && !(if is_ours { to.resync.is_level() } else { to.resync.is_current() }) => {
@@ -107,7 +108,13 @@ impl Replicating<'_> {
                 }
                 Way::Spare => false,
             };
-            if goes && is_unmoved && !to.is_catching_up(way == Way::Up) {
+            let others = || to.interest.crews_of_other_teams(replica);
+            if goes && may_wait && way == Way::Down && replica.has_stayed_in(&others(), device, &replica.card(device)) {
+                // A child that has a roster compares these once we have them all.
+                if !is_fetching || to.resync.owed_cards.is_peer_empty() {
+                    to.owe_card_last(device);
+                }
+            } else if goes && is_unmoved && !to.is_catching_up(way == Way::Up) {
                 to.outbox.mark_capabilities(device);
             } else if goes {
                 to.outbox.mark(Class::Roster, Key::Card(device));

@@ -21,11 +21,11 @@ pub fn rules(section: Section) -> Rules {
     };
     match section {
         Section::Roster => Rules { has_clearings: true, ..plain },
-        Section::Orders | Section::History => plain,
+        Section::Orders | Section::History | Section::OtherTeams => plain,
         Section::Tracks => Rules { waits_for_introductions: true, ..plain },
     }
 }
 
 pub fn sections_where(rule: impl Fn(Rules) -> bool) -> impl Iterator<Item = Section> {
-    Section::ALL.into_iter().filter(move |&section| rule(rules(section)))
+    Section::ROUND.into_iter().filter(move |&section| rule(rules(section)))
 }

@@ -86,7 +86,7 @@ impl Round {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.finished.len() == Section::ALL.len()
+        self.finished.len() == Section::ROUND.len()
     }
 
     pub fn awaits_answers(&self) -> bool {
@@ -159,7 +159,7 @@ impl Round {
         self.check_marks(conditions, upstream);
         self.send_probes(conditions, upstream);
         let has_ended = |section: &Section| !self.is_open(*section) && !self.finished.contains(section);
-        let ended: Vec<Section> = Section::ALL.into_iter().filter(has_ended).collect();
+        let ended: Vec<Section> = Section::ROUND.into_iter().filter(has_ended).collect();
         self.finished.extend(&ended);
         ended
     }
@@ -196,7 +196,7 @@ impl Round {
         }
     }
 
-    fn send_probes(&mut self, conditions: &Conditions, upstream: &mut impl Upstream) {
+    pub fn send_probes(&mut self, conditions: &Conditions, upstream: &mut impl Upstream) {
         let trip = conditions.round_trip;
         loop {
             // The roster has a window of its own, so that it never waits for a backlog of commands.
@@ -218,9 +218,13 @@ impl Round {
         }
     }
 
-    fn is_asking(&self, section: Section) -> bool {
+    pub fn is_asking(&self, section: Section) -> bool {
         self.asked.values().any(|probe| probe.section == section)
             || self.unasked.iter().any(|range| range.section == section)
+    }
+
+    pub fn has_asked(&self, probe: u32) -> bool {
+        self.asked.contains_key(&probe)
     }
 
     fn is_open(&self, section: Section) -> bool {
@@ -242,8 +246,8 @@ impl Round {
         // A range that is only to be split needs no list yet.
         let settled = probe.findings(verdict).filter(|finding| finding.is_final).map(|finding| finding.range.clone());
         let span = settled.reduce(|first, last| first.start..last.end);
-        let may_be_outdated =
-            probe.section == Section::Roster && probe.findings(verdict).filter(|finding| !finding.is_final).count() > 1;
+        let may_be_outdated = matches!(probe.section, Section::Roster | Section::OtherTeams)
+            && probe.findings(verdict).filter(|finding| !finding.is_final).count() > 1;
         let span = if may_be_outdated { Some(probe.span()) } else { span };
         let records = span.map(|span| shared(probe.section, span)).unwrap_or_default();
         // Most of what differed has then come since. One more probe shows that, where a search of each range would take many.

@@ -121,7 +121,7 @@ impl Bench {
     }
 
     fn settle(&mut self) -> Vec<Step> {
-        self.settle_only(&Section::ALL)
+        self.settle_only(&Section::ROUND)
     }
 
     /// A first pass with an upstream that has yet to catch up.
@@ -160,7 +160,7 @@ fn cards_that_overtake_a_verdict_are_not_searched_for() {
 fn a_round_leaves_both_ends_with_all_that_either_had() {
     let mut random = ChaCha8Rng::seed_from_u64(7);
     for case in 0..200 {
-        let (size, section) = (random.random_range(1..600), Section::ALL[case % 4]);
+        let (size, section) = (random.random_range(1..600), Section::ROUND[case % 4]);
         let [ours, theirs] = [(); 2].map(|()| {
             let share = [0.0, 0.1, 0.9, 1.0][random.random_range(0..4)];
             (0..size).filter(|&place| place == 0 || random.random_bool(share)).collect::<Vec<u32>>()
@@ -177,7 +177,7 @@ fn a_round_leaves_both_ends_with_all_that_either_had() {
 #[test]
 fn it_is_level_before_history_is_compared_and_says_so_once() {
     let mut bench = Bench::empty();
-    let [orders, roster, history, tracks] = Section::ALL.map(Step::Compared);
+    let [orders, roster, history, tracks] = Section::ROUND.map(Step::Compared);
     assert_eq!(bench.settle_only(&Section::PICTURE), [Step::Began, orders, Step::Level, Step::Current, roster]);
     assert_eq!(bench.settle(), [history, tracks]);
 }
@@ -385,4 +385,38 @@ fn a_second_round_lets_our_word_go_first_but_not_for_ever() {
     bench.conditions.has_word_waiting = true;
     bench.resync.note(0, Cue::SideGrew);
     assert!(!bench.begins_at(WORD_FIRST_FOR - 1) && bench.begins_at(WORD_FIRST_FOR));
+}
+
+#[test]
+fn the_cards_of_other_teams_are_compared_once_all_are_sent_and_no_other_round_waits_for_them() {
+    let mut bench = Bench::new(Records::default(), Records::of(Section::OtherTeams, 0..100));
+    bench.conditions.other_teams = Cards::ToCome;
+    assert!(bench.settle().contains(&Step::Current) && bench.link.probes.is_empty());
+    bench.conditions.other_teams = Cards::AllSent;
+    bench.resync.note(bench.now, Cue::SideChanged);
+    assert!(bench.settle().contains(&Step::Compared(Section::Orders)) && !bench.resync.has_other_teams());
+    assert!(bench.settle_only(&[Section::OtherTeams]).contains(&Step::Compared(Section::OtherTeams)));
+    assert!(bench.resync.has_other_teams() && bench.link.ours == bench.link.theirs);
+    bench.conditions.other_teams = Cards::ToCome;
+    bench.tick();
+    assert!(!bench.resync.has_other_teams());
+}
+
+#[test]
+fn on_a_net_routine_rounds_grow_rare_until_one_finds_a_difference() {
+    let rounds_in_ten_minutes = |bench: &mut Bench| {
+        let began = |_: &_| {
+            bench.now += SECOND;
+            bench.settle().contains(&Step::Began)
+        };
+        (0..600).filter(began).count()
+    };
+    let [mut on_link, mut on_net] = [Bench::level(), Bench::level()];
+    on_net.resync.period = Period::at_least(SECOND);
+    assert!(rounds_in_ten_minutes(&mut on_link) >= 12);
+    assert!(rounds_in_ten_minutes(&mut on_net) <= 4);
+    let when_rare = rounds_in_ten_minutes(&mut on_net);
+    on_net.link.theirs = Records::of(Section::Roster, [7]);
+    on_net.link.ours = Records::of(Section::Roster, [8]);
+    assert!(rounds_in_ten_minutes(&mut on_net) > when_rare && on_net.link.ours == on_net.link.theirs);
 }
