@@ -81,6 +81,9 @@ pub struct Spread {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct OrderSpreads {
+    /// Of evacuations, until the alert or the entry.
+    #[serde(default)]
+    pub alerted_ms: Spread,
     pub applied_ms: Spread,
     pub confirmed_ms: Spread,
     pub last_confirmed_ms: Spread,

@@ -26,6 +26,7 @@ impl Report {
     fn write_spreads(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let orders = self.orders.iter().flat_map(|(label, spreads)| {
             [
+                ("alerted_ms", spreads.alerted_ms),
                 ("applied_ms", spreads.applied_ms),
                 ("confirmed_ms", spreads.confirmed_ms),
                 ("last_confirmed_ms", spreads.last_confirmed_ms),

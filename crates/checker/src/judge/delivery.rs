@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use echelon_api::EntryType;
+use echelon_api::{CommandKind, EntryType};
 use echelon_incident::NodeId;
 
 use super::roll_call::{Confirmation, Confirmations};
@@ -22,6 +22,7 @@ pub(super) const POOLED_LABEL: &str = "all";
 
 #[derive(Default)]
 struct OrderWaits {
+    alerted: Waits,
     applied: Waits,
     confirmed: Waits,
     last_confirmed: HashMap<Id, Micros>,
@@ -41,6 +42,8 @@ struct Errand<'a> {
     in_area: Spans,
     /// When it was first seen applied or repeated, or [`NEVER`].
     seen: Micros,
+    /// Likewise among the alerts.
+    alerted: Micros,
     confirmed: Option<Confirmation>,
     /// When the device was first ready, if it was added. Or else zero.
     came: Micros,
@@ -56,6 +59,7 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
         for entry in &truth.facts.inboxes[device.0 as usize].appearances {
             entries.entry(entry.id).or_default().push(entry);
         }
+        let alerts = &truth.facts.inboxes[device.0 as usize].alerts;
         // By the time at which a path returned.
         let mut first_order: BTreeMap<Micros, Micros> = BTreeMap::new();
         let targets = truth.placements.of(device).units.iter().copied().chain([device]);
@@ -70,6 +74,7 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
                 bound_finally: is_owed && order.end == End::Standing && truth.ends_bound(order, device),
                 in_area: truth.in_area(order, device).surely,
                 seen: entries.iter().find(|entry| entry.kind != EntryType::Cancelled).map_or(NEVER, |entry| entry.seen),
+                alerted: alerts.iter().find(|alert| alert.id == order.id).map_or(NEVER, |alert| alert.first.1),
                 confirmed: confirmations.get(&(order.id, device)).copied(),
                 came: truth.tree.added_with(device).map_or(0, |_| first_ready.get(&device).copied().unwrap_or(NEVER)),
             };
@@ -87,6 +92,7 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
     report.rejoin.first_order_ms = first_orders.spread();
     for (label, waits) in waits {
         let spreads = OrderSpreads {
+            alerted_ms: waits.alerted.spread(),
             applied_ms: waits.applied.spread(),
             confirmed_ms: waits.confirmed.spread(),
             last_confirmed_ms: waits.last_confirmed.into_values().collect::<Waits>().spread(),
@@ -170,12 +176,18 @@ impl Errand<'_> {
 
     fn judge_cancellation(&self, entries: &[&Appearance], findings: &mut Findings) {
         let Self { truth, device, order, .. } = *self;
-        let Some((cancel, taken)) = order.cancel.zip(entries.iter().rfind(|entry| entry.kind != EntryType::Cancelled))
-        else {
-            return;
+        let Some(cancel) = order.cancel else { return };
+        let (seen, lost) = match entries.iter().rfind(|entry| entry.kind != EntryType::Cancelled) {
+            Some(taken) => (taken.seen, taken.lost),
+            // An alert is not saved.
+            None if self.alerted != NEVER => {
+                let dead = truth.facts.faults.of(device).dead.within(self.alerted, NEVER);
+                (self.alerted, dead.first().unwrap_or(NEVER))
+            }
+            None => return,
         };
-        let until = taken.lost.min(order.expiry.0).min(truth.facts.faults.of(cancel.node).lost_at(cancel.done));
-        let Some(deadline) = self.deadline(cancel.node, &Spans::of(cancel.done.max(taken.seen), until)) else { return };
+        let until = lost.min(order.expiry.0).min(truth.facts.faults.of(cancel.node).lost_at(cancel.done));
+        let Some(deadline) = self.deadline(cancel.node, &Spans::of(cancel.done.max(seen), until)) else { return };
         let followed =
             entries.iter().find(|entry| entry.kind == EntryType::Cancelled).map_or(NEVER, |entry| entry.seen);
         let breach = Breach::unsettled_if(followed == NEVER && until > truth.facts.now);
@@ -195,6 +207,13 @@ impl Errand<'_> {
         // No client can poll the roll call of a command whose id it never got.
         let confirmation = (order.issue.id.is_some() && confirmed.is_none_or(|confirmed| confirmed.timed))
             .then(|| passage(&path, due, confirmed.map_or(NEVER, |confirmed| confirmed.at), owed_until));
+        if is_in_area
+            && due >= self.came
+            && order.issue.command.kind == CommandKind::Evacuate
+            && let Passage::Direct(wait) = passage(&path, due, seen.min(self.alerted), owed_until.min(left))
+        {
+            waits.alerted.push(wait);
+        }
         match passage(&path, due, seen, owed_until.min(left)) {
             _ if !is_in_area => {}
             Passage::Direct(wait) if due < self.came => return waits.late_applied.push(wait),
