@@ -74,6 +74,10 @@ impl NetKey {
         Self { secret, made_at: now, used_ms: 0, holders: IdSet::default() }
     }
 
+    pub fn secret(&self) -> &Secret {
+        &self.secret
+    }
+
     pub fn has_lapsed(&self, now: Time) -> bool {
         now - self.made_at > KEY_LASTS
     }
@@ -100,6 +104,8 @@ pub struct Sharing {
     /// Ours, as the peer has acknowledged it, and as the frame with this number last carried it.
     given: Option<Tie>,
     offered: Option<(u64, Tie)>,
+    /// When we made the last question of a roll call that the peer has answered.
+    pub answered_at: Option<Time>,
 }
 
 impl Sharing {
@@ -124,6 +130,10 @@ impl Sharing {
     /// A frame is acknowledged even if it was overtaken, so its key counts unless a later one has come.
     pub fn take(&mut self, number: u64, tie: Tie, built_at: Time) {
         self.theirs = self.theirs.filter(|&(last, ..)| last > number).or(Some((number, tie, built_at)));
+    }
+
+    pub fn their_secret(&self) -> Option<&Secret> {
+        self.theirs.as_ref().map(|(_, tie, _)| &tie.secret)
     }
 
     /// The key of the peer's broadcast that gives this age, and the earliest that it can have been built.

@@ -9,6 +9,7 @@ use ccm::consts::U8;
 use snow::HandshakeState;
 
 use crate::broadcast::STUB_TAG_BYTES;
+use crate::questions::{Contact, Question};
 
 pub const TAG_BYTES: usize = 8;
 /// A key is given up after this many, so the chance that it ever passes a forgery is 2^-40. That costs a stranger three
@@ -59,6 +60,19 @@ impl Keys {
 
     pub fn is_stub_tag(&self, number: u64, digest: &[u8; 32], tag: [u8; STUB_TAG_BYTES]) -> bool {
         u32::from_ne_bytes(stub_tag(&self.receiving, number, digest)) == u32::from_ne_bytes(tag)
+    }
+
+    pub(crate) fn seal_answer(&self, question: &Question, contact: Contact, said: &[u8]) -> Vec<u8> {
+        question.seal_answer(&self.sending, contact, said)
+    }
+
+    pub(crate) fn open_answer(
+        &self,
+        question: &Question,
+        numbers: (u64, u64),
+        bytes: &[u8],
+    ) -> Option<(Contact, Vec<u8>)> {
+        question.open_answer(&self.receiving, numbers, bytes)
     }
 
     /// Whether too many tags have failed for it to open anything more.

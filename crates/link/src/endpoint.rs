@@ -1,6 +1,7 @@
 //! One node's side of all its links: opening sessions, and finding the session of each packet.
 
 pub mod nets;
+mod questions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

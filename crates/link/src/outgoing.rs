@@ -143,6 +143,11 @@ impl<T> Outgoing<T> {
         built_at
     }
 
+    /// For an acknowledgment that names only a few frames. The others go on waiting.
+    pub fn acknowledged_in_part(&mut self, ack: Ack) {
+        ack.highest().into_iter().for_each(|highest| self.settle(ack, highest, Time::MIN));
+    }
+
     fn settle(&mut self, ack: Ack, highest: u64, overtaken_after: Time) {
         let mut index = 0;
         while let Some(frame) = self.awaited.get(index).filter(|frame| frame.number <= highest) {

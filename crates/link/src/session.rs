@@ -12,6 +12,7 @@ use crate::handshake::Greeting;
 use crate::marks::Marks;
 use crate::outgoing::{Fate, Outgoing, SHARP_WITHIN, TIMED_FOR, patience};
 use crate::packet::{Ack, Ask, Packet, ShortNumber};
+use crate::questions::{Contact, Question};
 use crate::received::Received;
 use crate::{MILLISECOND, Time, retry};
 
@@ -270,6 +271,28 @@ impl<T> Session<T> {
         Ok(Some(Frame { number, built_at, sharp: now - built_at <= SHARP_WITHIN, payload }))
     }
 
+    /// Makes an answer in a roll call our next frame.
+    pub(crate) fn seal_answer(&mut self, question: &Question, said: &[u8], ask: Ask, token: T) -> Vec<u8> {
+        let (now, number) = (question.at, self.outgoing.next_number);
+        let contact = Contact::new(number, self.received.ack(now, number, ask));
+        self.outgoing.sent(&self.estimate, Departure { at: now, ..Departure::default() }, ask, token);
+        let bytes = self.keys.seal_answer(question, contact, said);
+        self.sent_bytes += bytes.len() as u64;
+        bytes
+    }
+
+    /// `None` unless it is new, and an answer to this question.
+    pub(crate) fn open_answer(&mut self, now: Time, question: &Question, bytes: &[u8]) -> Option<Frame> {
+        let (sharing, numbers) = (self.sharing.as_deref_mut()?, (self.received.expected, self.outgoing.next_number));
+        let (contact, payload) = self.keys.open_answer(question, numbers, bytes)?;
+        self.received.admit(now, contact.number, Ask::Later).then_some(())?;
+        sharing.acknowledged(contact.ack());
+        (sharing.answered_at, self.heard_at) = (sharing.answered_at.max(Some(question.at)), now);
+        self.outgoing.acknowledged_in_part(contact.ack());
+        self.received_bytes += bytes.len() as u64;
+        Some(Frame { number: contact.number, built_at: question.at, sharp: now - question.at <= SHARP_WITHIN, payload })
+    }
+
     fn count_skipped(&mut self, gap: Time, skipped: u64) {
         self.estimate.inward.record(gap, skipped + 1, 1.0 / (skipped + 1) as f64);
     }
@@ -318,7 +341,8 @@ impl<T> Session<T> {
 
     /// The link has worked both ways since this time.
     pub fn confirmed_at(&self) -> Time {
-        self.outgoing.confirmed_at
+        let answered_at = self.sharing().and_then(|sharing| sharing.answered_at);
+        self.outgoing.confirmed_at.max(answered_at.unwrap_or(Time::MIN))
     }
 
     /// How long it has gone unconfirmed, beyond the two round trips by which a working link's last confirmation can lag.

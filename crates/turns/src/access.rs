@@ -1,13 +1,18 @@
 //! One radio's part in a net: when it may send, and how much.
 
+mod alarm;
 mod caller;
+mod roll_call;
 mod station;
 
 use echelon_incident::{NetSettings, NodeId, Role};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::alarm::Alarms;
 use self::caller::{HUSHED_FOR, REST};
+use self::roll_call::Asking;
+pub use self::roll_call::Seat;
 use self::station::BLIND_KNOCK_PERIOD;
 use crate::burst::Burst;
 use crate::floor::{Floor, caller_name, skips};
@@ -15,7 +20,7 @@ use crate::frame::{Frame, Initial, Letter};
 use crate::incidents::{Incidents, Mark};
 use crate::load::Load;
 use crate::parts::Parts;
-use crate::roll::{RECEIPT_BYTES, Reply, Roll};
+use crate::roll::{Reply, Roll};
 use crate::timing::{RADIO_HEADER_BYTES, Size, Timing};
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
@@ -29,6 +34,8 @@ const WAITED_ON_FOR: Time = 10 * SECOND;
 const NET_LEFT_AFTER: Time = 3 * SECOND;
 const SHARED_PATIENCE: Time = 4;
 const NET_LEFT_AFTER_MAX: Time = 25 * SECOND;
+/// The longest that an alarm takes.
+const ALARM: Size = Size(Size::FRAME.0 + 1);
 const PERIOD_STEP: Time = 250 * MILLISECOND;
 
 /// How much the owner wants the air.
@@ -40,7 +47,7 @@ pub enum Need {
     /// It could use air that no one else wants.
     Spare,
     Soon,
-    /// A mayday, say. A station knocks at once.
+    /// A mayday, say. A station sends it at the next door.
     Urgent,
     /// A caller cuts into the round.
     Order,
@@ -53,8 +60,10 @@ pub enum Slot {
     Sequel,
     /// It has no room at all.
     Knock,
-    /// A station's turn in a roll call, with room for little but receipts.
-    Brief,
+    /// A knock that takes what is urgent with it.
+    Alarm,
+    /// A station's slot in a roll call, which is for its answer alone.
+    Answer,
     Turn,
 }
 
@@ -65,13 +74,19 @@ pub struct Grant {
     /// Whose round it is.
     pub caller: NodeId,
     pub slot: Slot,
+    /// For a station, the question of the roll call that its turn is in.
+    pub question: Option<Vec<u8>>,
     /// Whether a caller should keep its burst short, as it has had more of the air than its stations, and they are waiting.
     pub is_tight: bool,
     /// Whether the rest of a caller's last burst was dropped for this one, so that most of that is lost.
     pub has_cut_burst: bool,
+    /// How many of a burst's first frames are likely to collide with a turn of the round that it cuts into.
+    pub spoilt_frames: usize,
     /// For a station, how long it lasts, and whether half of that is kept for a second copy.
     length: Time,
     goes_twice: bool,
+    /// Whether the station had something urgent as it began.
+    was_urgent: bool,
     /// Whether it is a knock that follows no call.
     is_blind: bool,
     /// For a caller, whether it is for an order, and the turns that follow if the burst ends with it.
@@ -84,6 +99,8 @@ pub struct Grant {
 pub struct Heard {
     pub from: NodeId,
     pub letters: Vec<Letter>,
+    /// From a child, a letter with no addressee is an answer in a roll call.
+    pub is_from_child: bool,
     /// Whether it is from this child's head, and that seems to have started again.
     pub has_restarted: bool,
 }
@@ -119,6 +136,8 @@ pub struct Access {
     /// Our next turn, or with no size a door, and who gave it.
     turn: Option<(Time, Option<Size>, NodeId)>,
     next_door: Option<Time>,
+    /// When the turns of the last call began.
+    turns_at: Time,
     turn_had_at: Time,
     /// Whether that was such a turn as absent stations get. If the caller missed it, the next is far off.
     seems_absent: bool,
@@ -129,9 +148,9 @@ pub struct Access {
     backlog_bytes: usize,
     /// How soon our last turn asked for another.
     asked: Need,
-    /// How many doors the last call had, whether it was for receipts, and whether it was thin.
+    /// How many doors the last call had, its question if it had one, and whether our door in it is thin.
     doors: u8,
-    is_roll_call: bool,
+    question: Option<Vec<u8>>,
     is_thin: bool,
     /// How many of the standby's rounds we have heard since any frame of the head's, and when the turns of the last began.
     rounds_without_head: u8,
@@ -142,14 +161,19 @@ pub struct Access {
     /// How often we have knocked since our last turn.
     knocks: u32,
     blind_knock_at: Time,
+    alarms: Alarms,
+    /// When [`Self::grant`] was last called.
+    polled_at: Time,
     period: Time,
 
     roll: Roll,
     floor: Floor,
+    /// By how much the turns of our round have turned out later than was planned.
+    slipped: Time,
     /// When our last burst has left the air, and when its round ends.
     burst_until: Time,
     round_until: Time,
-    /// How many calls we have made. It wraps.
+    /// How many calls we have made, besides roll calls. It wraps.
     calls: u8,
     /// When we last called, and when a round last had several doors.
     called_at: Time,
@@ -163,6 +187,10 @@ pub struct Access {
     heard_at: Time,
     unheard_turns: usize,
     burst: Burst,
+    asking: Option<Asking>,
+    /// When a standby was last known to call in its head's place, and whether this one is calling the roll for a head that is back.
+    stood_in_at: Time,
+    is_covering: bool,
 }
 
 impl Access {
@@ -190,6 +218,7 @@ impl Access {
             incidents: Incidents::default(),
             turn: None,
             next_door: None,
+            turns_at: LONG_AGO,
             turn_had_at: now,
             seems_absent: false,
             sent_until: now,
@@ -199,7 +228,7 @@ impl Access {
             backlog_bytes: 0,
             asked: Need::None,
             doors: 1,
-            is_roll_call: false,
+            question: None,
             is_thin: false,
             rounds_without_head: 0,
             standby_turns_at: LONG_AGO,
@@ -207,10 +236,13 @@ impl Access {
             head_start: None,
             knocks: 0,
             blind_knock_at: now + timing.scaled(BLIND_KNOCK_PERIOD),
+            alarms: Alarms::default(),
+            polled_at: now,
             period: timing.scaled(SECOND),
             roll: Roll::new(timing, routine),
             // It listens first, as its standby may be calling.
             floor: Floor::new(timing, now + timing.scaled(random.random_range(REST / 2..2 * REST))),
+            slipped: 0,
             burst_until: LONG_AGO,
             round_until: now,
             calls: 0,
@@ -222,6 +254,10 @@ impl Access {
             heard_at: now,
             unheard_turns: 0,
             burst: Burst::default(),
+            asking: None,
+            // Its standby may have called until just before this start.
+            stood_in_at: if role == Role::Head { now } else { LONG_AGO },
+            is_covering: false,
             random,
         }
     }
@@ -367,21 +403,6 @@ impl Access {
         self.roll.dismiss(station);
     }
 
-    /// Gives a station a short turn in every round until this time.
-    pub fn watch(&mut self, now: Time, station: NodeId, until: Time) {
-        self.roll.watch(now, station, until);
-    }
-
-    /// Whether a station is in a roll call, and has said little in it.
-    pub fn has_only_receipts(&self, now: Time, station: NodeId) -> bool {
-        self.roll.has_only_receipts(now, station)
-    }
-
-    /// Whether any station is being given those.
-    pub fn is_in_roll_call(&self, now: Time) -> bool {
-        self.roll.is_answering(now)
-    }
-
     /// Those that this caller has heard in their last few turns.
     pub fn stations(&self) -> impl Iterator<Item = NodeId> {
         self.roll.lately_heard()
@@ -390,6 +411,11 @@ impl Access {
     /// How many turns in a row a station has missed. `None` unless we call it, and it seems to be there.
     pub fn misses(&self, station: NodeId) -> Option<u8> {
         self.roll.misses(station)
+    }
+
+    /// Whether a station has been heard at a door since the last call.
+    pub fn has_knocked(&self, station: NodeId) -> bool {
+        self.roll.has_knocked(station)
     }
 
     /// Whether a station has been heard in a turn since it was last expected.
@@ -455,8 +481,22 @@ impl Access {
             self.burst_until = self.burst_until.max(until);
         }
         let is_in_our_round = is_ours && frame.call.is_none() && frame.role != Role::Head && now <= self.round_until;
-        if !is_in_our_round {
+        // A caller may cut its own round short.
+        if frame.call.is_some() && self.floor.has_floor(caller_name(&frame)) {
+            self.floor.taken_until = until;
+        } else if !is_in_our_round {
             self.floor.taken_until = self.floor.taken_until.max(until);
+        }
+        if self.role == Role::Child {
+            self.find_doors(now, &frame, until);
+        }
+        // A burst that begins after the turns did has cut in, though its call is still to come.
+        if is_ours && frame.role == Role::Head && frame.call.is_none() && now > self.turns_at + self.timing.door() {
+            self.turn = None;
+        }
+        // A standby's call that names no other caller shows that it stands in.
+        if is_ours && self.role == Role::Head && frame.call.as_ref().is_some_and(|call| call.next.is_none()) {
+            self.stood_in_at = now;
         }
         if is_ours && (frame.role == Role::Head || (frame.taken > 0 && now > self.round_until + self.period)) {
             self.head_heard_at = now;
@@ -469,7 +509,9 @@ impl Access {
             self.order_in_reserve.iter_mut().for_each(|(_, has_heard)| *has_heard = true);
             (self.rounds_without_head, self.net_initial) = (0, frame.initial);
             self.is_head_slow = self.is_crowded || now < self.burst_until + self.timing.scaled(WAITED_ON_FOR);
-            self.roll.keep_only_lost();
+            if !self.is_covering {
+                self.roll.keep_only_lost();
+            }
             if self.roll.present() == 0 {
                 self.burst.cut();
             }
@@ -485,6 +527,7 @@ impl Access {
             self.floor.hear_turn(now, frame.net, frame.net_initial);
         }
         if let Some(call) = &frame.call {
+            self.floor.note_roll_call(now, caller_name(&frame), call.question.is_some() && !is_on_our_net);
             self.floor.hear_call(now, caller_name(&frame), call.next, self.name(), self.random.random());
             // A caller that does not know of this head leaves it no pause, so the head takes its last door. Several may want to.
             let is_passed_over = skips(caller_name(&frame), call.next, self.name());
@@ -502,9 +545,13 @@ impl Access {
             }
         }
         match self.role {
-            Role::Head if is_ours && frame.call.is_none() => self.roll.hear(now, &frame, bytes.len()),
-            Role::Standby if is_ours && frame.role == Role::Child && (frame.is_lost || self.stands_in(now)) => {
-                self.roll.hear(now, &frame, bytes.len())
+            Role::Head if is_ours && frame.call.is_none() => self.hear_station(now, &frame, bytes.len()),
+            Role::Standby
+                if is_ours
+                    && frame.role == Role::Child
+                    && (frame.is_lost || self.is_covering || self.stands_in(now)) =>
+            {
+                self.hear_station(now, &frame, bytes.len())
             }
             _ if frame.role == Role::Child && is_heeded => self.roll.remove(frame.from),
             _ => {}
@@ -514,7 +561,8 @@ impl Access {
             |to: Option<NodeId>| is_on_our_net && frame.role != self.role && to.is_none_or(|to| to == self.me);
         let letters: Vec<_> = frame.letters.iter().filter(|(letter, _)| is_for_us(letter.to)).cloned().collect();
         let letters = letters.into_iter().filter_map(|(letter, part)| self.parts.add(frame.from, letter, part));
-        is_of_incident.then_some(Heard { from: frame.from, letters: letters.collect(), has_restarted })
+        let is_from_child = frame.role == Role::Child;
+        is_of_incident.then_some(Heard { from: frame.from, letters: letters.collect(), is_from_child, has_restarted })
     }
 
     fn name(&self) -> NodeId {
@@ -525,29 +573,32 @@ impl Access {
     pub fn due(&self) -> Time {
         let turn = self.turn.filter(|&(at, size, _)| size.is_some() || self.wants_door(at)).map(|(at, ..)| at);
         let other = if self.is_lost { self.blind_knock_at } else { self.round_at().unwrap_or(Time::MAX) };
-        turn.map_or(other, |at| at.min(other))
+        turn.into_iter().chain(self.alarm_at()).fold(other, Time::min)
     }
 
     pub fn grant(&mut self, now: Time) -> Option<Grant> {
+        self.polled_at = now;
+        let is_alarm = self.alarm_at().is_some_and(|at| at <= now);
         let (caller, size) = match self.turn.take_if(|&mut (at, ..)| at <= now) {
             // Too late a start would spoil the next turn too.
             Some((at, Some(size), caller)) if now - at < self.timing.scaled(40 * MILLISECOND) => {
                 (Some(caller), Some(size))
             }
+            _ if is_alarm => (Some(self.caller), None),
             Some((at, None, caller)) if now - at < self.timing.door() && self.knocks_now(at) => (Some(caller), None),
             _ if self.round_at().is_some_and(|at| at <= now) => return Some(self.grant_burst(now)),
             _ if self.is_lost && self.blind_knock_at <= now => (None, None),
             _ => return None,
         };
         let (slot, length) = match size {
-            Some(size) if self.is_roll_call && size <= self.timing.size_for(RECEIPT_BYTES, true) => {
-                (Slot::Brief, self.timing.turn(size))
-            }
+            Some(size) if self.question.is_some() && size < Size::FRAME => (Slot::Answer, self.timing.turn(size)),
             Some(size) => (Slot::Turn, self.timing.turn(size)),
+            None if is_alarm => (Slot::Alarm, self.timing.turn(ALARM)),
             None => (Slot::Knock, self.timing.door()),
         };
-        let (frames, bytes) = size.map_or((0, self.timing.frame_bytes), |size| self.timing.frames(size));
-        let goes_twice = self.wishes_twice && size >= Some(self.wish) && self.need < Need::Urgent;
+        let (frames, bytes) = size.map_or((is_alarm.into(), self.timing.frame_bytes), |size| self.timing.frames(size));
+        let goes_twice =
+            self.wishes_twice && size >= Some(self.wish) && self.need < Need::Urgent && self.question.is_none();
         let (frames, bytes) = match frames {
             1 if goes_twice => (1, (bytes - RADIO_HEADER_BYTES) / 2),
             _ => (frames >> u8::from(goes_twice), bytes),
@@ -558,10 +609,13 @@ impl Access {
             load,
             caller,
             slot,
+            question: self.question.clone().filter(|_| size.is_some()),
             is_tight: false,
             has_cut_burst: false,
+            spoilt_frames: 0,
             length,
             goes_twice,
+            was_urgent: self.need >= Need::Urgent,
             is_blind,
             is_order: false,
             turns: None,
@@ -589,7 +643,7 @@ impl Access {
     pub fn send(&mut self, now: Time, grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
         match grant.slot {
             Slot::Burst | Slot::Sequel => self.send_burst(now, grant),
-            Slot::Knock | Slot::Brief | Slot::Turn => self.send_turn(now, grant, has_rest),
+            Slot::Knock | Slot::Alarm | Slot::Answer | Slot::Turn => self.send_turn(now, grant, has_rest),
         }
     }
 
@@ -598,7 +652,9 @@ impl Access {
         let mut heard_at = now + self.timing.shared_key_up() + self.timing.delay;
         let stamp = |mut frame: Frame| {
             heard_at += self.timing.between + self.timing.air(frame.length().max(Frame::BYTES_MIN));
-            let steps = (until - heard_at + self.timing.step() - 1) / self.timing.step();
+            // A child repeats what it has heard, so that would grow with each turn if it were rounded up.
+            let rounding = if self.role == Role::Child { 0 } else { self.timing.step() - 1 };
+            let steps = (until - heard_at + rounding) / self.timing.step();
             frame.taken = steps.clamp(0, u8::MAX.into()) as u8;
             if let Some(call) = &mut frame.call {
                 call.lead_ms = ((first_turn - heard_at) / MILLISECOND) as u32;

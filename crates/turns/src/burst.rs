@@ -52,7 +52,13 @@ impl Burst {
     }
 
     /// Adds these, and returns the frames that go now.
-    pub fn next(&mut self, timing: &Timing, added: impl Iterator<Item = Packed>, is_last: bool) -> Vec<Packed> {
+    pub fn next(
+        &mut self,
+        timing: &Timing,
+        added: impl Iterator<Item = Packed>,
+        is_last: bool,
+        is_order: bool,
+    ) -> Vec<Packed> {
         self.was_cut &= !(is_last && self.is_under_way());
         self.frames.extend(added);
         if is_last {
@@ -62,7 +68,8 @@ impl Burst {
             *sum += air_bytes(frame);
             Some(*sum)
         });
-        let count = sums.take_while(|&sum| sum <= handful_bytes(timing)).count();
+        let most = if is_order { HANDFUL_BYTES_MAX } else { handful_bytes(timing) };
+        let count = sums.take_while(|&sum| sum <= most).count();
         // The last frame goes with the call.
         self.frames.drain(..count.min(self.frames.len() - 1)).collect()
     }

@@ -13,6 +13,8 @@ use crate::{MILLISECOND, SECOND, Time};
 const RIVAL_FOR: Time = 5 * SECOND;
 /// A busy caller that does not know of us leaves no pause. So after this long for each caller, we cut in.
 const KEPT_OUT_FOR: Time = 4 * SECOND;
+/// A caller whose roll call began so long ago has had its chance of another round.
+const ROLL_CALL_AWAITED_FOR: Time = 3 * SECOND;
 const RIVALS_MAX: usize = 64;
 /// By then, two frames of the caller that was named would have been heard.
 const HANDED_OVER_WITHIN: Time = 300 * MILLISECOND;
@@ -49,6 +51,8 @@ pub(crate) struct Floor {
     is_named: bool,
     /// When a head that the last call left out cuts in.
     takes_at: Option<Time>,
+    /// The callers of other nets whose latest round was a roll call, each with when that began.
+    roll_calls: BTreeMap<NodeId, Time>,
     /// From 0 to 1, drawn again for each round.
     luck: f64,
 }
@@ -63,6 +67,7 @@ impl Floor {
             is_ours_next: true,
             is_named: false,
             takes_at: None,
+            roll_calls: BTreeMap::new(),
             luck: 0.0,
         }
     }
@@ -96,6 +101,20 @@ impl Floor {
         self.forget_stopped(now);
         self.hear_caller(now, from);
         (self.is_ours_next, self.is_named, self.luck) = (next == Some(me), next == Some(me), luck);
+    }
+
+    pub fn note_roll_call(&mut self, now: Time, from: NodeId, is_roll_call: bool) {
+        self.roll_calls.retain(|&other, _| other != from && self.rivals.contains_key(&other));
+        self.roll_calls.extend(is_roll_call.then_some((from, now)));
+    }
+
+    pub fn is_roll_being_called(&self, now: Time) -> bool {
+        self.roll_calls.values().any(|&at| now - at < self.timing.scaled(ROLL_CALL_AWAITED_FOR))
+    }
+
+    /// Whether the last call that was heard or made was this caller's.
+    pub fn has_floor(&self, caller: NodeId) -> bool {
+        self.named.map_or(self.rivals.len() <= 1, |(_, by)| by == caller)
     }
 
     /// For any frame of a burst.
@@ -158,8 +177,13 @@ impl Floor {
         let (handing_over, callers) = (self.timing.scaled(HANDED_OVER_WITHIN), self.callers() as f64);
         // One that had the last round waits for longer than any that has only missed being named.
         let was_last = self.taken_until < ours_until + handing_over / 2;
-        let wait =
-            handing_over as f64 * if was_last { 1.5 + 2.0 * self.luck * callers } else { 1.0 + self.luck * callers };
+        let wait = handing_over as f64
+            * match was_last {
+                // A standby that lets its round go by has no more to do, and no one else is waiting.
+                true if self.rivals.len() == 1 && self.named.is_some_and(|(named, _)| named.0 & 1 == 1) => 1.0,
+                true => 1.5 + 2.0 * self.luck * callers,
+                false => 1.0 + self.luck * callers,
+            };
         let is_ours = self.is_ours_next || (!was_last && self.rivals.len() == 1);
         let in_turn = self.taken_until.max(ours_until)
             + match () {

@@ -43,8 +43,8 @@ pub(crate) struct Call {
     pub doors: u8,
     /// Whether the caller has long had no air to spare.
     pub is_crowded: bool,
-    /// Whether short turns are for receipts alone.
-    pub is_roll_call: bool,
+    /// In a roll call, what the stations are to answer.
+    pub question: Option<Vec<u8>>,
     /// Whether few of the newcomers that have long knocked in vain are to try these doors.
     pub is_thin: bool,
     /// The caller that has the channel after this round.
@@ -127,11 +127,12 @@ impl Call {
                 self.lead_ms,
                 self.gap_ms,
                 self.period,
-                self.doors << 2 | u8::from(self.is_roll_call) << 1 | u8::from(self.is_crowded),
+                self.doors << 2 | u8::from(self.question.is_some()) << 1 | u8::from(self.is_crowded),
                 code(self.next) << 1 | u64::from(self.is_thin),
                 steps,
             ),
         );
+        self.question.iter().for_each(|question| put(bytes, question));
     }
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
@@ -148,7 +149,7 @@ impl Call {
             period,
             doors,
             is_crowded,
-            is_roll_call,
+            question: if is_roll_call { Some(take::<&[u8]>(bytes)?.to_vec()) } else { None },
             is_thin: next & 1 == 1,
             next: node(next >> 1),
             turns: steps.into_iter().map(turn).collect(),

@@ -18,7 +18,7 @@ mod parts;
 mod roll;
 mod timing;
 
-pub use access::{Access, Grant, Heard, Need, Slot};
+pub use access::{Access, Grant, Heard, Need, Seat, Slot};
 pub use frame::{Initial, Letter};
 pub use incidents::Mark;
 pub use load::Load;

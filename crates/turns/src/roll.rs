@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use echelon_incident::{NodeId, Role};
 
-use crate::frame::{Frame, Initial};
+use crate::frame::{Call, Frame, Initial};
 use crate::lag::{GUARD_MIN, Lag};
 use crate::timing::{Size, Timing};
 use crate::{LONG_AGO, MILLISECOND, Need, SECOND, Time};
@@ -31,9 +31,9 @@ const ROUTINE_TURN_BYTES: usize = 90;
 const ROUTINE_SPACING: Time = 4;
 /// With fewer turns, a run of losses would make a station seem absent.
 pub(crate) const ROUTINE_MAX: Time = 7 * SECOND;
-/// A frame with an acknowledgment, and one with receipts too.
+/// A frame with an acknowledgment, and one with a short record too.
 pub(crate) const ACKNOWLEDGMENT_BYTES: usize = 29;
-pub(crate) const RECEIPT_BYTES: usize = 40;
+const SHORT_LETTER_BYTES: usize = 40;
 /// What a turn takes in the frame that calls it, with the caller's acknowledgment.
 const CALLING_BYTES: usize = 21;
 /// A crowd at the doors is heard only one by one, and would have been by the time that so many have gone by.
@@ -42,18 +42,15 @@ const NEWCOMERS_WITHIN_DOORS: u8 = 28;
 const HEARD_WITHIN_FREE_DOORS: u8 = 64;
 /// It knocks only once in a round, so more doors in one round are no further chance.
 const FREE_DOORS_IN_A_ROUND_MAX: u8 = 8;
-/// For this long a roll call puts off every routine turn.
-const ROLL_CALL_ALONE_FOR: Time = 2_200 * MILLISECOND;
 /// A station that is opening its session goes ahead of the others for so many turns, unless it misses this many in a row.
 const OPENING_TURNS: u8 = 10;
 const OPENING_MISSES_MAX: u8 = 4;
-const FEW_ANSWERS: usize = 5;
 /// The losses that a broadcast allows for, which rest on the last 200 turns or so. A station that loses more is better served by letters.
 const LOSS_MIN: f64 = 0.1;
 const LOSS_MAX: f64 = 0.5;
 const LOSS_KEPT: f64 = 0.995;
 const WAIT_MAX: Time = 10 * SECOND;
-/// A gap of one key-up lets the caller cut in with an order. Where that is longer than this, losing a copy costs less.
+/// A gap of one key-up lets the caller cut in with an order. Where that is longer than this, sending more copies costs less.
 const CUTTING_IN_MAX: Time = 15 * MILLISECOND;
 
 /// What a station's answer to a letter is worth.
@@ -78,11 +75,10 @@ struct Station {
     wish: Size,
     need: Need,
     is_lost: bool,
-    /// Whether its last frame held little more than a receipt.
-    was_brief: bool,
-    /// The answer that it owes, and until when receipts are likely to follow.
+    /// Whether it has been heard in this round's doors.
+    has_knocked: bool,
+    /// The reply that it owes.
     owes: Option<Reply>,
-    watched_until: Time,
     /// When its turn in this round should be heard to begin.
     turn_at: Option<Time>,
     /// Whether it has come by a door or is being tried, and has yet to be heard in a turn.
@@ -101,10 +97,6 @@ impl Station {
         now - self.heard_at < FADE_MAX
     }
 
-    fn is_answering(&self, now: Time) -> bool {
-        self.is_present() && now < self.watched_until
-    }
-
     fn is_opening(&self) -> bool {
         (self.is_new || self.is_stranger)
             && self.heard_at > LONG_AGO
@@ -117,8 +109,12 @@ impl Station {
         self.need >= Need::Soon || self.owes == Some(Reply::Full)
     }
 
-    fn is_pressing(&self, now: Time) -> bool {
-        self.is_answering(now) || (self.is_present() && (self.need > Need::None || self.owes > Some(Reply::InTime)))
+    fn is_urgent(&self) -> bool {
+        self.need == Need::Urgent && self.misses <= 3
+    }
+
+    fn is_pressing(&self) -> bool {
+        self.is_present() && (self.need > Need::None || self.owes > Some(Reply::InTime))
     }
 }
 
@@ -138,8 +134,10 @@ pub(crate) struct Roll {
     pub wait: Time,
     /// Whether the last round had no room for some who were due.
     has_left_some: bool,
-    /// When the last roll call began.
-    roll_call_at: Time,
+    /// Whether the last round was a roll call.
+    pub is_roll_call: bool,
+    /// When its turns should be heard to end.
+    doors_at: Time,
 }
 
 impl Roll {
@@ -154,7 +152,8 @@ impl Roll {
             free_doors: u8::MAX,
             wait: 0,
             has_left_some: false,
-            roll_call_at: LONG_AGO,
+            is_roll_call: false,
+            doors_at: LONG_AGO,
         }
     }
 
@@ -168,11 +167,10 @@ impl Roll {
                 wish: Size::FRAME,
                 need: Need::None,
                 is_lost: false,
-                was_brief: true,
+                has_knocked: false,
                 owes: None,
                 served_at: LONG_AGO,
                 size: Size::FRAME,
-                watched_until: LONG_AGO,
                 turn_at: None,
                 is_new: false,
                 is_stranger: false,
@@ -208,31 +206,34 @@ impl Roll {
         self.stations.retain(|_, station| station.is_lost);
     }
 
-    pub fn hear(&mut self, now: Time, frame: &Frame, length: usize) {
+    /// If it begins a station's turn, returns how much later that is than was expected.
+    pub fn hear(&mut self, now: Time, frame: &Frame, length: usize) -> Option<Time> {
         let has_knocked = self.stations.get(&frame.from).is_none_or(|station| station.turn_at.is_none());
         let is_new = has_knocked && frame.role == Role::Child && self.misses(frame.from).is_none();
         if is_new {
             (self.doors_since_newcomer, self.free_doors) = (0, 0);
         }
         self.add(frame.from);
-        let Some(station) = self.stations.get_mut(&frame.from) else { return };
+        let station = self.stations.get_mut(&frame.from)?;
         if is_new {
             (station.is_new, station.opening_turns) = (true, 0);
         }
+        station.has_knocked |= has_knocked && frame.need >= Need::Soon && now > self.doors_at;
         if frame.is_first && station.misses == 1 && station.turn_at.is_some() {
             self.turns_heard.0 += 1.0;
         }
         (station.heard_at, station.misses, station.initial) = (now, 0, frame.initial);
-        if station.turn_at.is_some_and(|at| at <= now) {
+        // A slot in a roll call has no room for its letters.
+        if station.turn_at.is_some_and(|at| at <= now) && !(self.is_roll_call && station.size < Size::FRAME) {
             (station.owes, station.is_new) = (None, false);
             station.served_at = if station.size >= station.wish.min(Size::FRAME) { now } else { station.served_at };
         }
         (station.wish, station.need, station.is_lost) = (frame.wish, frame.need, frame.is_lost);
-        station.was_brief = length <= RECEIPT_BYTES + 2;
-        if let Some(at) = station.turn_at.filter(|_| frame.is_first) {
-            self.lag.hear_turn(now - at - self.timing.key_up - self.timing.air(length));
-        }
+        let began_at = now - self.timing.key_up - self.timing.air(length);
+        let late_by = station.turn_at.filter(|_| frame.is_first).map(|at| began_at - at);
+        late_by.into_iter().for_each(|late_by| self.lag.hear_turn(late_by));
         station.turn_at.take_if(|at| *at <= now);
+        late_by
     }
 
     /// That of the relay which was last heard under this id.
@@ -255,13 +256,8 @@ impl Roll {
         self.stations.iter().filter(|(_, station)| station.is_opening()).map(|(&id, _)| id)
     }
 
-    pub fn watch(&mut self, now: Time, id: NodeId, until: Time) {
-        self.roll_call_at = if until > now { now } else { self.roll_call_at };
-        self.stations.entry(id).and_modify(|station| station.watched_until = until);
-    }
-
-    pub fn has_only_receipts(&self, now: Time, id: NodeId) -> bool {
-        self.stations.get(&id).is_some_and(|station| station.is_answering(now) && station.was_brief)
+    pub fn has_knocked(&self, id: NodeId) -> bool {
+        self.stations.get(&id).is_some_and(|station| station.has_knocked)
     }
 
     pub fn has_answered(&self, id: NodeId) -> bool {
@@ -282,18 +278,25 @@ impl Roll {
         self.stations.values().filter(|station| station.is_present()).count()
     }
 
-    pub fn is_pressing(&self, now: Time) -> bool {
-        self.stations.values().any(|station| station.is_pressing(now))
+    pub fn all_present(&self) -> impl Iterator<Item = NodeId> {
+        self.stations.iter().filter(|(_, station)| station.is_present()).map(|(&id, _)| id)
+    }
+
+    /// Those that have a mayday or the like, the one that has waited longest first.
+    pub fn urgent(&self) -> Vec<NodeId> {
+        let mut all = Vec::from_iter(self.stations.iter().filter(|(_, it)| it.is_urgent()).map(|(&id, _)| id));
+        all.sort_by_key(|id| self.stations[id].served_at);
+        all
+    }
+
+    pub fn is_pressing(&self) -> bool {
+        self.stations.values().any(Station::is_pressing)
     }
 
     /// Whether the stations want more air than the last round gives them.
     pub fn has_waiting(&self) -> bool {
         let has_backlog = |it: &Station| it.misses <= 2 && it.need >= Need::Soon && it.wish > Size::FRAME;
         self.has_left_some || self.stations.values().any(has_backlog)
-    }
-
-    pub fn is_answering(&self, now: Time) -> bool {
-        self.stations.values().any(|station| station.is_answering(now))
     }
 
     /// A turn is also missed when all the copies of its call are, which is about one miss in ten. Too low a figure costs more than
@@ -321,13 +324,16 @@ impl Roll {
         self.free_doors >= HEARD_WITHIN_FREE_DOORS
     }
 
-    pub fn gap(&self) -> Time {
-        self.lag.guard().max(GUARD_MIN + self.timing.key_up.min(CUTTING_IN_MAX)) / MILLISECOND * MILLISECOND
+    /// Between two turns. A roll call is seldom cut into, and leaves no room for that.
+    pub fn gap(&self, is_roll_call: bool) -> Time {
+        let is_worth_it = !is_roll_call && self.timing.key_up <= self.timing.scaled(CUTTING_IN_MAX);
+        let cutting_in = if is_worth_it { self.timing.key_up } else { 0 };
+        self.lag.guard().max(GUARD_MIN + cutting_in) / MILLISECOND * MILLISECOND
     }
 
     /// How long a full turn for everyone takes.
     pub fn rotation(&self) -> Time {
-        (self.present() as Time + 2) * (self.timing.key_up + self.timing.air(self.timing.frame_bytes) + self.gap())
+        (self.present() as Time + 2) * (self.timing.key_up + self.timing.air(self.timing.frame_bytes) + self.gap(false))
             + 2 * self.timing.delay
     }
 
@@ -344,11 +350,11 @@ impl Roll {
         let present = self.stations.iter().filter(|(_, station)| station.is_present());
         let mut all = Vec::from_iter(present.map(|(&id, station)| (station.called_at, id)));
         all.sort_unstable();
-        all.into_iter().take(2).map(|(_, id)| (id, self.timing.size_for(RECEIPT_BYTES, true))).collect()
+        all.into_iter().take(2).map(|(_, id)| (id, self.timing.size_for(SHORT_LETTER_BYTES, true))).collect()
     }
 
-    /// The turns of the next round. Those who have waited longest go first. A roll call puts the routine off, and a newcomer's
-    /// first turns put off all that can wait. The channel is shared by so many `callers`, and the stations are `owed` so much of it.
+    /// The turns of the next round. Those who have waited longest go first. A newcomer's first turns put off all that can wait.
+    /// The channel is shared by so many `callers`, and the stations are `owed` so much of it.
     pub fn plan(
         &mut self,
         now: Time,
@@ -361,17 +367,13 @@ impl Roll {
             it.may_have_faded(now)
                 || it.misses < if it.heard_at == LONG_AGO { UNHEARD_MISSES_MAX } else { FORGOTTEN_AFTER_MISSES }
         });
-        let (timing, gap) = (self.timing, self.gap());
+        let (timing, gap) = (self.timing, self.gap(false));
         let all_routine = self.present() as Time * (timing.key_up + timing.air(ROUTINE_TURN_BYTES) + gap);
         let routine = self.routine.max((ROUTINE_SPACING * all_routine * callers).min(ROUTINE_MAX));
-        let answering = self.stations.values().filter(|station| station.is_answering(now)).count();
-        let routine = if answering > 0 || self.expects_newcomers() { routine + 2 * SECOND } else { routine };
+        let routine = if self.expects_newcomers() { routine + 2 * SECOND } else { routine };
         // Telemetry gives way.
         let routine = if is_crowded { routine.max(ROUTINE_MAX) } else { routine };
-        // With so few, a turn that holds two copies costs less than another round.
-        let for_receipts = timing.size_for(RECEIPT_BYTES, answering <= FEW_ANSWERS);
-        let for_two = timing.size_for(RECEIPT_BYTES, true);
-        let is_brevity_worth_it = timing.key_up < timing.air(ROUTINE_TURN_BYTES);
+        let for_two = timing.size_for(SHORT_LETTER_BYTES, true);
         let modest_max = Size(Size::FRAME.0 + u8::from(timing.key_up > timing.air(timing.frame_bytes)));
         let shortest = timing.size_for(ACKNOWLEDGMENT_BYTES, false);
         // A call costs as much as a turn or two, so those who are nearly due share one.
@@ -387,22 +389,10 @@ impl Roll {
                 () if !station.is_present() => (now - station.called_at >= ABSENT_PERIOD).then_some((1, shortest))?,
                 () if station.is_new && station.heard_at == LONG_AGO => (0, for_two),
                 () if station.is_opening() => (0, Size(Size::FRAME.0 + 1)),
-                () if station.need == Need::Urgent && station.misses <= 3 && (answering > 0 || has_openings) => {
-                    (0, modest.max(for_receipts))
-                }
-                () if station.is_answering(now)
-                    && !station.is_awaited()
-                    && (waited < 2 * routine || station.heard_at == LONG_AGO)
-                    && is_brevity_worth_it =>
-                {
-                    (0, for_receipts)
-                }
-                () if station.is_answering(now) => (0, modest.max(for_receipts)),
+                () if station.is_urgent() && has_openings => (0, modest.max(for_two)),
                 () if station.owes == Some(Reply::Full) => (1, station.wish.max(Size::FRAME)),
                 () if station.need >= Need::Soon => (1, station.wish),
-                () if station.need == Need::Spare && has_air_to_spare && answering == 0 => {
-                    (1 + u8::from(waited < routine), station.wish)
-                }
+                () if station.need == Need::Spare && has_air_to_spare => (1 + u8::from(waited < routine), station.wish),
                 () if waited >= routine - if station.misses > 0 { routine / 4 } else { early } => {
                     (1, if station.need == Need::Spare { modest } else { station.wish })
                 }
@@ -429,11 +419,8 @@ impl Roll {
             let lead = lead + Time::from(station.is_new);
             Some((rank, since - lead * self.routine, id, size))
         };
-        let is_alone = answering > 0 && now - self.roll_call_at < timing.scaled(ROLL_CALL_ALONE_FOR);
-        let may_speak = |(_, it): &(&NodeId, &Station)| match () {
-            () if it.is_answering(now) || it.is_opening() => true,
-            () if has_openings => it.need >= Need::Urgent || now - it.served_at >= ROUTINE_MAX,
-            () => !is_alone || it.is_awaited(),
+        let may_speak = |(_, it): &(&NodeId, &Station)| {
+            !has_openings || it.is_opening() || it.need >= Need::Urgent || now - it.served_at >= ROUTINE_MAX
         };
         let mut due: Vec<_> = self.stations.iter().filter(may_speak).filter_map(turn).collect();
         due.sort_unstable();
@@ -451,25 +438,27 @@ impl Roll {
             Some((id, size))
         };
         let wanted = due.iter().filter(|(rank, ..)| *rank < 2).count();
-        let turns =
-            Vec::from_iter(due.into_iter().map_while(fit).take(answering.max(timing.frame_bytes / CALLING_BYTES)));
+        let turns = Vec::from_iter(due.into_iter().map_while(fit).take(timing.frame_bytes / CALLING_BYTES));
         self.has_left_some = turns.len() < wanted;
         turns
     }
 
-    /// The longest of this round's turns that has yet to end.
+    /// The longer of the turn that is on the air at this time and the next.
     pub fn longest_turn_after(&self, time: Time) -> Time {
         let turns =
             self.stations.values().filter_map(|station| Some((station.turn_at?, self.timing.turn(station.size))));
-        turns.filter(|&(at, length)| at + length > time).map(|(_, length)| length).max().unwrap_or(0)
+        let mut left = Vec::from_iter(turns.filter(|&(at, length)| at + length > time));
+        left.sort_unstable();
+        left.into_iter().take(2).map(|(_, length)| length).max().unwrap_or(0)
     }
 
     /// `first` is when the first turn should be heard to begin. Returns the same for the door. Only a turn that `is_fair` can be missed.
-    pub fn call(&mut self, now: Time, turns: &[(NodeId, Size)], first: Time, is_fair: bool) -> Time {
-        let (mut at, gap) = (first, self.gap());
+    pub fn call(&mut self, now: Time, call: &Call, first: Time, is_fair: bool) -> Time {
+        self.is_roll_call = call.question.is_some();
+        let (mut at, gap) = (first, self.gap(self.is_roll_call));
         self.wait -= self.wait / 32;
-        self.stations.values_mut().for_each(|station| station.turn_at = None);
-        for (place, &(id, size)) in turns.iter().enumerate() {
+        self.stations.values_mut().for_each(|station| (station.turn_at, station.has_knocked) = (None, false));
+        for (place, &(id, size)) in call.turns.iter().enumerate() {
             if let Some(station) = self.stations.get_mut(&id) {
                 if station.misses == 0 && station.need >= Need::Soon {
                     self.wait += ((now - station.heard_at).min(WAIT_MAX) - self.wait) / 8;
@@ -478,11 +467,12 @@ impl Roll {
                 if station.misses == 0 && is_fair {
                     self.turns_heard = (self.turns_heard.0 * LOSS_KEPT, self.turns_heard.1 * LOSS_KEPT + 1.0);
                 }
-                station.opening_turns += u8::from(is_fair && station.is_opening());
+                station.opening_turns += u8::from(is_fair && station.is_opening() && !self.is_roll_call);
                 station.misses += u8::from(is_fair);
             }
             at += self.timing.turn(size) + gap;
         }
+        self.doors_at = at;
         at
     }
 }

@@ -9,7 +9,7 @@ use crate::{MILLISECOND, Time};
 pub(crate) const RADIO_HEADER_BYTES: usize = 28;
 
 /// The lengths of the turns that hold less than a full frame.
-const SMALL_TURN_BYTES: [usize; 11] = [29, 40, 48, 57, 68, 82, 98, 112, 130, 150, 170];
+const SMALL_TURN_BYTES: [usize; 11] = [29, 40, 48, 60, 68, 82, 98, 112, 130, 150, 170];
 
 /// How much a turn holds: one of those lengths, or from one to five full frames.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -41,7 +41,7 @@ impl<T> Endpoint<T> {
         Some(self.session(peer)?.overhead_bytes(now) + KEY_FLAG_BYTES)
     }
 
-    fn net_key(&mut self, now: Time) -> &mut NetKey {
+    pub(super) fn net_key(&mut self, now: Time) -> &mut NetKey {
         self.net_key.take_if(|key| key.has_lapsed(now));
         self.net_key.get_or_insert_with(|| Box::new(NetKey::new(now, self.identity.draw_secret())))
     }

@@ -1,7 +1,7 @@
 //! A crew and two of its devices on a net.
 
 use echelon_incident::NodeId;
-use echelon_link::{Address, Ask, Endpoint, Fate, Frame, Incoming, RadioId};
+use echelon_link::{Address, Ask, Endpoint, Fate, Frame, Incoming, Question, RadioId};
 
 use crate::pair::{CREW, DEVICE, NODES, SECOND, endpoint};
 
@@ -113,4 +113,78 @@ fn the_key_of_a_radio_that_is_shut_out_reads_no_later_broadcast() {
     let after = net.broadcast(3 * SECOND, &DEVICES[..1]);
     assert_ne!(before.last_chunk::<9>(), after.last_chunk::<9>());
     assert!(net.read(3 * SECOND, 0, &after).is_some());
+}
+
+impl Net {
+    /// The question, and a device's answer to it.
+    fn ask(&mut self, now: i64, text: &[u8], index: usize) -> (Question, Vec<u8>) {
+        let (question, bytes) = self.head.ask(now, text);
+        assert!(!bytes.ends_with(text));
+        let read = self.devices[index].read_question(now, HEAD, &bytes).unwrap();
+        assert_eq!(read.text(), text);
+        (question, self.devices[index].seal_answer(HEAD, &read, (b"applied", Ask::Later, 8)).unwrap())
+    }
+
+    fn open(&mut self, index: usize, question: &Question, answer: &[u8]) -> Option<Vec<u8>> {
+        Some(self.head.open_answer(9 * SECOND, DEVICES[index], question, answer)?.payload)
+    }
+
+    fn confirmed_at(&self, index: usize) -> i64 {
+        self.head.session(DEVICES[index]).unwrap().confirmed_at()
+    }
+}
+
+#[test]
+fn an_answer_is_a_frame_that_acknowledges_a_broadcast_and_proves_the_link_as_of_its_question() {
+    let mut net = Net::new();
+    let bytes = net.broadcast(SECOND, &DEVICES);
+    net.read(SECOND, 0, &bytes).unwrap();
+    for (index, has_it) in [true, false].into_iter().enumerate() {
+        let (question, answer) = net.ask(2 * SECOND, b"order 7", index);
+        assert!(!answer.ends_with(b"applied"));
+        assert_eq!(net.open(index, &question, &answer).unwrap(), b"applied");
+        assert_eq!(net.open(index, &question, &answer), None);
+        let fate = net.head.session_mut(DEVICES[index]).unwrap().poll_fate(SECOND);
+        assert_eq!(fate.map(|fate| fate.delivered), has_it.then_some(true));
+        assert_eq!(net.confirmed_at(index), 2 * SECOND);
+
+        let letter = net.head.seal_letter(9 * SECOND, DEVICES[index], (&[], Ask::Never, 0), 0).unwrap();
+        net.devices[index].receive_letter(9 * SECOND, at(HEAD), &letter);
+        let fate = net.devices[index].session_mut(HEAD).unwrap().poll_fate(9 * SECOND);
+        assert!(matches!(fate, Some(Fate { delivered: true, token: 8, .. })));
+    }
+}
+
+#[test]
+fn an_answer_counts_only_unchanged_and_for_its_own_question_device_and_session() {
+    let mut net = Net::new();
+    let (question, answer) = net.ask(SECOND, b"order 7", 0);
+    for bit in 0..8 * answer.len() {
+        let mut forged = answer.clone();
+        forged[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(net.open(0, &question, &forged), None, "bit {bit}");
+    }
+    assert_eq!(net.open(1, &question, &answer), None);
+    for text in [b"order 7", b"order 8"] {
+        let (later, _) = net.head.ask(2 * SECOND, text);
+        assert_eq!(net.open(0, &later, &answer), None);
+    }
+
+    // A mate turns the question into one about an older order, which the device has applied.
+    let (newer, mut bytes) = net.head.ask(2 * SECOND, b"order 8");
+    *bytes.last_mut().unwrap() ^= b'7' ^ b'8';
+    let older = net.devices[0].read_question(2 * SECOND, HEAD, &bytes).unwrap();
+    assert_eq!(older.text(), b"order 7");
+    let misled = net.devices[0].seal_answer(HEAD, &older, (b"applied", Ask::Never, 0)).unwrap();
+    assert_eq!(net.open(0, &newer, &misled), None);
+    assert_eq!(net.confirmed_at(0), 0);
+    assert!(net.open(0, &question, &answer).is_some());
+
+    let (question, answer) = net.ask(2 * SECOND, b"order 7", 0);
+    net.devices[0] = endpoint(DEVICES[0], 9);
+    let (hello, _) = net.devices[0].dial(3 * SECOND, HEAD).unwrap();
+    let Incoming::Answer(welcome) = net.head.receive_letter(3 * SECOND, at(DEVICES[0]), &hello.bytes) else { panic!() };
+    net.devices[0].receive_letter(3 * SECOND, at(HEAD), &welcome.bytes);
+    net.answer(3 * SECOND, 0);
+    assert_eq!(net.open(0, &question, &answer), None);
 }

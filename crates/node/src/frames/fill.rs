@@ -131,12 +131,12 @@ impl<'a> Framing<'a> {
     }
 
     /// A store that can't be read may have a mayday that has yet to leave.
-    fn holds_back_from(&self, id: NodeId) -> bool {
+    pub(super) fn holds_back_from(&self, id: NodeId) -> bool {
         self.saver.unread.is_some() || self.peers.holds_back_from(id, self.replica, self.me, self.now)
     }
 
     /// A neighbour that hears a device after a move must learn of the move from that same frame, as no other may follow.
-    fn untold_crew(&self, id: NodeId) -> Option<Item> {
+    pub(super) fn untold_crew(&self, id: NodeId) -> Option<Item> {
         let (exchange, session) = (self.peers.get(&id)?.exchange.as_ref()?, self.endpoint.session(id)?);
         let (version, advert) = &exchange.ours;
         (session.confirmed_at() <= exchange.moved_at?).then_some(Item::Crew { version: *version, crew: advert.crew? })

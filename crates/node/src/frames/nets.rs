@@ -3,11 +3,13 @@
 //! Turns also say what was lost. A caller acknowledges a station's letters no later than the call that gives it its next turn, and
 //! a station acknowledges the caller's in every turn. Whatever is unacknowledged by then goes again.
 
+mod answers;
 mod broadcasts;
 mod bulletin;
 mod bursts;
 mod letters;
 mod needs;
+mod roll_calls;
 mod stragglers;
 mod turns;
 
@@ -41,6 +43,8 @@ struct Sending<'a> {
     routine_bytes: usize,
     /// Whether it takes summaries and callers' positions.
     has_news: bool,
+    /// This node's other radios.
+    others: [&'a [Net]; 2],
 }
 
 impl Framing<'_> {
@@ -65,18 +69,10 @@ impl Framing<'_> {
     pub fn note_letter(&mut self, role: Role, id: NodeId) {
         let is_crowded = self.peers.nets.iter().filter_map(|nets| nets.get(role)).any(|net| net.access.is_crowded());
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        let on_net = exchange.on_net.get_or_insert_default();
-        on_net.note_letter(self.now, role, is_crowded);
-        if !exchange.outbox.has_any(Class::Orders, |_| true) {
-            on_net.order_bursts = 0;
-        }
-        let has_answered = self.peers[&id].exchange.as_ref().is_some_and(|with| with.has_answered_order(self.replica));
+        exchange.on_net.get_or_insert_default().note_letter(self.now, role, is_crowded);
         let Some(net) = self.peers.nets.as_mut().and_then(|nets| nets.get_mut(role)) else { return };
         if id == net.access.net() {
             net.served_at = self.now;
-        }
-        if has_answered {
-            net.access.watch(self.now, id, self.now);
         }
         if net.access.has_answered(id) {
             self.give_up(id);
@@ -91,7 +87,8 @@ impl Framing<'_> {
         nets.is_stirred = false;
         // A radio that has just been revoked could read the rest of a long broadcast.
         nets.all.iter_mut().filter(|_| !self.endpoint.has_net_key()).for_each(|net| net.access.drop_sequel());
-        for net in &mut nets.all {
+        for place in 0..nets.all.len() {
+            let (before, [net, after @ ..]) = nets.all.split_at_mut(place) else { unreachable!("it is one of them") };
             self.review_net(net);
             if let Some(grant) = net.access.grant(now) {
                 let peers = self.peers_on(net, Some(grant.caller));
@@ -103,6 +100,7 @@ impl Framing<'_> {
                     dialled: Vec::new(),
                     routine_bytes: 0,
                     has_news: false,
+                    others: [before, after],
                 });
                 self.review_net(net);
             }
@@ -113,9 +111,12 @@ impl Framing<'_> {
 
     fn review_net(&mut self, net: &mut Net) {
         if net.role == Role::Standby {
-            let has_order = |id: NodeId| self.peers[&id].exchange.as_ref()?.pressing_order(self.replica, self.now);
+            let has_order = |id: NodeId| self.peers[&id].exchange.as_ref()?.fresh_orders(self.replica, self.now).next();
             net.access
                 .set_order_in_reserve(self.now, self.peers_on(net, None).into_iter().any(|id| has_order(id).is_some()));
+        }
+        if net.access.may_cover(self.now) && !net.stands_in {
+            self.cover_for_head(net);
         }
         if net.role == Role::Head && self.now >= net.seeks_at {
             net.seeks_at = self.now + SEEKING_PERIOD;
@@ -237,7 +238,11 @@ impl Framing<'_> {
             others.into_iter().for_each(|id| self.drop_leftovers(id));
         }
         let slot = sending.grant.slot;
-        let has_rest = matches!(slot, Slot::Brief | Slot::Turn) && self.fill_turn(&mut sending);
+        self.add_answer(&mut sending);
+        if slot == Slot::Alarm {
+            self.add_alarm(&mut sending);
+        }
+        let has_rest = slot == Slot::Turn && self.fill_turn(&mut sending);
         if matches!(slot, Slot::Burst | Slot::Sequel) {
             self.fill_burst(&mut sending);
         } else {
@@ -246,7 +251,9 @@ impl Framing<'_> {
         }
         let Sending { net, grant, peers, .. } = sending;
         let lacks_acknowledgment = slot == Slot::Turn && self.lacks_acknowledgment(grant.caller);
-        let need = self.need_of_net(net, false).max(if lacks_acknowledgment { Need::Soon } else { Need::None });
+        // A slot brings no acknowledgment, so a mayday that has gone may still need a turn.
+        let need =
+            self.need_of_net(net, slot == Slot::Answer).max(if lacks_acknowledgment { Need::Soon } else { Need::None });
         net.access.set_need(need);
         let frames = net.access.send(self.now, grant, has_rest);
         self.counters.frames_sent += frames.len() as u64;

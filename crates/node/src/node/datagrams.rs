@@ -114,7 +114,7 @@ impl Node {
         }
     }
 
-    fn receive_frame(&mut self, id: NodeId, Frame { number, built_at, sharp, payload }: Frame) {
+    pub(super) fn receive_frame(&mut self, id: NodeId, Frame { number, built_at, sharp, payload }: Frame) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.wake();
         let holds_back = says_held_back(&payload, &self.replica, id);

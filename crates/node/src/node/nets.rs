@@ -1,14 +1,15 @@
 //! Hands the frames of a shared net to its scheduler, and the letters in them to the link layer.
 
 use echelon_crdt::{MILLISECOND, SECOND, Time};
-use echelon_incident::{Duplex, Radio, Role};
-use echelon_link::{Address, Incoming};
+use echelon_incident::{Duplex, NodeId, Radio, Role};
+use echelon_link::{Address, Frame, Incoming};
 use echelon_turns::{Access, Heard, Letter};
 use rand::Rng;
 
 use super::Node;
 use crate::Micros;
 use crate::peer::{Net, Nets};
+use crate::wire::Answer;
 
 /// How often a station that has asked for nothing has a turn. A device's turn costs as much air as eight of its readings.
 const ROUTINE_OF_DEVICES: Time = 3 * SECOND;
@@ -61,7 +62,9 @@ impl Node {
         let before = net.access.net();
         let may_serve = |head| tree.is_unit(head) && tree.tier(head) == tree.tier(before);
         let is_replaced = |unit, initial| tree.is_unit(unit) && self.endpoint.is_replaced(unit, initial);
-        let Some(Heard { from, letters, has_restarted }) = net.access.hear(now, bytes, may_serve, is_replaced) else {
+        let Some(Heard { from, letters, is_from_child, has_restarted }) =
+            net.access.hear(now, bytes, may_serve, is_replaced)
+        else {
             self.counters.net_frames_foreign += 1;
             return;
         };
@@ -73,6 +76,10 @@ impl Node {
             self.framer().seek_new_session(from);
         }
         for Letter { to, bytes } in letters {
+            if to.is_none() && is_from_child {
+                self.receive_answer(role, from, &bytes);
+                continue;
+            }
             let mut incoming = match to {
                 Some(_) => self.endpoint.receive_letter(now, Address::on_net(radio, from), &bytes),
                 None => self.endpoint.receive_broadcast(now, from, &bytes),
@@ -82,6 +89,9 @@ impl Node {
             }
             let peer =
                 if let Incoming::Frame { peer, .. } | Incoming::Opened(peer) = incoming { Some(peer) } else { None };
+            if matches!(incoming, Incoming::Answer(_) | Incoming::Frame { opened: true, .. }) {
+                self.peers.net_mut(role).into_iter().for_each(|net| net.roll_call.begin_afresh(from));
+            }
             self.take_incoming(incoming);
             peer.into_iter().for_each(|peer| self.framer().note_letter(role, peer));
             self.pass_on_changes();
@@ -89,5 +99,33 @@ impl Node {
         if role == Role::Head {
             self.peers.note_station(now, from, self.me, &self.replica);
         }
+    }
+
+    /// For what a station may have said in this node's roll call.
+    fn receive_answer(&mut self, role: Role, station: NodeId, bytes: &[u8]) {
+        let (now, Some(net)) = (self.now, self.peers.net_mut(role)) else { return };
+        let open = |question: &_| self.endpoint.open_answer(now, station, question, bytes);
+        let Some((round, frame)) = net.roll_call.hear(station, bytes.len(), open) else { return };
+        let (question, awaited) = (round.question.clone(), round.stations[&station].clone());
+        let Some(answer) = Answer::parse(&frame.payload, &question, station) else {
+            self.counters.items_malformed += 1;
+            return self.endpoint.session_mut(station).into_iter().for_each(|session| session.disown(frame.number));
+        };
+        if answer.is_calling {
+            net.roll_call.await_more(station);
+        }
+        let items = answer.items(&question).flat_map(|item| postcard::to_stdvec(&item).expect("an item serialises"));
+        self.receive_frame(station, Frame { payload: items.collect(), ..frame });
+        // The question may name orders that are for other stations.
+        let lacks = answer.lacks.minus(&question.numbers.minus(&awaited));
+        if !lacks.is_empty() {
+            self.replicator().receive_missing(station, question.stream, &lacks);
+        }
+        awaited
+            .iter()
+            .next_back()
+            .into_iter()
+            .for_each(|last| self.framer().send_orders_again(station, question.stream.command(last)));
+        self.pass_on_changes();
     }
 }

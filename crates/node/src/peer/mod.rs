@@ -10,6 +10,7 @@ mod key;
 mod nets;
 mod outbox;
 mod pieces;
+mod roll_call;
 mod unplaced;
 
 pub use cue::Cue;
@@ -18,6 +19,7 @@ pub use key::{Class, Key, Part};
 pub use nets::{Net, Nets, share_net};
 pub use outbox::Outbox;
 pub use pieces::Pieces;
+pub use roll_call::{Awaited, Order, Round};
 use std::collections::{BTreeMap, VecDeque};
 
 use echelon_crdt::{CommandId, EventId, IdSet, Incarnation, MILLISECOND, Numbers, SECOND, Time};

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use echelon_crdt::{CommandId, LONG_AGO, SECOND, Time};
 use echelon_incident::{Incident, NodeId, Role};
-use echelon_link::RadioId;
+use echelon_link::{Question, RadioId};
 use echelon_turns::{Access, Letter};
 
+use super::roll_call::RollCall;
 use super::unplaced::Knocking;
 use super::{Exchange, Key, Peers, Sessions};
 use crate::replica::Replica;
@@ -32,10 +33,7 @@ pub struct Net {
     /// When a station's turn last took more than what is urgent, and the bytes of readings that it usually has for one.
     pub bulk_at: Time,
     pub usual_bytes: usize,
-    /// When a caller's last burst began, whether that was kept for a roll call, and how much longer they may be.
-    pub burst_at: Time,
-    pub is_lean: bool,
-    pub haste: Time,
+    pub roll_call: RollCall<Question>,
     /// When a broadcast may next take summaries, and when one last did.
     pub news_at: Time,
     pub news_sent_at: Time,
@@ -56,14 +54,12 @@ impl Net {
     pub fn new(role: Role, access: Access, served_at: Time) -> Self {
         Self {
             role,
+            roll_call: RollCall::new(access.second()),
             access,
             answers: VecDeque::new(),
             served_at,
             bulk_at: LONG_AGO,
             usual_bytes: 0,
-            burst_at: LONG_AGO,
-            is_lean: false,
-            haste: 0,
             news_at: LONG_AGO,
             news_sent_at: LONG_AGO,
             stragglers_awaited_since: None,
@@ -147,6 +143,10 @@ impl Nets {
 }
 
 impl Peers {
+    pub fn net_mut(&mut self, role: Role) -> Option<&mut Net> {
+        self.nets.as_mut()?.get_mut(role)
+    }
+
     /// Whether this child has no way up, but hears a net whose caller should soon serve it.
     pub fn is_joining_net(&self, now: Time) -> bool {
         let net = self.nets.as_ref().and_then(|nets| nets.get(Role::Child));
@@ -161,11 +161,8 @@ pub struct OnNet {
     pub heard_on: Option<Role>,
     /// When its first frame came.
     pub opened_at: Option<Time>,
-    /// How many bursts have carried orders since it last had none to send, and the last whose roll was called.
-    pub order_bursts: u8,
-    pub last_order: Option<CommandId>,
-    /// The last evacuation whose roll was called.
-    pub last_evacuation: Option<CommandId>,
+    /// While the station is behind with orders, the evacuation that goes ahead of the rest.
+    pub head_of_backlog: Option<CommandId>,
     pub letter_at: Time,
     /// When a caller may next tell this station who is present.
     pub presence_at: Time,
@@ -219,8 +216,6 @@ impl Exchange {
 }
 
 impl OnNet {
-    /// After so many bursts, orders are a backlog.
-    const NEW_FOR_BURSTS: u8 = 3;
     const CHANGING_FOR: Time = 12 * SECOND;
     const CROSSES_FOR: Time = 25 * SECOND;
 
@@ -236,13 +231,6 @@ impl OnNet {
         self.opened_at.get_or_insert(now);
         self.is_changing =
             self.cards_at[0] > Some(now - Self::CHANGING_FOR) && self.cards_at[2] > Some(now - 3 * Self::CHANGING_FOR);
-    }
-
-    /// Whether this order is worth cutting into a round for. An evacuation is, however long the station has been behind with others.
-    pub fn is_new(&self, order: CommandId, is_evacuation: bool) -> bool {
-        (is_evacuation && self.last_evacuation != Some(order))
-            || self.order_bursts == 0
-            || (self.order_bursts < Self::NEW_FOR_BURSTS && self.last_order != Some(order))
     }
 }
 

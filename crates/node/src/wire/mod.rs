@@ -7,6 +7,7 @@ mod items;
 mod mates;
 mod next_item;
 mod presence;
+mod roll_call;
 mod vetting;
 mod word;
 
@@ -16,6 +17,7 @@ pub use items::*;
 pub use mates::MateFixes;
 pub use next_item::{LastItem, NextCard, NextItem};
 pub use presence::{Ago, Report};
+pub use roll_call::{Answer, Question};
 pub use word::{CaughtUp, Challenge, EarlyWord, Muster, Word};
 
 pub use crate::signing::Statement;

@@ -3,6 +3,7 @@
 use echelon_incident::NodeId;
 use rand::Rng;
 
+use super::roll_call::COPIES_MAX;
 use super::{Access, Grant, Need, PERIOD_STEP, Slot};
 use crate::frame::{Call, Frame};
 use crate::roll::{ABSENT_PERIOD, ACKNOWLEDGMENT_BYTES};
@@ -16,10 +17,9 @@ pub(super) const BLIND_KNOCK_PERIOD: Time = 4 * SECOND;
 const RIVALS: [u32; 8] = [1, 1, 2, 3, 6, 10, 4, 16];
 /// Newcomers often come as a crew, and one knock that is heard is all that the caller needs to open more doors.
 const RIVALS_OF_NEWCOMERS: [u32; 4] = [5, 8, 5, 14];
-/// A newcomer that has knocked so often in vain may be in a crowd, and is so many times less likely to knock in a thin round. One
-/// in twenty of those doors then has a single knock even among 500 radios, which is as many as a caller takes.
-const IN_CROWD_AFTER_KNOCKS: u32 = 3;
-const THINNING: u32 = 12;
+/// A newcomer that has knocked in vain may be in a crowd, and is so many times less likely to knock at a *thin* door. One in twenty
+/// of those then has a single knock even among 500 radios, which is as many as a caller takes.
+const THINNING: [u32; 3] = [1, 4, 12];
 /// What someone waits for goes twice if it is this short, as its loss would cost a whole turn.
 const DOUBLED_BYTES_MAX: usize = 70;
 /// With turns so far apart, a few losses in a row would make a station seem absent.
@@ -55,22 +55,21 @@ impl Access {
         }
         self.period = self.period.max(period);
         (self.caller, self.doors) = (caller, call.doors.max(1));
-        (self.is_roll_call, self.is_thin) = (call.is_roll_call, call.is_thin);
+        self.question.clone_from(&call.question);
         let turns_at = now + Time::from(call.lead_ms) * MILLISECOND;
+        self.turns_at = turns_at;
         // All copies of a call give the same time.
         if caller != self.net && turns_at > self.standby_turns_at + self.timing.door() {
             (self.rounds_without_head, self.standby_turns_at) = (self.rounds_without_head.saturating_add(1), turns_at);
         }
         self.put_off_blind_knock(now);
+        self.review_alarms();
         let is_ours = |(&(station, _), &initial)| (station, initial) == (self.me, self.initial);
         let (place, gap) =
             (call.turns.iter().zip(&call.initials).position(is_ours), Time::from(call.gap_ms) * MILLISECOND);
         let before = call.turns[..place.unwrap_or(call.turns.len())].iter();
         let wait: Time = before.map(|&(_, size)| self.timing.turn(size) + gap).sum();
-        let is_eager = place.is_none()
-            && (self.need >= Need::Urgent || (self.turn_had_at == LONG_AGO && call.doors > MANY_DOORS))
-            && (self.knocks == 0)
-            && call.doors > 1;
+        let is_eager = place.is_none() && self.turn_had_at == LONG_AGO && call.doors > MANY_DOORS && self.knocks == 0;
         let doors = match self.need {
             _ if !call.is_crowded || self.doors < MANY_DOORS => 0..self.doors,
             Need::Urgent | Need::Order => 0..URGENT_DOORS,
@@ -78,6 +77,8 @@ impl Access {
         };
         let door =
             if place.is_none() { self.random.random_range(doors.start..doors.end - u8::from(is_eager)) } else { 0 };
+        // However few rounds a busy net has, each leaves a crowd one door at which it may be heard.
+        self.is_thin = call.is_thin || (door > 0 && door + 1 == self.doors);
         let at = turns_at + wait + Time::from(door) * (self.timing.door() + gap);
         self.next_door = is_eager.then(|| at + self.timing.door() + gap);
         // The first turn may have begun just before the call's last copy is heard.
@@ -108,14 +109,20 @@ impl Access {
         let all: &[u32] = if is_newcomer { &RIVALS_OF_NEWCOMERS } else { &RIVALS };
         let knocks = self.knocks as usize;
         let rivals = all[knocks.min(all.len() - 2 + knocks % 2)];
-        let thinning = if self.is_thin && is_newcomer && self.knocks >= IN_CROWD_AFTER_KNOCKS { THINNING } else { 1 };
+        let thinning = if self.is_thin && is_newcomer { THINNING[knocks.min(THINNING.len() - 1)] } else { 1 };
         self.wants_door(at) && self.random.random_ratio(rivals.min(self.doors.into()), rivals * thinning)
     }
 
+    /// Of a frame of so many bytes, in a slot of this length.
+    fn copies_in(&self, length: Time, bytes: usize) -> usize {
+        let fits = |&copies: &usize| self.timing.transmission(std::iter::repeat_n(bytes, copies)) <= length;
+        (2..=COPIES_MAX).rfind(fits).unwrap_or(1)
+    }
+
     pub(super) fn send_turn(&mut self, now: Time, grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
-        let Grant { load, caller, slot, length, goes_twice, is_blind, .. } = grant;
+        let Grant { load, caller, slot, length, goes_twice, was_urgent, is_blind, .. } = grant;
         self.put_off_blind_knock(now);
-        self.sent_until = now + length;
+        let is_knock = matches!(slot, Slot::Knock | Slot::Alarm);
         // The caller gives a turn again if it hears none of it. Of a long one it hears some, and about a third must go again.
         let likely_lost = if load.first_frames() > 1 { load.bytes() / 3 } else { 0 };
         let (bytes, header) = (self.backlog_bytes + likely_lost, self.frame().length());
@@ -130,34 +137,56 @@ impl Access {
         // The backlog is only an estimate, so a turn that was too small is followed by a longer one.
         let growth = if self.wish < Size::FRAME { Size::FRAME.0 } else { self.wish.0 + 2 };
         self.wish = match has_rest {
+            // These take none of its readings, so they don't show whether its wish was too large.
+            _ if matches!(slot, Slot::Answer | Slot::Alarm) => wish.max(self.wish),
             true if length >= self.timing.turn(self.wish) && load.frames_left() == 0 => {
                 wish.max(Size(growth).min(Size::MAX))
             }
             true => wish.max(self.wish),
             false => wish,
         };
-        let wants_more = slot == Slot::Knock || (has_rest && slot == Slot::Turn) || likely_lost > 0;
+        let wants_more = is_knock || (has_rest && slot == Slot::Turn) || likely_lost > 0;
         let frame = Frame { need: self.need.max(if wants_more { Need::Soon } else { Need::None }), ..self.frame() };
         self.knocks += 1;
-        // A first knock for something urgent is made again at the next door.
+        // A newcomer's first knock is made again at the next door.
         let next_door = self.next_door.take().filter(|_| slot == Slot::Knock && self.knocks == 1);
         self.turn = next_door.filter(|&at| at > now).map(|at| (at, None, caller));
-        if slot != Slot::Knock {
+        match slot {
+            Slot::Alarm => self.alarms.note_alarm(),
+            Slot::Turn => {
+                self.alarms.note_turn(was_urgent && self.need < Need::Urgent, goes_twice || load.fits_twice())
+            }
+            _ => {}
+        }
+        if !is_knock {
             let shortest = self.timing.turn(self.timing.size_for(ACKNOWLEDGMENT_BYTES, false));
-            self.seems_absent = length <= shortest && now - self.turn_had_at >= ABSENT_PERIOD.max(2 * self.period);
+            self.seems_absent = slot == Slot::Turn
+                && length <= shortest
+                && now - self.turn_had_at >= ABSENT_PERIOD.max(2 * self.period);
             (self.turn_had_at, self.knocks, self.asked) = (now, 0, frame.need);
         }
         let (count, copies) = (load.first_frames(), 1 + usize::from(goes_twice || load.fits_twice()));
+        let copies = if matches!(slot, Slot::Answer | Slot::Alarm) {
+            self.copies_in(length, header + load.bytes())
+        } else {
+            copies
+        };
         let packed = load.into_frames().take(count).flat_map(|letters| std::iter::repeat_n(letters, copies));
         let frames = Vec::from_iter(packed.enumerate().map(|(at, letters)| Frame {
             letters,
             is_first: at == 0,
             ..frame.clone()
         }));
-        // Others take a round's end for a sign that this net has a caller.
-        let until = if is_blind { now } else { self.floor.taken_until };
         let has_room_for_two = length >= self.timing.transmission([Frame::BYTES_MIN; 2].into_iter());
         let frames = if frames.is_empty() { vec![frame; 1 + usize::from(has_room_for_two)] } else { frames };
+        let ends = now + self.length_of(&frames);
+        self.sent_until = if slot == Slot::Alarm { ends } else { now + length };
+        // Others take a round's end for a sign that this net has a caller.
+        let until = match slot {
+            Slot::Alarm => self.floor.taken_until.max(ends + self.timing.delay),
+            _ if is_blind => now,
+            _ => self.floor.taken_until,
+        };
         self.stamp(now, frames, 0, until)
     }
 }

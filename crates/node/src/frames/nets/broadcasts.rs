@@ -21,8 +21,8 @@ use crate::frames::Framing;
 use crate::frames::turn::{Carries, Turn};
 use crate::peer::{Class, Exchange, Key, Outbox, Part};
 
-/// The share of stations that may miss a fresh order's broadcast. Any other may be missed by so many stations, on average.
-const RISK_OF_ORDER: f64 = 0.007;
+/// The share of stations that may miss a broadcast of evacuations. Any other may be missed by so many stations, on average.
+const RISK_OF_EVACUATION: f64 = 0.0035;
 const MISSES: f64 = 0.35;
 /// So many cards don't wait for more news.
 const BULK_CARDS_MIN: usize = 30;
@@ -44,11 +44,9 @@ const NEWS_GATHERS_MAX: Time = 10 * SECOND;
 const NEWS_GATHERS_IN_LULL: Time = 5 * SECOND;
 
 /// What a broadcast takes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Scope {
-    FreshOrder,
-    Orders,
-    /// Evacuations and the orders that they wait for, however many. Unlike those before, it takes no other orders.
+    /// Evacuations and the orders that they wait for, however many. It takes no other orders.
     Evacuations,
     /// All but summaries and callers' positions.
     Records,
@@ -167,7 +165,7 @@ impl Framing<'_> {
     /// All that several stations wait for, in the order in which it is to go.
     fn shared_runs(&self, sending: &Sending, listeners: &[NodeId], scope: Scope) -> Vec<Run> {
         let outboxes = || listeners.iter().filter_map(|&id| self.outbox(id));
-        let classes = &Class::ALL[..if scope <= Scope::Evacuations { 1 } else { Class::ALL.len() }];
+        let classes = &Class::ALL[..if scope == Scope::Evacuations { 1 } else { Class::ALL.len() }];
         let of_class = |&class: &Class| {
             outboxes().flat_map(move |it| it.waiting(class).take(KEYS_MAX).map(move |key| (class, key)))
         };
@@ -190,8 +188,7 @@ impl Framing<'_> {
         }
         let leads_to_evacuation =
             |key: &Key| matches!(key, Key::Command(id, _) if Some(id) <= evacuations.get(&id.stream));
-        let cuts_in = scope == Scope::FreshOrder && sending.net.access.is_crowded();
-        all.retain(|(_, key, _)| !(cuts_in || scope == Scope::Evacuations) || leads_to_evacuation(key));
+        all.retain(|(_, key, _)| scope != Scope::Evacuations || leads_to_evacuation(key));
         all.sort_by_cached_key(|(class, key, audience)| match key {
             Key::Card(_) => (*class, None, Key::Card(NodeId(0)), Reverse(audience.len()), audience.clone()),
             // No issuer's backlog may wait for ever behind a higher one's.
@@ -222,7 +219,7 @@ impl Framing<'_> {
     pub(super) fn add_broadcast(&mut self, sending: &mut Sending, scope: Scope) {
         let mut listeners = self.listeners(sending);
         let awaited = |id| self.endpoint.session(id).map_or(0, |session| session.awaited());
-        listeners.retain(|&id| scope == Scope::FreshOrder || awaited(id) < AWAITED_MAX);
+        listeners.retain(|&id| awaited(id) < AWAITED_MAX);
         let mut runs = self.shared_runs(sending, &listeners, scope);
         let has_many_cards = runs.iter().any(|run| is_card(&run.keys[0].1) && run.keys.len() > BULK_CARDS_MIN);
         if has_many_cards && self.awaits_stragglers(sending, &listeners) {
@@ -234,7 +231,7 @@ impl Framing<'_> {
             return;
         }
         let has_orders = runs.first().is_some_and(|run| run.keys[0].0 == Class::Orders);
-        let Some((payload, frames)) = self.compose_runs(sending, &listeners, runs, scope).finish() else { return };
+        let Some((payload, frames)) = self.compose_runs(sending, &listeners, runs).finish() else { return };
         for (id, _, token) in &frames {
             let reply = self.reply_to(*id, token, true);
             sending.net.access.expect(*id, reply.min(Reply::Acknowledgment));
@@ -246,9 +243,9 @@ impl Framing<'_> {
         // Each miss of a long one costs many letters, and that of an order holds up the next.
         let risk =
             MISSES.min(1.0 / grant.load.frames_for(&letter) as f64) / stations / if has_orders { 3.0 } else { 1.0 };
-        let risk = if has_orders && is_evacuating { risk.min(RISK_OF_ORDER / 2.0) } else { risk };
+        let risk = if has_orders && is_evacuating { risk.min(RISK_OF_EVACUATION) } else { risk };
         let before = grant.load.air_bytes();
-        grant.load.add_surely(letter, net.access.loss(), if scope == Scope::FreshOrder { RISK_OF_ORDER } else { risk });
+        grant.load.add_surely(letter, net.access.loss(), risk);
         let took = net.access.air_time(grant.load.air_bytes() - before);
         if scope == Scope::News {
             net.news_sent_at = self.now;
@@ -275,9 +272,9 @@ impl Framing<'_> {
         Some(unowed)
     }
 
-    fn compose_runs(&mut self, sending: &Sending, listeners: &[NodeId], runs: Vec<Run>, scope: Scope) -> Bulletin {
+    fn compose_runs(&mut self, sending: &Sending, listeners: &[NodeId], runs: Vec<Run>) -> Bulletin {
         let (part_bytes, item_bytes) = (sending.grant.load.part_bytes(), sending.net.item_bytes());
-        let parts = if scope <= Scope::Orders { 0 } else { PAYLOAD_FOR / sending.net.access.air_time(part_bytes) };
+        let parts = PAYLOAD_FOR / sending.net.access.air_time(part_bytes);
         let overhead = broadcast_overhead_bytes(&listeners.iter().map(|id| id.0).collect::<IdSet>());
         let room = ((parts as usize / sending.net.access.callers()).max(RECORD_FRAMES_MAX + 2) * part_bytes)
             .min((PARTS_MAX * part_bytes).saturating_sub(overhead));

@@ -8,8 +8,7 @@ use echelon_turns::Need;
 
 use super::broadcasts::{is_news, owes_many_cards};
 use crate::frames::Framing;
-use crate::frames::overtaking::evacuating_issuers;
-use crate::peer::{Class, Exchange, Key, Net, Part};
+use crate::peer::{Class, Exchange, Key, Net, Order, Part};
 use crate::replica::Replica;
 
 /// An older order is part of a backlog, and takes its turn.
@@ -21,28 +20,35 @@ const HASTY_ORDERS_MAX: usize = 3;
 /// A station asks its caller for an acknowledgment once it has had none for this long. That also proves it present.
 const CONFIRMED_FOR: Time = 2 * SECOND;
 
+pub(super) fn targets_among(replica: &Replica, entry: &Entry, devices: &IdSet) -> IdSet {
+    let target = entry.header.target;
+    let all = if replica.tree().is_unit(target) { replica.members_of_targets(entry) } else { IdSet::of(target.0) };
+    all.intersection(devices)
+}
+
 impl Exchange {
     /// Those on this side that an order is for. A side also holds its strike team's other orders.
     pub(super) fn targets_of(&self, replica: &Replica, entry: &Entry) -> IdSet {
-        let target = entry.header.target;
-        let all = if replica.tree().is_unit(target) { replica.members_of_targets(entry) } else { IdSet::of(target.0) };
         // A child that has yet to choose its standby has told it nothing of its side.
         let is_untold = self.interest.members().is_empty();
         let of_tops = self.interest.tops().iter().filter(|_| is_untold).map(|&top| replica.members(top));
-        all.intersection(&IdSet::union(of_tops.chain([self.interest.members().clone()])))
+        targets_among(replica, entry, &IdSet::union(of_tops.chain([self.interest.members().clone()])))
     }
 
-    /// The last that has yet to go and that someone is waiting for, or the last such evacuation, with whether it is one.
-    pub(super) fn pressing_order(&self, replica: &Replica, now: Time) -> Option<(CommandId, bool)> {
-        let pressing = |key| {
+    /// Those that have yet to go, and that someone on this side is waiting for.
+    pub(super) fn fresh_orders(&self, replica: &Replica, now: Time) -> impl Iterator<Item = Order> {
+        self.outbox.waiting(Class::Orders).filter_map(move |key| {
             let Key::Command(id, part @ (Part::Body | Part::Cancel)) = key else { return None };
             let entry = replica.commands().get(&id)?;
             let is_fresh =
                 entry.issued.time() > now - PRESSING_FOR || (part == Part::Cancel && !self.resync.is_answering());
-            (is_fresh && !self.targets_of(replica, entry).is_empty())
-                .then_some((id, part == Part::Body && entry.is_evacuation()))
-        };
-        self.outbox.waiting(Class::Orders).filter_map(pressing).max_by_key(|&(_, is_evacuation)| is_evacuation)
+            let (is_cancellation, is_evacuation) = (part == Part::Cancel, part == Part::Body && entry.is_evacuation());
+            (is_fresh && !self.targets_of(replica, entry).is_empty()).then_some(Order {
+                id,
+                is_cancellation,
+                is_evacuation,
+            })
+        })
     }
 
     /// For each stream of which an order is queued, the last evacuation that can't be shown on that side until it has crossed. That
@@ -73,27 +79,15 @@ impl Exchange {
     }
 
     /// Cutting in and calling the roll take several times an order's own air. Only an evacuation is worth that in a backlog, or
-    /// on a crowded net, and not even that while it must wait for many of its issuer's earlier orders.
-    pub(super) fn is_worth_haste(&self, replica: &Replica, net: &Net, is_evacuation: bool) -> bool {
-        let is_next = |issuer| {
-            let is_its = |key: &Key| matches!(key, Key::Command(id, _) if id.issuer() == issuer);
-            self.outbox.queued(Class::Orders).filter(is_its).nth(HASTY_ORDERS_MAX).is_none()
-        };
-        !(net.access.is_crowded() || self.has_many_orders())
-            || (is_evacuation && evacuating_issuers(replica, &self.outbox).into_iter().any(is_next))
+    /// on a crowded net.
+    pub(super) fn orders_to_call(&self, replica: &Replica, net: &Net, now: Time) -> impl Iterator<Item = Order> {
+        let is_busy = net.access.is_crowded() || self.has_many_orders();
+        self.fresh_orders(replica, now).filter(move |order| order.is_evacuation || !is_busy)
     }
 
     /// Whether it has yet to acknowledge a backlog of them.
     pub(super) fn has_many_orders(&self) -> bool {
         self.outbox.queued(Class::Orders).nth(HASTY_ORDERS_MAX).is_some()
-    }
-
-    /// Whether the peer has the last such order, and all on its side who are likely to confirm it have done so.
-    pub(super) fn has_answered_order(&self, replica: &Replica) -> bool {
-        let Some(id) = self.on_net.as_ref().and_then(|on_net| on_net.last_order) else { return true };
-        let awaits_receipts = |entry| !self.interest.is_device() && self.awaits_receipts(replica, id, entry);
-        !self.outbox.has_any(Class::Orders, |key| matches!(key, Key::Command(other, _) if other == id))
-            && !replica.commands().get(&id).is_some_and(awaits_receipts)
     }
 
     /// Whether a class has anything that is not yet on its way.
@@ -169,17 +163,15 @@ impl Framing<'_> {
         let (outbox, is_reserve) = (&exchange.outbox, self.is_held_in_reserve(net, id));
         let has = |class: Class, that: &dyn Fn(Key) -> bool| {
             let counts = |key| that(key) && !(is_reserve && self.waits_in_reserve(net, id, key));
+            // A roll call asks again for receipts that were lost.
+            let is_in_doubt = |key| counts(key) && !matches!(key, Key::Receipts(..));
             outbox.owes_criticals(class)
                 || outbox.waiting(class).any(counts)
-                || (unacknowledged && class <= Class::Urgent && outbox.has_any(class, counts))
+                || (unacknowledged && class <= Class::Urgent && outbox.has_any(class, is_in_doubt))
         };
         let is_in_hurry = peer.is_upstream || exchange.resync.is_answering() || owes_many_cards(outbox);
         let can_wait = |key: Key| key.is_periodic() || (is_news(key) && !(is_in_hurry && matches!(key, Key::Card(_))));
-        let is_new = |(order, is_evacuation)| {
-            exchange.on_net.as_ref().is_none_or(|it| it.is_new(order, is_evacuation))
-                && exchange.is_worth_haste(self.replica, net, is_evacuation)
-        };
-        if !is_reserve && exchange.pressing_order(self.replica, self.now).is_some_and(is_new) {
+        if !is_reserve && exchange.orders_to_call(self.replica, net, self.now).any(|it| net.roll_call.cuts_in(it)) {
             Need::Order
         } else if has(Class::Maydays, &|_| true)
             // On a crowded net, so many would knock with those that no mayday's knock was heard.

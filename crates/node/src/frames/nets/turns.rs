@@ -23,11 +23,22 @@ const ADDRESS_BYTES: usize = 4;
 const BACKLOG_BYTES_MAX: usize = 1_500;
 
 impl Framing<'_> {
+    /// What is urgent goes again if it has gone before, as no acknowledgment has come.
+    pub(super) fn add_alarm(&mut self, sending: &mut Sending) {
+        let caller = sending.grant.caller;
+        let Some(with) = self.peers.exchange_mut(caller).filter(|_| sending.peers.contains(&caller)) else { return };
+        for class in [Class::Maydays, Class::Urgent] {
+            let events = with.outbox.in_flight(class).into_iter().filter(|key| !matches!(key, Key::Receipts(..)));
+            events.for_each(|key| with.outbox.mark(class, key));
+        }
+        self.add_letter(sending, caller, Takes::Urgent, false);
+    }
+
     /// Returns whether anything found no room.
     pub(super) fn fill_turn(&mut self, sending: &mut Sending) -> bool {
         let (caller, peers) = (sending.grant.caller, sending.peers.clone());
         // A standby may have a private link to its head.
-        let (is_to_caller, is_whole) = (peers.contains(&caller), sending.grant.slot == Slot::Turn);
+        let is_to_caller = peers.contains(&caller);
         if is_to_caller {
             self.give_up(caller);
             // All else may be for a session that is gone, and could fill every turn.
@@ -35,16 +46,14 @@ impl Framing<'_> {
         }
         let outbox = self.peers.get(&caller).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
         let is_urgent = outbox.is_some_and(|it| it.has_waiting(Class::Maydays) || it.has_waiting(Class::Urgent));
-        let is_urgent = is_urgent && (!is_whole || self.need_of_peer(sending.net, caller, false) >= Need::Urgent);
-        let goes_first = is_to_caller && is_urgent && !(is_whole && self.now - sending.net.bulk_at > URGENT_ALONE_FOR);
+        let is_urgent = is_urgent && self.need_of_peer(sending.net, caller, false) >= Need::Urgent;
+        let goes_first = is_to_caller && is_urgent && self.now - sending.net.bulk_at <= URGENT_ALONE_FOR;
         let has_gone = goes_first && self.add_letter(sending, caller, Takes::Urgent, false);
         // A second copy of it is worth more than all the rest.
         if has_gone && sending.grant.load.fits_twice() && self.need_of_net(sending.net, false) < Need::Urgent {
             return false;
         }
-        if is_whole {
-            sending.net.bulk_at = self.now;
-        }
+        sending.net.bulk_at = self.now;
         self.add_handshakes(sending);
         // Until a move is known above, orders and roll calls have the device in its old crew. So no flood may hold it up.
         // A probe that overtook a card would only find that the card is lacking.
@@ -52,14 +61,14 @@ impl Framing<'_> {
             .peers
             .exchange_mut(caller)
             .is_some_and(|it| it.outbox.waiting(Class::Roster).any(|key| matches!(key, Key::Card(_))));
-        if is_to_caller && (is_urgent || owes_card) && is_whole {
+        if is_to_caller && (is_urgent || owes_card) {
             self.add_letter(sending, caller, Takes::Roster, false);
         }
         // What is for the other unit is rare, and the caller's could fill every turn.
         let is_starved =
             |id: &&NodeId| **id != caller && self.now - self.letter_at(**id) > 2 * sending.net.access.period();
         let has_room = sending.grant.load.room(Some(caller)) >= 2 * LETTER_BYTES + sending.net.usual_bytes;
-        let starved: Vec<NodeId> = peers.iter().filter(|_| is_whole && has_room).filter(is_starved).copied().collect();
+        let starved: Vec<NodeId> = peers.iter().filter(|_| has_room).filter(is_starved).copied().collect();
         starved.into_iter().for_each(|id| _ = self.add_due_letter(sending, id));
         let has_spoken =
             (is_to_caller && self.add_letter(sending, caller, Takes::All, !has_gone)) || !sending.grant.load.is_empty();
@@ -70,7 +79,7 @@ impl Framing<'_> {
         }
         let has_readings =
             peers.iter().any(|&id| self.has_fresh(id, Class::Readings) && !self.is_being_reopened(sending, id));
-        if is_whole && !has_readings {
+        if !has_readings {
             let (usual, had) = (sending.net.usual_bytes, sending.routine_bytes.min(2 * sending.net.item_bytes()));
             sending.net.usual_bytes = if had > usual { (usual + had).div_ceil(2) } else { (7 * usual + had) / 8 };
         }

@@ -46,6 +46,10 @@ pub struct Missing {
 }
 
 impl Orders {
+    pub fn awaited(&self) -> &Numbers {
+        &self.missing.awaited
+    }
+
     /// What this device's next commands wait for, and so is to be fetched.
     pub fn set_awaited(&mut self, now: Time, path: Period, awaited: Numbers) {
         let missing = &mut self.missing;
