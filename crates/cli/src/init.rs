@@ -153,7 +153,7 @@ pub fn run(args: InitArgs) -> Result<()> {
         }
         addresses.insert(deputy, given.unwrap_or(local));
     }
-    settings.net.iter().try_for_each(|net| net.check_room(&tree))?;
+    let waits = settings.net.as_ref().map(|net| net.check_room(&tree)).transpose()?.flatten();
     settings.check_units(&tree)?;
     let dir = IncidentDir::init_by_names(&args.dir, tree, &addresses, named, settings, args.base_port)?;
     let (tree, path, ic) = (&dir.incident().founding, args.dir.to_string_lossy(), dir.node(NodeId::IC));
@@ -161,6 +161,7 @@ pub fn run(args: InitArgs) -> Result<()> {
     let (units, devices) = (named + usize::from(args.deputy.is_some()), tree.device_count());
     let plural = if devices == 1 { "" } else { "s" };
     output::line(format_args!("Made {path} with {units} units and {devices} device{plural}."))?;
+    waits.iter().try_for_each(|waits| output::line(format_args!("{waits}")))?;
     let start_ic = output::command(&["node", &ic.path().to_string_lossy()])?;
     if !HAS_TEST_BENCH {
         return output::line(format_args!("Start each node from its folder, as in: {start_ic}"));

@@ -37,8 +37,8 @@ fn a_net_that_cannot_work_is_refused_with_the_arithmetic() {
     let home = Incident::empty();
     for verb in ["init", "up"] {
         let slow = format!("{verb} --shape 1x1x1x20 --nets crew --net-kbps 1.2 --key-up-ms 300");
-        home.refused(&slow, "the net of d1-s1-c1 can't work. A turn takes 2307 ms: 1707 ms for 256 B at 1.2 kbps");
-        home.refused(&slow, "a round takes 48.5 s");
+        home.refused(&slow, "the net of d1-s1-c1 can't work. At 1.2 kbps, with a key-up of 300 ms, its roll call");
+        home.refused(&slow, "Five copies of an order take 9.5 s, each of 20 answers 913 ms");
         home.refused(
             &format!("{verb} --shape 1x1x1x2 --nets crew --net-mtu 100"),
             "mtu is 100; give a number from 200",
@@ -47,6 +47,8 @@ fn a_net_that_cannot_work_is_refused_with_the_arithmetic() {
         home.refused(&format!("{verb} --shape 1x1x1x2 --key-up-ms 100"), "--nets");
     }
     assert!(!home.path("incident").exists());
+    let made = home.ok("init --shape 1x2x2x20 --nets crew,strike --net-kbps 9.6 --key-up-ms 100");
+    assert!(made.contains("expect an evacuation to reach nearly everyone in 2.1 s"), "{made}");
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub fn run(args: &UpArgs, net: Option<NetSettings>) -> Result<ExitCode> {
     let shape = args.shape.map_or_else(|| SHAPE_DEFAULT.parse(), Ok)?;
     let tree = existing.as_ref().map_or_else(|| Tree::from_shape(shape), |dir| Tree::clone(&dir.incident().founding));
     let seed = rand::random();
-    net.iter().try_for_each(|net| net.check_room(&tree))?;
+    net.iter().try_for_each(|net| net.check_room(&tree).map(drop))?;
     let settings = existing
         .as_ref()
         .map_or_else(|| Settings { net, ..Settings::default() }, |dir| dir.incident().settings.clone());

@@ -34,7 +34,7 @@ pub use deputy::DEPUTY_NAME;
 pub use id_set::IdSet;
 pub use keys::{Authority, Credentials, Deed, PublicKeys, RadioSignature, is_signed, mark_test, sign_marked};
 pub use listings::{Amounts, Listing, Listings};
-pub use nets::{NetSettings, Role};
+pub use nets::{NetSettings, Role, Waits};
 pub use ranges::Ranges;
 pub use roster::Roster;
 pub use settings::{Duplex, Radio, SettingError, Settings, within};

@@ -1,11 +1,13 @@
 //! Which units share one channel with their children, and on what radios.
 
-use std::cmp::Reverse;
+mod waits;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Channels, NodeId, SettingError, Settings, Tier, Topology, Tree, within};
+pub use self::waits::Waits;
+use crate::{Channels, NodeId, SettingError, Settings, Tier, Topology, within};
 
 /// All that a node is told of the nets. It is no part of the fingerprint, so an incident can change its radios.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -36,8 +38,6 @@ impl NetSettings {
     /// The tiers whose units can head nets.
     pub const TIERS: [Tier; 2] = [Tier::Crew, Tier::Strike];
     const WAIT_MS_MAX: f64 = 10_000.0;
-    /// With longer rounds, some orders never arrived (journal/net-swarm.md).
-    const ROUND_S_MAX: f64 = 5.0;
 
     pub fn validate(&self) -> Result<(), SettingError> {
         if self.tiers.is_empty() || self.tiers.iter().any(|tier| !Self::TIERS.contains(tier)) {
@@ -49,32 +49,6 @@ impl NetSettings {
         within("key_up_ms", self.key_up_ms, 0.0..=Self::WAIT_MS_MAX)?;
         within("delay_ms", self.delay_ms, 0.0..=Self::WAIT_MS_MAX)?;
         self.channels.validate()
-    }
-
-    /// Refuses a net on which a station could wait too long for its turn. It is for a new incident only, as a node that refused to
-    /// start because its crew had grown would be worse than a slow one.
-    pub fn check_room(&self, tree: &Tree) -> Result<(), SettingError> {
-        let heads = tree.units().filter(|&unit| self.runs(tree.tier(unit)) && !tree.is_hosted(unit));
-        let Some(head) = heads.min_by_key(|&head| Reverse(tree.child_ids(head).len())) else { return Ok(()) };
-        let (&Self { kbps, mtu, key_up_ms, delay_ms, .. }, children) = (self, tree.child_ids(head).len());
-        // Larger frames only carry more in a turn.
-        let bytes = mtu.min(Self::default().mtu);
-        let air_ms = f64::from(bytes) * 8.0 / kbps;
-        let (turn_ms, stations, most_s) = (air_ms + 2.0 * key_up_ms, children + 1, Self::ROUND_S_MAX);
-        let round_s = (stations as f64 * turn_ms + 2.0 * delay_ms) / 1e3;
-        if round_s <= most_s {
-            return Ok(());
-        }
-        let advice = match ((most_s * 1e3 - 2.0 * delay_ms) / turn_ms) as usize {
-            0 | 1 => String::new(),
-            fit => format!(", or give a unit at most {} members", fit - 1),
-        };
-        Err(SettingError(format!(
-            "the net of {} can't work. A turn takes {turn_ms:.0} ms: {air_ms:.0} ms for {bytes} B at {kbps} kbps, and a key-up and a gap of \
-             {key_up_ms} ms each. With {stations} stations and a delay of {delay_ms} ms each way, a round takes {round_s:.1} s, and the most \
-             is {most_s} s. Use faster radios{advice}",
-            tree.name(head)
-        )))
     }
 
     /// Whether each unit of this tier heads a net.
@@ -140,7 +114,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::{Authority, Incident};
+    use crate::{Authority, Incident, Tree};
 
     fn on(tiers: &[Tier]) -> Settings {
         Settings { net: Some(NetSettings { tiers: tiers.into(), ..NetSettings::default() }), ..Settings::default() }
