@@ -27,35 +27,41 @@ fn polygons_in(geometry: Geometry) -> Vec<PolygonType> {
     }
 }
 
-impl TryFrom<GeoJson> for Area {
-    type Error = String;
-
-    /// Altitudes are dropped, and so are the markers, lines and empty shapes that a map has beside its polygon.
-    fn try_from(given: GeoJson) -> Result<Self, String> {
-        let geometries = match given {
+impl Area {
+    /// Every polygon of some GeoJSON, and there is one at least. Altitudes are dropped, and so are the markers, lines and empty shapes
+    /// that a map has beside its polygons.
+    pub fn parts_of(given: Value) -> Result<Vec<Self>, String> {
+        if let Some(crs) = foreign_crs(&given) {
+            return Err(format!("the area's crs is {crs}; export it in WGS 84 (EPSG:4326)"));
+        }
+        let geometries = match GeoJson::deserialize(given).map_err(|error| error.to_string())? {
             GeoJson::Geometry(geometry) => vec![geometry],
             GeoJson::Feature(feature) => Vec::from_iter(feature.geometry),
             GeoJson::FeatureCollection(all) => all.into_iter().filter_map(|feature| feature.geometry).collect(),
         };
-        match &Vec::from_iter(geometries.into_iter().flat_map(polygons_in).filter(|rings| !rings.is_empty()))[..] {
-            [] => Err("the area has no polygon, and a point or a line encloses no one".to_owned()),
-            [rings] => {
-                let point = |point: &geojson::Position| point.as_slice().first_chunk().copied();
-                let rings: Option<_> = rings.iter().map(|ring| ring.iter().map(point).collect()).collect();
-                Ok(Self { coordinates: rings.ok_or("a point of the area lacks its longitude or its latitude")? })
-            }
-            several => Err(format!("the area has {} polygons; keep one, or give an order for each", several.len())),
+        let part = |rings: PolygonType| {
+            let point = |point: &geojson::Position| point.as_slice().first_chunk().copied();
+            let rings: Option<_> = rings.iter().map(|ring| ring.iter().map(point).collect()).collect();
+            Ok(Self { coordinates: rings.ok_or("a point of the area lacks its longitude or its latitude")? })
+        };
+        let polygons = geometries.into_iter().flat_map(polygons_in).filter(|rings| !rings.is_empty());
+        match polygons.map(part).collect::<Result<Vec<_>, String>>()? {
+            none if none.is_empty() => Err("the area has no polygon, and a point or a line encloses no one".to_owned()),
+            parts => Ok(parts),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for Area {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let given = Value::deserialize(deserializer)?;
-        if let Some(crs) = foreign_crs(&given) {
-            return Err(D::Error::custom(format!("the area's crs is {crs}; export it in WGS 84 (EPSG:4326)")));
-        }
-        GeoJson::deserialize(given).map_err(D::Error::custom)?.try_into().map_err(D::Error::custom)
+        let parts = Self::parts_of(Value::deserialize(deserializer)?).map_err(D::Error::custom)?;
+        let refusal = |several: Vec<_>| {
+            let count = several.len();
+            D::Error::custom(format!(
+                "the area has {count} polygons; keep one, or let `echelon order --area` join them"
+            ))
+        };
+        <[Self; 1]>::try_from(parts).map(|[only]| only).map_err(refusal)
     }
 }
 

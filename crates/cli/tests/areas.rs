@@ -156,3 +156,35 @@ fn a_message_or_a_clearing_that_names_nothing_is_refused() {
     assert_eq!(incident.json(&format!("maydays --node {DEVICE}"))["total"], 1);
     assert_eq!(incident.json(&format!("messages --node {DEVICE}"))["messages"], json!([]));
 }
+
+#[test]
+fn a_published_zone_in_several_parts_is_covered_by_one_outline() {
+    let incident = Incident::whole();
+    let ring = |lat: f64| {
+        let point = |place: u32| {
+            let (turn, reach) =
+                (std::f64::consts::TAU * f64::from(place) / 900.0, 0.004 + 0.0001 * f64::from(place % 3));
+            [-120.9 + 1.3 * reach * turn.cos(), lat + reach * turn.sin()]
+        };
+        [Vec::from_iter((0..900).chain([0]).map(point))]
+    };
+    let zone = json!({"type": "MultiPolygon", "coordinates": [ring(39.1), ring(39.12)]});
+    std::fs::write(incident.path("zone.geojson"), zone.to_string()).unwrap();
+    let places = [
+        ("c1-u1", "39.0962,-120.9"),
+        ("c1-u2", "39.1238,-120.9"),
+        ("c2-u1", "39.11,-120.905"),
+        ("c2-u2", "39.128,-120.9"),
+    ];
+    for (device, place) in places {
+        incident.ok(&format!("emit --node d1-s1-{device} --position {place}"));
+    }
+    let ran = incident.run("order evacuate ic Leave. --area zone.geojson --wait --json");
+    assert!(ran.err.contains("1800 points in 2 parts") && ran.err.contains("% larger"), "{}", ran.err);
+    let call: serde_json::Value = serde_json::from_str(&ran.out).unwrap();
+    let call = incident.until(&format!("orders {}", call["id"].as_str().unwrap()), |call| call["pending"] == json!([]));
+    assert_eq!((&call["applied"], &call["outside"]), (&json!(2), &json!(2)));
+
+    std::fs::write(incident.path("zone.kml"), "<?xml version='1.0'?>\n<kml><Placemark/></kml>").unwrap();
+    incident.refused("order evacuate ic --area zone.kml", "it is KML");
+}

@@ -1,5 +1,8 @@
 //! An order to a list or an area: how it is named, and whom it is for.
 
+mod outline;
+
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +16,8 @@ pub struct AudienceArgs {
     /// Another unit or device that the same order is for. Give it once for each
     #[arg(long, value_name = "TARGET")]
     and: Vec<String>,
-    /// A GeoJSON file with one polygon. The order is then only for those of the target who are in it, or can't tell
+    /// A GeoJSON file of one polygon or several, such as a published zone. The order is then only for those of the target who are
+    /// in it, or can't tell
     #[arg(long, value_name = "FILE", conflicts_with = "and")]
     area: Option<PathBuf>,
     /// Show whom it would be for, and give no order
@@ -22,7 +26,15 @@ pub struct AudienceArgs {
 }
 
 fn read_area(file: &Path) -> Result<Area> {
-    Ok(serde_json::from_str(&encoding_rs::UTF_8.decode(&std::fs::read(file)?).0)?)
+    let bytes = std::fs::read(file)?;
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    let convert = "convert it first, as with `ogr2ogr -t_srs EPSG:4326 area.geojson FILE`";
+    ensure!(!(text.trim_start().starts_with('<') && text.contains("<kml")), "it is KML; {convert}");
+    ensure!(!bytes.starts_with(b"PK"), "it is a zip file, such as KMZ or a shapefile; {convert}");
+    let outline = outline::covering(Area::parts_of(serde_json::from_str(&text)?).map_err(anyhow::Error::msg)?)?;
+    // With `--json`, standard output is the reply alone. A note that can't be written must not hold up the order.
+    outline.note.inspect(|note| _ = writeln!(io::stderr(), "{note}"));
+    Ok(outline.area)
 }
 
 impl AudienceArgs {
