@@ -85,10 +85,13 @@ async fn look(
     let news = node.call(Request::Revisions(CursorQuery { after: after.take(), wait })).await?;
     *after = Some(body_of!(Revisions)(news).next);
     let status = node.call(Request::Status).await.map(body_of!(Status))?;
+    // An alert that has gone by the time of this read is in the list that follows.
+    let inbox = node.call(Request::Inbox(CursorQuery { after: Some("now".into()), wait: None })).await;
+    let alerts = inbox.map(|reply| body_of!(Inbox)(reply).alerts).unwrap_or_default();
     let query = CommandsQuery { stale: Some(Stale::Ok), ..CommandsQuery::default() };
     let orders = node.call(Request::Tallies(query)).await.map(body_of!(Tallies))?;
-    // A list of maydays that can't be read must not silence an evacuation.
+    // Like the inbox, a list of maydays that can't be read must not silence an evacuation.
     let maydays = node.call(Request::Maydays(MaydaysQuery::default())).await.map(body_of!(Maydays)).unwrap_or_default();
-    runner.sound_for(causes.at(clock::now(), &status, &orders.tallies, &maydays.maydays));
+    runner.sound_for(causes.at(clock::now(), &status, &alerts, &orders.tallies, &maydays.maydays));
     Ok(())
 }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_api::{CommandKind, Mayday, Status, Tally};
+use echelon_api::{CommandKind, InboxEntry, Mayday, Status, Tally};
 use echelon_node::Micros;
 
 const NEW_FOR: Micros = 60_000_000;
@@ -26,8 +26,15 @@ pub struct Causes {
 }
 
 impl Causes {
-    /// The newest evacuation and the newest mayday that must be heard. `orders` are those that stand, and both lists are newest first.
-    pub fn at(&mut self, now: Micros, status: &Status, orders: &[Tally], maydays: &[Mayday]) -> Vec<Cause> {
+    /// The newest evacuation and the newest mayday that must be heard. `orders` are those that stand, and only `alerts` are oldest first.
+    pub fn at(
+        &mut self,
+        now: Micros,
+        status: &Status,
+        alerts: &[InboxEntry],
+        orders: &[Tally],
+        maydays: &[Mayday],
+    ) -> Vec<Cause> {
         let before = std::mem::take(&mut self.first_seen);
         let mut is_new = |cause: &Cause| {
             let since = before.get(&cause.id).copied().unwrap_or(now);
@@ -45,6 +52,8 @@ impl Causes {
             |order: &&Tally| order.command.kind == CommandKind::Evacuate && order.answer_version.is_none();
         let unanswered = orders.iter().filter(is_unanswered).map(|Tally { command, .. }| command);
         let unanswered = unanswered.map(|order| cause("evacuate", &order.id, &order.issuer, &order.text));
+        let early = alerts.iter().rev().map(|alert| cause("evacuate", &alert.id, &alert.issuer, &alert.text));
+        let unanswered = early.chain(unanswered);
         // A revoked radio takes no answer.
         let mut evacuations = Vec::from_iter(unanswered.filter(|cause| !status.revoked || is_new(cause)));
         let withheld = status.doubts.iter().filter(|doubt| doubt.code == "withheld_evacuation");
@@ -90,19 +99,25 @@ mod tests {
             [order("answered", "evacuate", Some(2)), order("open", "evacuate", None), order("n", "notice", None)];
         let mut causes = Causes::default();
         for now in [0, 100 * NEW_FOR] {
-            assert_eq!(ids(causes.at(now, &status(), &orders, &[])), ["open"]);
+            assert_eq!(ids(causes.at(now, &status(), &[], &orders, &[])), ["open"]);
         }
-        assert!(causes.at(0, &status(), &[orders[0].clone(), orders[2].clone()], &[]).is_empty());
+        assert!(causes.at(0, &status(), &[], &[orders[0].clone(), orders[2].clone()], &[]).is_empty());
+    }
+
+    #[test]
+    fn an_evacuation_sounds_while_its_entry_waits_for_its_turn() {
+        let alert = json!({"type": "alert", "id": "early", "issuer": "ic", "kind": "evacuate", "text": "Go"});
+        assert_eq!(ids(Causes::default().at(0, &status(), &[from_value(alert).unwrap()], &[], &[])), ["early"]);
     }
 
     #[test]
     fn each_mayday_of_another_sounds_for_a_minute() {
         let (mut causes, status) = (Causes::default(), status());
         let calls = [call("own", "Ortiz"), call("second", "Baker"), call("first", "Baker")];
-        assert_eq!(ids(causes.at(0, &status, &[], &calls[2..])), ["first"]);
-        assert!(causes.at(NEW_FOR, &status, &[], &calls[2..]).is_empty());
-        assert_eq!(ids(causes.at(NEW_FOR, &status, &[order("e", "evacuate", None)], &calls)), ["e", "second"]);
-        assert!(causes.at(2 * NEW_FOR, &status, &[], &calls).is_empty());
+        assert_eq!(ids(causes.at(0, &status, &[], &[], &calls[2..])), ["first"]);
+        assert!(causes.at(NEW_FOR, &status, &[], &[], &calls[2..]).is_empty());
+        assert_eq!(ids(causes.at(NEW_FOR, &status, &[], &[order("e", "evacuate", None)], &calls)), ["e", "second"]);
+        assert!(causes.at(2 * NEW_FOR, &status, &[], &[], &calls).is_empty());
     }
 
     #[test]
@@ -111,8 +126,8 @@ mod tests {
         let (revoked, doubting) = (Status { revoked: true, ..status() }, Status { doubts: vec![withheld], ..status() });
         for (status, orders) in [(revoked, vec![order("e", "evacuate", None)]), (doubting, vec![])] {
             let mut causes = Causes::default();
-            assert_eq!(ids(causes.at(5, &status, &orders, &[])), ["e"]);
-            assert!(causes.at(5 + NEW_FOR, &status, &orders, &[]).is_empty());
+            assert_eq!(ids(causes.at(5, &status, &[], &orders, &[])), ["e"]);
+            assert!(causes.at(5 + NEW_FOR, &status, &[], &orders, &[]).is_empty());
         }
     }
 }
