@@ -92,6 +92,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The TAK gateway](tak.md)
 - [The TAK gateway's finer rules](tak-rules.md)
 - [Areas, terrain and wall maps in the console](console-areas.md)
+- [A page built round those who are not safe](not-safe-page.md)
+- [An alarm that is heard](alarm.md)
 - [Published zones as areas](published-areas.md)
 - [A feed repeats what stands](feeds.md)
 - [A device's own fixes, from gpsd](gps.md)

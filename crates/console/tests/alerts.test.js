@@ -34,7 +34,7 @@ test("a roll call in which someone is unable opens on them, and gives no all-cle
   rig.run("reply", id, "unable", "--node", "Baker");
   const ic = await open("ic");
   await button(ic, /Go east.*1 unable/).click();
-  await see(ic.getByRole("listbox", { name: "Unable" }), "Baker");
+  await see(ic.getByRole("listbox", { name: "Not safe" }).getByRole("option").first(), /Baker\s*Unable/);
   await button(ic, "0 Missing it").click();
   await see(ic, "All have it, but 1 answered “unable”");
   await assertUnsaid(ic, /No one is missing/);

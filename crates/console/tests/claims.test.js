@@ -169,7 +169,10 @@ test("a roll call is an all-clear only if it is whole, and a cancelled one names
   /** @type {Changes} */
   const changes = {};
   const [ic, alpha] = [await open("ic", changes), await open("Alpha")];
-  for (const page of [ic, alpha]) await button(page, /Evacuate everyone Roll call/).click();
+  for (const page of [ic, alpha]) {
+    await button(page, /Evacuate everyone Roll call/).click();
+    await button(page, "0 Missing it").click();
+  }
   await see(alpha, "This counts only Alpha");
   await assertUnsaid(alpha, /No one is missing/);
   await see(ic, "No one is missing this order");

@@ -102,6 +102,8 @@ test("an evacuation is confirmed with its count, and those who lack it are liste
   await button(ic, "Send evacuation to 4").click();
 
   await see(ic, "2 of 4 devices have it");
+  await button(ic, "2 Missing it").click();
+  await ic.getByRole("listbox", { name: "Missing it" }).waitFor();
   const rows = await ic.getByRole("listbox", { name: "Missing it" }).getByRole("option").allTextContents();
   assert.equal(rows.length, 3);
   assert.equal(rows[0], "<i>Ridge2 devices");
@@ -274,6 +276,7 @@ test("when the team comes back it is confirmed, and its mayday arrives", async (
   await ic.getByRole("tab", { name: "Orders" }).click();
   await button(ic, "All orders").click();
   await button(ic, /Evacuate everyone.*2 missing it/).click();
+  await button(ic, "2 Missing it").click();
   await see(ic.getByRole("listbox", { name: "Missing it" }), "Baker");
   await button(field, "Bring back").click();
   await see(ic, "4 of 4 devices have it");

@@ -36,6 +36,7 @@ test("a roll call is no all-clear while it is stale, partial or in doubt, or a r
   const changes = { [ROLL_CALL]: {} };
   const ic = await open("ic", changes);
   await button(ic, /Clear or not/).click();
+  await button(ic, "0 Missing it").click();
   const gone = { device: "Gone", had_order: false, reply: null };
   for (const [words, change] of Object.entries({
     "still catching up.": { stale: true },
@@ -98,6 +99,7 @@ test("a doubt of any code is shown with its reply or row, on both pages", async 
   for (const part of [alpha.locator(".banner"), button(alpha, /Doubted/)]) await see(part, said("order"));
   await Promise.all([ortiz, alpha].map(assertAccessible));
   await button(alpha, /Doubted/).click();
+  await alpha.getByText("Others may be missing from these lists").click();
   await see(alpha.locator(".roll-call"), said("roll call"));
   await alpha.getByRole("tab", { name: "Reports" }).click();
   for (const words of [said("event"), "radio revoked"]) await see(alpha.locator(".report"), words);
@@ -201,6 +203,8 @@ test("a radio that never came on stays named when its evacuation expires, and wh
   rig.run("revoke", "Late");
   await button(ic, "Radio revoked: 1 never confirmed it").waitFor();
   await see(ic, "3 of 4 devices have it");
+  await button(ic, "0 Missing it").press("Enter");
+  await see(ic, "No one else, but");
   await assertUnsaid(ic, /No one is missing/);
   await button(ic, "Radio revoked").press("Enter");
   await see(ic.getByRole("option", { name: "Late" }), "Revoked: never confirmed it");

@@ -39,7 +39,9 @@ test("one who is off shift is listed apart, and is missing an order until it com
   for (const screen of [DESK, PHONE]) {
     const ic = await open("ic", {}, screen);
     await button(ic, /Go south/).click();
-    await button(ic, "2 Missing it").waitFor();
+    await see(ic.getByRole("option", { name: /Ortiz/ }), /Lacks the order.*off shift/);
+    await button(ic, "2 Missing it").click();
+    await ic.getByRole("listbox", { name: "Missing it" }).waitFor();
     const rows = ic.getByRole("listbox").getByRole("option");
     await rows.nth(3).waitFor();
     const listed = (await rows.allTextContents()).join("|");

@@ -163,6 +163,8 @@ test("a retired crew's silent radio has its last position in the roll call, and 
   await see(ic.getByRole("dialog"), "Gray");
   await button(ic, "Its radios are all off").click();
   await until(() => json("orders", id).pending.length === 0);
+  await see(row, /Lacks the order.*retired/);
+  await button(ic, "0 Missing it").click();
   await see(ic, "1 retired or revoked radio never confirmed it");
 });
 

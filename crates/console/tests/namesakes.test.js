@@ -23,11 +23,16 @@ test("a roll call has the position of the namesake who is missing the order", as
       await until(() => json("orders", id).applied === 2);
       const ic = await open("ic", SHARED);
       await button(ic, `Out of ${lat}`).click();
-      const row = ic.getByRole("option", { name: /Ortiz/ });
-      await see(row, "-120.2");
-      assert.ok((await row.innerText()).includes(lat), await row.innerText());
-      await row.click();
-      await see(ic.getByLabel("Chosen device"), lat);
+      for (const list of ["Not safe", "Missing it"]) {
+        await button(ic, list).click();
+        const rows = ic.getByRole("listbox", { name: list }).getByRole("option", { name: /Ortiz/ });
+        const row = list === "Not safe" ? rows.filter({ hasText: "Lacks the order" }) : rows;
+        await see(row, "-120.2");
+        assert.ok((await row.innerText()).includes(lat), await row.innerText());
+        await row.click();
+        await see(ic.getByLabel("Chosen device"), lat);
+        await button(ic.getByLabel("Chosen device"), "Close").click();
+      }
     } finally {
       process.kill(pid, "SIGCONT");
     }

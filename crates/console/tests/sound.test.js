@@ -125,6 +125,37 @@ test("an answer from elsewhere or a cancellation ends the sound, and a notice on
   await until(() => isSilentFor(3000));
 });
 
+test("an evacuation whose entry must wait is shown and sounded at once, and again when it can be answered", async () => {
+  const { page, hears, isSilentFor } = await phone();
+  /** @type {object | undefined} */
+  let alert;
+  // The order is kept out of the list, as it is behind a backlog.
+  await page.route(/v1\/(inbox|tallies)/, async (route) => {
+    const reply = await (await route.fetch()).json();
+    const held = alert && (reply.entries ? { entries: [], alerts: [alert] } : { tallies: [] });
+    await route.fulfill({ json: { ...reply, ...held } }).catch(() => {});
+  });
+  alert = { id: "later", type: "alert", kind: "evacuate", issuer: "ic", text: "Go before the notices" };
+  await hears(EVACUATION_HZ);
+  await see(page.locator("article.evacuate", { hasText: "Go before the notices" }), "Act on it now");
+  assert.equal(await button(page, "Accepted").count(), 0);
+  alert = { ...alert, id: json("order", "evacuate", "Ortiz", "Go before the notices", "--wait").id, text: "Go now" };
+  await page.getByText("Go now").tap();
+  await until(() => isSilentFor(3000));
+  alert = undefined;
+  await hears(EVACUATION_HZ);
+  await button(page.locator("article.evacuate"), "Accepted").waitFor();
+});
+
+test("a changed route sounds again", async () => {
+  const { page, hears, isSilentFor } = await phone();
+  const { id } = json("order", "evacuate", "Ortiz", "South road", "--wait");
+  await button(page.locator("article.evacuate"), "Accepted").tap();
+  await until(() => isSilentFor(3000));
+  json("order", "evacuate", "--replaces", id, "North road");
+  await hears(EVACUATION_HZ);
+});
+
 test("a hidden tab sounds a team-mate's mayday and an evacuation, and says so in its title", async () => {
   const { page, hears } = await phone();
   await see(page, "No standing orders");

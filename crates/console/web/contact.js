@@ -81,8 +81,9 @@ export class Contact {
   /**
    * All that the reader must know before trusting the rest of the page.
    * @param {string} whileCutOff What still works.
+   * @param {(doubt: import("./types.js").Doubt) => Child[]} remedy The buttons that end a doubt, if any do.
    */
-  warnings(whileCutOff) {
+  warnings(whileCutOff, remedy = () => []) {
     const { chain, state, unheard, clashes, revoked, doubts = [] } = this.status;
     const trouble = Feed.trouble();
     const highest = chain.findLast((above) => above.in_reach);
@@ -103,7 +104,7 @@ export class Contact {
     const what = this.status.tier === "device" ? "radio" : "unit";
     return [
       retirement && banner("grave", `This ${what} is retired, and gets no orders`, ...doubtWords(retirement)),
-      trouble instanceof Error && banner("grave", "Part of this page is not updating", trouble.message),
+      trouble instanceof Error && banner("grave", "Part of this page is not updating", whyFailing(trouble)),
       this.status.cannot_save &&
         banner(
           "grave",
@@ -135,7 +136,7 @@ export class Contact {
         : null,
       ...doubts
         .filter((doubt) => !isOfEvacuation(doubt) && doubt !== retirement)
-        .map((doubt) => keyedBanner(doubtKey(doubt), "warn", "In doubt", doubtWords(doubt))),
+        .map((doubt) => keyedBanner(doubtKey(doubt), "warn", "In doubt", [...doubtWords(doubt), ...remedy(doubt)])),
     ];
   }
 
@@ -162,6 +163,13 @@ export class Contact {
     return [nets && table(["Net", "Radio", "Heard"], nets), table(["Link", "State", "Out", "In", "Round trip"], rows)];
   }
 }
+
+/**
+ * The browser's own words for a failure mean nothing to the reader.
+ * @param {Error} error
+ */
+const whyFailing = (error) =>
+  error instanceof Refusal ? error.message : "The node is slow to answer, or does not. Still trying.";
 
 /**
  * @param {string} tone

@@ -16,7 +16,7 @@ import { uncovered } from "./taps.js";
  * @property {(writer: Writer, field: (name: string) => string) => Promise<unknown>} act
  */
 
-/** @typedef {{question: Question, writer: Writer, isBusy: boolean, problem: string, id: string}} Asked */
+/** @typedef {{question: Question, writer: Writer, isBusy: boolean, problem: string, id: string, isAside?: boolean}} Asked */
 
 /** @type {Asked[]} The top one first. Another is beneath it only if an urgent one came while its write was out. */
 let open = [];
@@ -33,6 +33,17 @@ export function ask(question) {
   const asked = { question, writer: new Writer(), isBusy: false, problem: "", id: `asked-${asks++}` };
   open = [asked, ...busy];
   showModal(() => elementOf(asked));
+}
+
+/** Takes the open question off the screen, with all that is typed in it, and returns what brings it back. */
+export function setAside() {
+  const asked = /** @type {Asked} */ (open[0]);
+  asked.isAside = true;
+  close(asked);
+  return () => {
+    asked.isAside = false;
+    showModal(() => elementOf(asked));
+  };
 }
 
 /** Whether a question is open that an urgent one would take the place of. */
@@ -92,7 +103,7 @@ function dialog(asked, beside) {
   // Leaving while a write is out would hide whether it was saved. A browser may close a dialog even if told not to.
   const onclose = () => {
     if (asked.isBusy) elementOf(asked)?.showModal();
-    else open = open.filter((other) => other !== asked);
+    else if (!asked.isAside && !elementOf(asked)?.open) open = open.filter((other) => other !== asked);
     redraw();
   };
   const oncancel = (/** @type {Event} */ event) => {

@@ -161,5 +161,5 @@ export const quoted = (text) => h("bdi", {}, text);
 // Ages grow even while nothing is heard.
 setInterval(redraw, 1000);
 
-/** @param {string} problem Why what the user asked for was not done. */
-export const warning = (problem) => h("p.problem", { key: "problem", role: "alert" }, "⚠ ", problem);
+/** @param {string} problem Why what the user asked for was not done, or no longer holds. */
+export const warning = (problem, key = "problem") => h("p.problem", { key, role: "alert" }, "⚠ ", problem);

@@ -1,14 +1,13 @@
 // The devices that are nearest to a point, each with its distance and bearing.
 
 import { h, quoted } from "./dom.js";
-import { ago, distance, number } from "./words.js";
+import { exactly } from "./ground.js";
+import { ago, number } from "./words.js";
 
 /**
  * @typedef {{device: string, crew: string, present: boolean, off_shift?: boolean, distance_m: number, bearing_deg: number, age_ms: number | null, amount?: number | null}} Nearby
  * @typedef {{unit: string, devices: Nearby[], unlocated: number} & import("./types.js").Caveats} Nearest
  */
-
-const POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 
 /**
  * @param {Nearby} nearby
@@ -23,12 +22,7 @@ export function nearbyRow(
   return h(
     "li",
     { key: device },
-    h(
-      "p",
-      {},
-      h("b", {}, quoted(device)),
-      ` · ${distance(distance_m)} ${POINTS[Math.round(bearing_deg / 45) % 8]}, at ${bearing_deg}° true`,
-    ),
+    h("p", {}, h("b", {}, quoted(device)), ` · ${exactly({ distance_m, bearing_deg })}`),
     h(
       "small",
       {},

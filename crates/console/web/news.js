@@ -49,6 +49,15 @@ function isInView(element) {
   return isOnTop(3) && isOnTop(Math.min(height, 36) - 3);
 }
 
+/**
+ * A heading whose words are off the screen has told the reader nothing.
+ * @param {Element} heading
+ */
+function isReadable(heading) {
+  const words = heading.matches("article.message > *") && heading.parentElement?.querySelector(".words");
+  return isInView(heading) && (!words || isInView(words));
+}
+
 /** @param {Element} element */
 const reveal = (element) =>
   watchingMoves(() => (element.closest("article, .banner") ?? element).scrollIntoView({ block: "start" }));
@@ -115,7 +124,7 @@ export class News {
       const item = { ...JSON.parse(element.getAttribute("data-news") ?? ""), open: () => reveal(element) };
       keys.add(item.key);
       if (element.toggleAttribute("data-unread", this.isUnread(item))) {
-        (isInView(element) ? this.#inView : this.#outOfView).push(item);
+        (isReadable(element) ? this.#inView : this.#outOfView).push(item);
       }
     }
     for (const key of this.#readForNow) if (!keys.has(key)) this.#readForNow.delete(key);
@@ -161,7 +170,7 @@ export class News {
   #row(item) {
     const { key, title, words, isGrave, needsWords } = item;
     const show = () => {
-      document.querySelector("dialog")?.close();
+      /** @type {HTMLDialogElement | null} */ (document.querySelector("dialog[open]"))?.close();
       this.markRead([item]);
       item.open();
     };

@@ -25,6 +25,7 @@ function subject({ what, kind = what, text = "" }) {
 
 /** @type {Reading | undefined} */
 let open;
+const element = () => /** @type {HTMLDialogElement | null} */ (document.querySelector("dialog.record"));
 
 /** @param {unknown} error */
 const explain = (error) =>
@@ -36,8 +37,8 @@ const explain = (error) =>
  * @param {string} title
  * @param {Record<string, string>} query
  */
-export const recordButton = ({ tier }, title, query) =>
-  !["strike", "crew"].includes(tier) && button("small", "Record…", () => read(title, query));
+export const recordButton = ({ tier }, title, query, label = "Record…") =>
+  !["strike", "crew"].includes(tier) && button("small", label, () => read(title, query));
 
 /**
  * @param {string} title
@@ -47,7 +48,7 @@ async function read(title, query) {
   /** @type {Reading} */
   const reading = { title, query, lines: [], subjects: new Map(), total: 0, isWhole: false, problem: "" };
   open = reading;
-  showModal(() => document.querySelector("dialog"));
+  showModal(element);
   try {
     for (let after = ""; open === reading && !reading.isWhole; redraw()) {
       /** @type {{lines: Line[], next: string | null}} */
@@ -88,7 +89,11 @@ function row({ time, what, id, device, unit, by, kind, to, text }, { query, subj
     "tr",
     {},
     h("td", {}, time.replace("T", " ").replace("Z", "")),
-    h("td", { class: ["gap", "unable", "mayday"].includes(what) && "bad" }, what.replaceAll("_", " ")),
+    h(
+      "td",
+      { class: ["gap", "unable", "mayday", "safe_withdrawn", "account_removed"].includes(what) && "bad" },
+      what.replaceAll("_", " "),
+    ),
     h("td", {}, quoted(device ?? unit ?? "")),
     !query.id && h("td", {}, id && [h("p", {}, quoted(subjects.get(id) ?? "")), h("small", {}, id)]),
     h("td", {}, quoted(details), details && text && ": ", text && quoted(text)),
@@ -133,7 +138,7 @@ export function recordDialog(beside) {
     h(
       "footer",
       {},
-      button("", "Close", () => document.querySelector("dialog")?.close()),
+      button("", "Close", () => element()?.close()),
       button("primary", "Download CSV", () => download(reading)),
     ),
     beside,

@@ -10,7 +10,8 @@
  * @typedef {{code: string, text: string, names?: string[]}} Doubt
  * @typedef {{stale?: boolean, unheard?: string[], partial?: Sight, doubts?: Doubt[]}} Caveats
  * @typedef {"before_start" | "order_unknown" | "age_unknown" | "unconfirmed"} RepeatReason
- * @typedef {{entries: {id: string, type: string, reason?: RepeatReason, doubts?: Doubt[]}[], next: string}} Inbox
+ * @typedef {Pick<Command, "id" | "issuer" | "kind" | "text" | "area" | "zone" | "replaces" | "doubts"> & {type: string, reason?: RepeatReason}} Entry
+ * @typedef {{entries: Entry[], alerts?: Entry[], next: string}} Inbox
  *
  * @typedef {object} Link
  * @property {string} peer
@@ -90,19 +91,32 @@
  * @property {number} [outside]
  * @property {string} text
  * @property {string | null} to
- * @property {"standing" | "cancelled" | "expired"} state
+ * @property {"standing" | "cancelled" | "expired" | "replaced"} state
+ * @property {Position} [zone]
+ * @property {string[]} [replaces]
+ * @property {string[]} [replaced_by]
+ * @property {string[]} [rivals]
+ * @property {number} [safe]
  * @property {"overruled" | "undecided" | "not_for_it"} [unmoved]
  * @property {string} [note]
  * @property {Doubt[]} [doubts]
  * @property {number} applied
  * @property {number} accepted
  *
- * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, released?: number, maybe_left?: number, maybe_targets?: number, answer_version?: number, partial?: Sight}} Tally
+ * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, released?: number, maybe_left?: number, maybe_targets?: number, answer_version?: number, accounted?: number, not_safe?: number, withdrawn?: boolean, partial?: Sight}} Tally
  * @typedef {{tallies: Tally[], total: number, standing: number} & Caveats} Tallies
  *
- * @typedef {{device: string, had_order: boolean, reply: "accepted" | "unable" | null, had_cancellation?: boolean, was_outside?: boolean}} Released
+ * @typedef {{device: string, had_order: boolean, reply: "accepted" | "unable" | "safe" | null, had_cancellation?: boolean, was_outside?: boolean}} Released
+ *
+ * @typedef {"mayday" | "unable" | "lacks_order" | "silent" | "inside" | "no_answer" | "on_the_way"} Why
+ * @typedef {{device: string, why: Why, silent_ms: number | null, crew?: string, position?: Position, position_age_ms?: number}} NotSafe
+ * @typedef {{device: string, by: string, text: string, age_ms: number | null}} Account
+ * @typedef {{device: string, text?: string, people: number | null, position: Position | null, age_ms: number | null}} SafeAnswer
  *
  * @typedef {object} Names
+ * @property {NotSafe[]} [not_safe] Only an evacuation has these three.
+ * @property {Account[]} [accounted]
+ * @property {SafeAnswer[]} [safe_answers]
  * @property {string} next
  * @property {number} targets
  * @property {number | null} targets_age_ms

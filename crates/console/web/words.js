@@ -34,6 +34,9 @@ export function mean({ sum, count, min, max }) {
  */
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;
 
+/** @param {number} amount */
+export const people = (amount) => (amount === 1 ? "1 person" : `${number(amount)} people`);
+
 /**
  * Rounded up, so that nothing looks fresher than it is.
  * @param {number | null} ms

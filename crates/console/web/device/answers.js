@@ -10,11 +10,11 @@ import { Unsent } from "./unsent.js";
 const replyPath = (id) => `${commandPath(id)}/reply`;
 
 /**
- * An acceptance that has waited must not cover up what was said meanwhile in another way, as on a handset.
+ * A reassuring answer that has waited must not cover up what was said meanwhile in another way, as on a handset.
  * @param {Write} write
  */
 async function unlessOvertaken({ path, fields, answerVersion, at }) {
-  if (fields.reply !== "accepted") return fields;
+  if (fields.reply === "unable") return fields;
   /** @type {[Tallies, import("../types.js").Maydays, Status]} */
   const [{ tallies }, { maydays }, { node }] = await Promise.all([
     get("/v1/tallies", { stale: "ok" }),
@@ -31,8 +31,8 @@ async function unlessOvertaken({ path, fields, answerVersion, at }) {
 export class Answers {
   /** @type {Map<string, {why: string, answer?: string}>} By path, why the last answer was not saved. */
   #problems = new Map();
-  /** @type {Set<string>} The paths of the answers that this page has seen saved. */
-  #saved = new Set();
+  /** @type {Map<string, {reply?: string, at: number}>} By path, the last answer that this page has seen saved. */
+  #saved = new Map();
   /** @type {Unsent} */
   #unsent;
 
@@ -44,7 +44,7 @@ export class Answers {
     this.#unsent = new Unsent("answers", status, unlessOvertaken, ({ path, fields }, refusal) => {
       if (refusal && !this.#unsent.all.some((later) => later.path === path))
         this.#problems.set(path, { why: explain(refusal), answer: fields.reply });
-      if (!refusal) this.#saved.add(path);
+      if (!refusal) this.#saved.set(path, { reply: fields.reply, at: performance.now() });
       onSaved();
     });
   }
@@ -60,11 +60,22 @@ export class Answers {
   }
 
   /**
-   * Whether the holder has answered on this page, though the radio may not show it yet.
-   * @param {string} id
+   * The answer that the radio has. A read that began before the last one was saved may still show the one before.
+   * @param {import("./cards.js").Order} order
    */
-  isGiven(id) {
-    return this.unsaved(id) !== undefined || this.#saved.has(replyPath(id));
+  standing({ id, readAt, safe, accepted, unable }) {
+    const saved = this.#saved.get(replyPath(id));
+    if (saved && saved.at > readAt) return saved.reply;
+    return safe ? "safe" : accepted > 0 ? "accepted" : unable > 0 ? "unable" : undefined;
+  }
+
+  /**
+   * Whether the holder has answered, though the radio may not have that yet. An `unable` from an earlier route does not count.
+   * @param {import("./cards.js").Order} order
+   */
+  isGiven({ id, readAt, answer_version }) {
+    const isJustSaved = (this.#saved.get(replyPath(id))?.at ?? 0) > readAt;
+    return answer_version !== undefined || isJustSaved || this.unsaved(id) !== undefined;
   }
 
   /**
@@ -90,7 +101,7 @@ export class Answers {
   /**
    * It is sent even if it seems to stand already, as what is on show may be behind.
    * @param {Tally} order
-   * @param {{reply: string, text?: string}} fields
+   * @param {Write["fields"]} fields
    */
   give({ id, answer_version: answerVersion }, fields) {
     this.#problems.delete(replyPath(id));

@@ -4,16 +4,16 @@ import { h } from "../dom.js";
 import { METRES_PER_DEGREE, wrapped } from "../unit/camera.js";
 import { ago, distance } from "../words.js";
 
-/** @import { Area, Command, Corner, Feature } from "../types.js" */
+/** @import { Area, Command, Corner, Position } from "../types.js" */
 
 /** As the radio's own. */
 const MARGIN_M = 100;
 
 /**
  * @param {Area} area
- * @param {Corner} point
+ * @param {Position} point
  */
-function metresOutside({ coordinates: rings }, [lon, lat]) {
+function metresOutside({ coordinates: rings }, { lon, lat }) {
   const squeeze = Math.cos((lat * Math.PI) / 180);
   /** @type {(corner: Corner) => {x: number, y: number}} */
   const fromPoint = ([east, north]) => ({ x: wrapped(east - lon) * squeeze, y: north - lat });
@@ -32,18 +32,17 @@ function metresOutside({ coordinates: rings }, [lon, lat]) {
 
 /**
  * @param {Command} order
- * @param {Feature | undefined} fix
- * @param {import("../feed.js").Moment} at When that was read.
+ * @param {import("./own-fix.js").OwnFix["now"]} fix
  */
-export function outsideNote({ area, doubts }, fix, at) {
+export function outsideNote({ area, doubts }, fix) {
   // With that doubt the fix is too old to go by.
   if (!area || !fix || doubts?.some(({ code }) => code === "maybe_outside")) return null;
-  const metres = metresOutside(area, fix.geometry.coordinates);
+  const metres = metresOutside(area, fix.position);
   if (metres <= MARGIN_M) return null;
   return h(
     "p.doubt",
     { key: "outside" },
-    h("b", {}, `Your radio put you ${distance(metres)} outside this area ${ago(at.aged(fix.properties.age_ms))}.`),
+    h("b", {}, `Your radio put you ${distance(metres)} outside this area ${ago(fix.age)}.`),
     " Stay out of it. The order still stands, so ask your crew boss before you set it aside.",
   );
 }

@@ -6,15 +6,25 @@ import { button, h, quoted, warning } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { endBesideLive, headline } from "../news.js";
 import { wasAimed } from "../taps.js";
-import { addressee, ago, reasonForClearing } from "../words.js";
+import { addressee, ago, people, place, reasonForClearing } from "../words.js";
 import { outsideNote } from "./area.js";
 import { CLEARED } from "./maydays.js";
 
 /** @import { Moment } from "../feed.js" */
-/** @import { Doubt, Feature, RepeatReason, Status, Tally } from "../types.js" */
+/** @import { Doubt, RepeatReason, Status, Tally } from "../types.js" */
 /** @import { Answers } from "./answers.js" */
 
-/** @typedef {Tally & {former: ReturnType<typeof import("../chain.js").formerUnit>, why?: string}} Order */
+/**
+ * @typedef {object} Findings
+ * @property {number} readAt When the read of it began.
+ * @property {ReturnType<typeof import("../chain.js").formerUnit>} [former]
+ * @property {{text?: string, people?: number | null}} [said] What came with the holder's answer.
+ * @property {string} [awaits] Why it can't be answered yet.
+ *
+ * @typedef {Tally & Findings} Order
+ */
+
+const PEOPLE_MAX = 10_000;
 
 /** @type {Partial<Record<RepeatReason, string>>} What the radio could not prove. Any other reason comes with a doubt. */
 const REPEATS = {
@@ -27,33 +37,46 @@ const REPEATS = {
  * It changes whenever the holder must look at the order again.
  * @param {Tally} order
  */
-export const version = ({ id, state, unmoved }) => `${id} ${state} ${unmoved}`;
+export const version = ({ id, state, unmoved, withdrawn }) => `${id} ${state} ${withdrawn ? "withdrawn" : unmoved}`;
 
 /**
  * @param {Order} order
  * @param {RepeatReason | undefined} reason Why the inbox has it as a repeat.
- * @param {{status: Status, at: Moment, answers: Answers, fix?: Feature, isEvacuating: boolean}} setting
+ * @param {{status: Status, at: Moment, answers: Answers, fix: import("./own-fix.js").OwnFix, isEvacuating: boolean}} setting
  */
 export function orderCard(order, reason, { status, at, answers, fix, isEvacuating }) {
-  const { id, kind, state, issuer, target, clears, note, unmoved, why } = order;
+  const { id, kind, state, issuer, target, clears, note, unmoved, said, replaces, zone, withdrawn, awaits } = order;
   const title = clears
     ? CLEARED
-    : { evacuate: "Evacuate", notice: "Notice", reassign: `Reassign to ${order.to}` }[kind];
+    : {
+        evacuate: "Evacuate",
+        notice: "Notice",
+        reassign: `Reassign to ${order.to}`,
+      }[kind];
   const text = clears ? reasonForClearing(order.text) : order.text;
-  const end = { standing: unmoved === "overruled" && "Overruled", cancelled: "Cancelled", expired: "Expired" }[state];
+  const end = {
+    standing: unmoved === "overruled" && "Overruled",
+    cancelled: "Cancelled",
+    expired: "Expired",
+    replaced: "Replaced",
+  }[state];
   const isStanding = !end;
   const former = isStanding && order.former;
   const mark = end || (unmoved && "In doubt") || (former && "Your former unit's");
   const lead = mark ? `${mark}: ` : "";
-  const given = order.accepted > 0 ? "accepted" : order.unable > 0 ? "unable" : undefined;
+  const given = answers.isGiven(order) ? answers.standing(order) : undefined;
+  const mayAnswer = isStanding && !awaits && !status.revoked;
   const problem = isStanding && answers.problem(id, given);
   const repeat = isStanding && !unmoved && !former && reason && REPEATS[reason];
   const channel = status.nets?.find(({ head }) => head === order.to)?.channel;
   const isGrave = kind === "evacuate" && !former;
   // An order that has its answer has been read, if only on another screen.
-  const isNews = isStanding ? !given || unmoved : state !== "expired" || kind === "evacuate";
+  const isNews = isStanding ? !given || unmoved || withdrawn : state !== "expired" || kind === "evacuate";
   const isBesideLive = kind === "evacuate" && !isStanding && isEvacuating;
-  const story = isBesideLive ? endBesideLive(order) : { title: lead + title, words: text, isGrave };
+  const isChanged = isStanding && replaces !== undefined;
+  const story = isBesideLive
+    ? endBesideLive(order)
+    : { title: lead + title + (isChanged ? ": route changed" : ""), words: text, isGrave };
   return h(
     "article.card.order",
     { key: id, class: former ? "former" : isStanding ? kind : "ended" },
@@ -62,6 +85,7 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
       isNews ? headline({ key: version(order), ...story }) : {},
       isStanding ? h("span", { role: isGrave && "alert" }, lead, title) : [lead, h("s", {}, title)],
     ),
+    isChanged && h("p.changed", { key: "changed" }, "Route changed"),
     former &&
       h(
         "p.repeat",
@@ -70,39 +94,66 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
         "If you are still where they are, or this differs from your crew's orders, ask your crew boss now.",
       ),
     text && h("p.words", { key: "words" }, quoted(text)),
+    isStanding && zone && zoneNote(zone, fix),
+    isStanding &&
+      withdrawn &&
+      warning(
+        "You have moved inside the area, so you no longer count as safe. Say so again when you are.",
+        "withdrawn",
+      ),
     isBesideLive && h("p.repeat", { key: "live" }, "Another evacuation still stands. Follow that one."),
     channel && h("p.repeat", { key: "channel" }, "Turn your radio to channel ", quoted(channel), "."),
     repeat && h("p.repeat", { key: "repeat" }, repeat),
     isStanding && reason !== "order_unknown" && unorderedNote(order),
     note && h("p", { key: "note" }, h("b", {}, note)),
     doubtsOf(order),
-    isStanding && outsideNote(order, fix, at),
+    isStanding && outsideNote(order, fix.now),
     clears && h("p", { key: "again" }, "If you still need help, send a new mayday."),
     h(
       "p.note",
       {},
-      ["From ", quoted(issuer), " to ", target === status.node ? "you" : quoted(addressee(order))],
+      ["From ", quoted(issuer)],
+      target !== "" && [" to ", target === status.node ? "you" : quoted(addressee(order))],
       // On an order that has ended, a bare age would read as that of its end.
-      ` · issued ${ago(at.aged(order.age_ms))}`,
+      target !== "" && ` · issued ${ago(at.aged(order.age_ms))}`,
     ),
     isStanding &&
-      (status.revoked
-        ? h("p", { key: "mute" }, h("b", {}, "This radio can't send an answer. Answer by voice."))
-        : h(
-            "div.answers",
-            { role: "group", "aria-label": "Your answer" },
-            answerButton(answers, order, "accepted", "Accepted", given),
-            answerButton(answers, order, "unable", "Unable", given),
-          )),
-    isStanding && why && h("p", { key: "reason" }, "Your reason: ", quoted(why)),
+      !mayAnswer &&
+      h("p", { key: "mute" }, h("b", {}, awaits ?? "This radio can't send an answer. Answer by voice.")),
+    mayAnswer &&
+      h(
+        "div.answers",
+        { role: "group", "aria-label": "Your answer" },
+        answerButton(answers, order, "accepted", "Accepted", given),
+        answerButton(answers, order, "unable", "Unable", given),
+        kind === "evacuate" && safeButton(answers, order, given),
+      ),
+    isStanding && given !== "safe" && said?.text && h("p", { key: "reason" }, "Your reason: ", quoted(said.text)),
     isStanding &&
-      given === "unable" &&
-      !status.revoked &&
-      !answers.unsaved(id) &&
-      button("", "Say why…", () => askWhy(id), { key: "why" }),
+      given === "safe" &&
+      h(
+        "p",
+        { key: "safe" },
+        "You said that you are safe",
+        said?.text && [": ", quoted(said.text)],
+        said?.people ? ` · ${people(said.people)}` : null,
+      ),
+    mayAnswer && given === "unable" && !answers.unsaved(id) && button("", "Say why…", () => askWhy(id), { key: "why" }),
     problem && warning(problem),
   );
 }
+
+/**
+ * @param {import("../types.js").Position} zone
+ * @param {import("./own-fix.js").OwnFix} fix
+ */
+const zoneNote = (zone, fix) =>
+  h(
+    "p.zone",
+    { key: "zone" },
+    fix.wayTo(zone) ?? h("small", {}, "Your radio has no fix to measure from."),
+    h("small", {}, "to the zone at ", place(zone)),
+  );
 
 /**
  * The answer itself takes one tap, and has gone already.
@@ -125,16 +176,53 @@ function askWhy(id) {
  * @param {string | undefined} given
  */
 function answerButton(answers, order, reply, label, given) {
-  const { id, why } = order;
+  const { id, said } = order;
   const give = (/** @type {MouseEvent} */ click) =>
     wasAimed(click)
-      ? answers.give(order, { reply, text: reply === given ? why : undefined })
+      ? answers.give(order, { reply, text: reply === given ? said?.text : undefined })
       : answers.refuse(id, "The orders moved just as you tapped, so that answer was not saved. Tap again.");
   const mark = given === reply && h("span", { "aria-hidden": true }, "✓ ");
   return button("", [mark, label, answers.unsaved(id) === reply && "…"], give, {
     "aria-pressed": given === reply,
     "data-instant": true,
   });
+}
+
+/**
+ * It asks first, as command stops looking for whoever says this.
+ * @param {Answers} answers
+ * @param {Order} order
+ * @param {string | undefined} given
+ */
+function safeButton(answers, order, given) {
+  const before = given === "safe" ? order.said : undefined;
+  const count = {
+    name: "people",
+    type: "number",
+    inputmode: "numeric",
+    min: 1,
+    max: PEOPLE_MAX,
+    value: before?.people,
+  };
+  const question = () =>
+    ask({
+      body: () => [
+        // The heading takes the focus, so that no keyboard comes up over the button.
+        h("h2", { id: "question", tabindex: -1, autofocus: true }, "Are you safe?"),
+        h("p", {}, "Say so only once you are out of danger. Command then stops looking for you."),
+        h("label", { key: "text" }, "Where (optional)", h("input", { name: "text", value: before?.text })),
+        h("label", { key: "people" }, "How many people, counting you (optional)", h("input", count)),
+      ],
+      yes: () => "I am safe",
+      act: async (_, field) => {
+        const details = { text: field("text") || undefined, people: Number(field("people")) || undefined };
+        const refusal = await answers.give(order, { reply: "safe", ...details });
+        if (refusal) throw refusal;
+      },
+    });
+  const label = answers.unsaved(order.id) === "safe" ? "Safe…" : given === "safe" ? "Safe" : "I am safe…";
+  const mark = given === "safe" && h("span", { "aria-hidden": true }, "✓ ");
+  return button("safe", [mark, label], question, { "aria-pressed": given === "safe" });
 }
 
 /**

@@ -16,14 +16,16 @@ import { ago, lastSeen } from "../words.js";
  * @param {Member} member
  * @param {Feature[]} features
  * @param {import("../feed.js").Moment} at
+ * @param {boolean} isCalling
  */
-function plainRow({ device, present, off_shift }, features, at) {
+function plainRow({ device, present, off_shift }, features, at, isCalling) {
   const fix = features.find(({ properties }) => properties.device === device);
   const [lon = 0, lat = 0] = fix?.geometry.coordinates ?? [];
   return h(
     "li",
     { key: device },
     h("b", {}, quoted(device), off_shift && " · Off shift"),
+    isCalling && h("b.problem", {}, " · ▲ Has a mayday open"),
     !present && h("b.bad", {}, " · ✕ No contact"),
     ` · ${lastSeen(fix && { position: { lat, lon }, age: at.aged(fix.properties.age_ms) })}`,
   );
@@ -58,7 +60,8 @@ export class Mates {
     this.device = device;
   }
 
-  view() {
+  /** @param {Set<string>} callers Those who have a mayday open. */
+  view(callers) {
     const ontoggle = (/** @type {Event} */ event) => {
       this.#isOpen = /** @type {HTMLDetailsElement} */ (event.target).open;
       this.#feed.refresh();
@@ -67,7 +70,10 @@ export class Mates {
     const nearby = found?.devices.filter(({ device }) => device !== this.device) ?? [];
     const listed = [this.device, ...nearby.map(({ device }) => device)];
     const rest = members.filter(({ device }) => !listed.includes(device));
-    const rows = [...nearby.map((it) => nearbyRow(it, at)), ...rest.map((it) => plainRow(it, features, at))];
+    const rows = [
+      ...nearby.map((it) => nearbyRow(it, at, callers.has(it.device))),
+      ...rest.map((it) => plainRow(it, features, at, callers.has(it.device))),
+    ];
     return h(
       "details",
       { key: "mates", ontoggle },

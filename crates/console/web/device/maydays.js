@@ -53,13 +53,21 @@ export class TeamMaydays {
     () => 0,
   );
 
-  /** @param {Contact} contact */
-  constructor(contact) {
+  /**
+   * @param {Contact} contact
+   * @param {import("./own-fix.js").OwnFix} fix
+   */
+  constructor(contact, fix) {
+    this.fix = fix;
     this.contact = contact;
     this.#unsent = new Unsent("maydays", contact.status, withLateness, ({ trouble }, refusal) => {
       // A conflict shows that an earlier try was saved, without the words on its lateness.
       this.#refusal = trouble && refusal && !isConflict(refusal) ? explain(refusal) : "";
     });
+  }
+
+  get callers() {
+    return new Set(this.#feed.value?.maydays.map(({ device }) => device));
   }
 
   ask() {
@@ -152,6 +160,10 @@ export class TeamMaydays {
     const { value, at } = this.#feed;
     const [callers, radios] = [byCaller(open), countRadios(open)];
     const places = countPlaces(open) > radios && ` from ${countPlaces(open)} places`;
+    const way = (/** @type {Mayday} */ call) => {
+      const words = this.fix.wayTo(callerPosition(call, at).position);
+      return words && h("p", { key: "way" }, words);
+    };
     const card = (/** @type {[Mayday, ...Mayday[]]} */ [call, ...earlier]) =>
       h(
         "article",
@@ -163,6 +175,7 @@ export class TeamMaydays {
           h("small", {}, quoted(call.crew), call.revoked && " · radio revoked"),
         ),
         [call, ...earlier.filter(({ text }) => text)].map((it) => said(it, at)),
+        way(call),
         h("p", {}, "Last position: ", lastSeen(callerPosition(call, at))),
         doubtsOf(call, ...earlier),
       );

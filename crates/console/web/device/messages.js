@@ -10,6 +10,7 @@ import { watchingMoves } from "../taps.js";
 
 /** The rest go at the end of the page, where they are in the way of nothing. */
 const LATEST = 5;
+const NEWS_FOR_MS = 600_000;
 
 export class MessageCards {
   #messages;
@@ -23,6 +24,17 @@ export class MessageCards {
     this.#messages = new Messages(contact);
   }
 
+  /**
+   * Whether someone else's message has come in the last minutes, and since this time.
+   * @param {number} since By `performance.now`.
+   */
+  hasNewsSince(since) {
+    const last = this.#messages.all.find((it) => !this.#messages.isOwn(it));
+    return (
+      (last?.at.aged(last.age_ms) ?? Infinity) < NEWS_FOR_MS && (last?.at.elapsed ?? 0) < performance.now() - since
+    );
+  }
+
   /** The holder's own come first while someone lacks them, and the one that was just sent stays there. */
   view() {
     const messages = this.#messages;
@@ -33,7 +45,8 @@ export class MessageCards {
       this.#sent = id;
     });
     return {
-      latest: [send, ...first, ...rest.slice(0, LATEST)],
+      send,
+      latest: [...first, ...rest.slice(0, LATEST)],
       earlier: [rest.length > LATEST && h("h2", { key: "earlier" }, "Earlier messages"), ...rest.slice(LATEST)],
     };
   }

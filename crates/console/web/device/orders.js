@@ -11,9 +11,10 @@ import { watchingMoves } from "../taps.js";
 import { HOUR_MS } from "../words.js";
 import { Answers } from "./answers.js";
 import { doubtedEvacuationCard, orderCard, version } from "./cards.js";
+import { asAlert } from "./early.js";
 
 /** @import { Contact } from "../contact.js" */
-/** @import { Feature, Inbox, RollCall, Status, Tallies, Tally } from "../types.js" */
+/** @import { Entry, Inbox, RollCall, Status, Tallies, Tally } from "../types.js" */
 /** @import { Order } from "./cards.js" */
 
 const NEWS = 3;
@@ -31,23 +32,32 @@ function rank({ kind, state, clears, age_ms, unmoved, former }) {
 /** @param {Tally} order */
 const answerKey = ({ id, answer_version }) => `${id} ${answer_version}`;
 
+/**
+ * An order sounds again once it can be answered.
+ * @param {Order} order
+ */
+const soundKey = ({ id, awaits }) => `${id} ${awaits}`;
+
 export class Orders {
   #alarm = new Alarm();
   #siren = new Siren("evacuation");
   /** @type {Set<string>} The evacuations that a touch has silenced, as this page can't answer them. */
   #silenced = new Set();
   #cursor = "";
-  /** @type {Map<string, Inbox["entries"][number]>} By order, the inbox's last entry. */
+  /** @type {Map<string, Entry>} By order, the inbox's last entry. */
   #entries = new Map();
+  /** @type {Entry[]} The evacuations whose entries wait for their turn. */
+  #alerts = [];
+  /** When the orders last had news. */
+  newsAt = 0;
   /** @type {Tallies | undefined} */
   #list;
   #lapsed = new Lapsed(({ state, clears }) => state === "standing" && !clears);
   #reads = 0;
   /** @type {Map<string, number>} By order and state, the read that first had it. */
   #firstRead = new Map();
-  /** @type {Map<string, string | undefined>} By order and version of its answer, the reason that came with that. */
+  /** @type {Map<string, Order["said"]>} By order and version of its answer, what came with that. */
   #reasons = new Map();
-  /** @type {Feature | undefined} The radio's own, while it has an order to an area. */
   #fix;
   #answers;
   #feed = new Feed(
@@ -55,13 +65,18 @@ export class Orders {
     () => 2000,
   );
 
-  /** @param {Contact} contact */
-  constructor(contact) {
+  /**
+   * @param {Contact} contact
+   * @param {import("./own-fix.js").OwnFix} fix
+   */
+  constructor(contact, fix) {
+    this.#fix = fix;
     this.contact = contact;
     this.device = contact.status.node;
     this.#answers = new Answers(contact.status, () => this.#feed.refresh());
     const touched = () => {
-      if (contact.status.revoked || onlyReads()) this.#silenced = new Set(this.#feed.value?.map(({ id }) => id));
+      const mute = this.#feed.value?.filter(({ awaits }) => awaits || contact.status.revoked || onlyReads());
+      this.#silenced = new Set(mute?.map(soundKey));
       this.#sound(this.#feed.value);
     };
     // This comes after a button's own action, so the tap on an answer ends the sound at once.
@@ -73,33 +88,45 @@ export class Orders {
         const page = await get("/v1/inbox", { after: this.#cursor, wait: HOLD_S });
         this.#cursor = page.next;
         for (const entry of page.entries) this.#entries.set(entry.id, entry);
-        if (page.entries.length > 0) this.#feed.refresh();
+        const hasAlerted = this.#alerts.length > 0;
+        this.#alerts = page.alerts ?? [];
+        if (page.entries.length > 0 || page.alerts || hasAlerted) this.#feed.refresh();
       },
       () => 0,
     );
   }
 
   async #read() {
+    // An alert that has gone by now is in the list that follows, so the order is on show throughout.
+    const [readAt, alerts] = [performance.now(), this.#alerts];
     /** @type {Tallies} */
     const list = await get("/v1/tallies", { state: "all", stale: "ok" });
     /** @type {Status | undefined} One from before the list could call the new unit's order a former one's. */
     const status = await get("/v1/status")
       .then((it) => withAllChains(/** @type {Status} */ (it), list.tallies))
       .catch(() => undefined);
-    await Promise.all([this.#readReasons(list.tallies), this.#readFix(list.tallies)]);
+    await this.#readReasons(list.tallies);
     this.#list = list;
     const tallies = list.tallies.concat(this.#cancelledUnlisted(list));
     // A clearing outlasts its notice, which would deny it if it were struck out.
-    const orders = tallies
+    const entered = tallies
       .filter(({ id, spared }) => !spared || this.#entries.has(id))
       .filter(({ clears, state }) => !clears || state === "standing")
       .map((order) => ({
         ...order,
         former: status && formerUnit(order, status),
-        why: this.#reasons.get(answerKey(order)),
+        said: this.#reasons.get(answerKey(order)),
+        readAt,
       }));
+    const early = alerts.filter(({ id }) => !entered.some((order) => order.id === id));
+    /** @type {Order[]} */
+    const all = [...early.map((entry) => asAlert(entry, readAt)), ...entered];
+    // An old route is never on show beside the one that has taken its place, even struck out.
+    const oldRoutes = new Set(all.flatMap(({ replaces }) => replaces ?? []));
+    const orders = all.filter(({ id }) => !oldRoutes.has(id));
     this.#sort(orders);
     const isNews = this.#alarm.check(orders.filter(({ state }) => state !== "expired").map(version));
+    if (isNews) this.newsAt = performance.now();
     if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
     this.#sound(orders);
     document.title = `${this.#mustLeave(orders) ? "EVACUATE · " : ""}${this.device} · Echelon`;
@@ -108,9 +135,8 @@ export class Orders {
 
   /** @param {Order[]} orders */
   #sound(orders = []) {
-    const isUnanswered = (/** @type {Order} */ { id, kind, state, answer_version }) =>
-      kind === "evacuate" && state === "standing" && answer_version === undefined && !this.#answers.isGiven(id);
-    this.#siren.sound(orders.some((order) => isUnanswered(order) && !this.#silenced.has(order.id)));
+    const standing = orders.filter(({ kind, state }) => kind === "evacuate" && state === "standing");
+    this.#siren.sound(standing.some((order) => !this.#answers.isGiven(order) && !this.#silenced.has(soundKey(order))));
   }
 
   /** @param {Order[]} orders */
@@ -130,19 +156,19 @@ export class Orders {
     const [known, reasons] = [this.#reasons, new Map()];
     for (const order of orders.filter(({ state, accepted, unable }) => state === "standing" && accepted + unable > 0)) {
       const key = answerKey(order);
-      const keep = (/** @type {RollCall} */ call) => reasons.set(key, call.reasons?.[this.device]);
+      const keep = (/** @type {RollCall} */ call) =>
+        reasons.set(key, {
+          text: call.reasons?.[this.device],
+          people: call.safe_answers?.find(({ device }) => device === this.device)?.people,
+        });
       if (known.has(key)) reasons.set(key, known.get(key));
-      else await /** @type {Promise<RollCall>} */ (get(commandPath(order.id), { stale: "ok" })).then(keep, () => {});
+      else
+        await /** @type {Promise<RollCall>} */ (get(commandPath(order.id), { names: "true", stale: "ok" })).then(
+          keep,
+          () => {},
+        );
     }
     this.#reasons = reasons;
-  }
-
-  /** @param {Tally[]} orders */
-  async #readFix(orders) {
-    if (!orders.some(({ area, state }) => area && state === "standing")) return;
-    /** @type {{features: Feature[]} | undefined} */
-    const own = await get("/v1/positions", { unit: this.device, stale: "ok" }).catch(() => undefined);
-    this.#fix = own?.features[0];
   }
 
   /**
@@ -174,11 +200,12 @@ export class Orders {
     return this.#feed.value?.some(({ clears }) => clears === mayday) ?? false;
   }
 
+  /** The cards that must be acted on, and then those that are only news. */
   view() {
     const orders = this.#feed.value;
     const list = this.#list;
     const doubted = this.contact.doubtedEvacuations.map(doubtedEvacuationCard);
-    if (!orders || !list) return doubted;
+    if (!orders || !list) return { live: doubted, past: [] };
     const isUnsure = !isWhole(list) || this.#feed.error || this.contact.isLost || this.contact.getsNoOrders;
     const words = isUnsure ? "No standing order is known here, but there may be one." : "No standing orders";
     const isNone = doubted.length === 0 && !list.standing && !orders.some(({ state }) => state === "standing");
@@ -189,6 +216,10 @@ export class Orders {
     const cards = orders.map((order) => orderCard(order, this.#entries.get(order.id)?.reason, setting));
     // An evacuation that is sure comes before one that is in doubt.
     const notes = [doubtsOf(list), unlistedNote(list, "Ask your crew boss for them.")];
-    return [none, ...cards.slice(0, sure), ...doubted, ...notes, ...cards.slice(sure)];
+    const live = orders.filter((order) => rank(order) < NEWS).length;
+    return {
+      live: [none, ...cards.slice(0, sure), ...doubted, ...notes, ...cards.slice(sure, live)],
+      past: cards.slice(live),
+    };
   }
 }

@@ -11,11 +11,13 @@ import { Mates } from "./mates.js";
 import { TeamMaydays } from "./maydays.js";
 import { MessageCards } from "./messages.js";
 import { Orders } from "./orders.js";
+import { OwnFix } from "./own-fix.js";
 
 /** @param {import("../contact.js").Contact} contact */
 export function devicePage(contact) {
-  const orders = new Orders(contact);
-  const maydays = new TeamMaydays(contact);
+  const fix = new OwnFix(contact.status.node);
+  const orders = new Orders(contact, fix);
+  const maydays = new TeamMaydays(contact, fix);
   const news = new News(contact.status);
   const [messages, mates] = [new MessageCards(contact), new Mates(contact.status.node)];
   return () => {
@@ -42,14 +44,15 @@ export function devicePage(contact) {
       contact.status.maybe_capabilities &&
         banner("warn", "Check your capabilities", "Your radio can't tell which were set last. Set them again."),
     );
-    const { latest, earlier } = messages.view();
+    const [{ live, past }, { send, latest, earlier }] = [orders.view(), messages.view()];
+    const over = [...past, ...maydays.endings(news)];
     const main = h(
       "main",
       {},
-      orders.view(),
-      maydays.endings(news),
-      latest,
-      mates.view(),
+      live,
+      // A warning from a crew-mate must not come in below orders that are over.
+      messages.hasNewsSince(orders.newsAt) ? [...latest, send, ...over] : [...over, send, ...latest],
+      mates.view(maydays.callers),
       !revoked &&
         h(
           "p",

@@ -8,7 +8,7 @@ import { inBrowser } from "../storage.js";
 /**
  * @typedef {object} Write
  * @property {string} path
- * @property {{reply?: string, text?: string}} fields
+ * @property {{reply?: string, text?: string, people?: number}} fields
  * @property {string} key Every try has it, so the radio saves one at most.
  * @property {number} at When it was tapped, by the phone's clock.
  * @property {string[]} earlier The keys of the answers that this one replaces, which may still be on their way.

@@ -5,7 +5,7 @@ import { formerUnit, superiors } from "../chain.js";
 import { keyedBanner } from "../contact.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
-import { headline } from "../news.js";
+import { endBesideLive, headline } from "../news.js";
 import { inTab } from "../storage.js";
 import { addressee, count } from "../words.js";
 
@@ -24,7 +24,7 @@ const MISSES_MAX = 60;
  * @returns {Story | undefined}
  */
 export function storyOf(order, from) {
-  const { id, kind, state, issuer, to, text, clears, pending, left } = order;
+  const { id, kind, state, issuer, to, text, clears, pending, left, replaces, rivals } = order;
   const story = { key: `${id} ${state}`, words: text, isGrave: kind === "evacuate" };
   const name = {
     evacuate: `Evacuate ${addressee(order)}`,
@@ -34,10 +34,18 @@ export function storyOf(order, from) {
   if (kind === "evacuate" && state === "expired" && pending + left > 0) {
     return { ...story, title: `Expired with ${count(pending + left, "device")} missing it: ${name}` };
   }
+  if (state === "standing" && rivals)
+    return { ...story, key: `${id} rivals ${rivals}`, title: `Two routes stand: ${name}, from ${issuer}` };
   if (clears || (from !== "above" && kind !== "evacuate")) return undefined;
-  if (state === "standing") return from === "here" ? undefined : { ...story, title: `${name}, from ${issuer}` };
+  if (state === "standing")
+    return from === "here"
+      ? undefined
+      : { ...story, title: `${replaces ? "Route changed: " : ""}${name}, from ${issuer}` };
+  if (state === "cancelled" && rivals) return { ...story, ...endBesideLive(order) };
   if (state === "cancelled") return { ...story, title: `Cancelled: ${name}` };
-  return kind === "evacuate" && from === "above" ? { ...story, title: `Expired: ${name}` } : undefined;
+  return kind === "evacuate" && state === "expired" && from === "above"
+    ? { ...story, title: `Expired: ${name}` }
+    : undefined;
 }
 
 /** @param {Desk} desk */
@@ -48,7 +56,7 @@ export function evacuationsFromAbove(desk) {
     return h(
       "div.banner.grave",
       { key: order.id, role: "alert" },
-      h("strong", story && headline(story), "Evacuate ", quoted(addressee(order))),
+      h("strong", story && headline(story), order.replaces && "Route changed: ", "Evacuate ", quoted(addressee(order))),
       button("small", "Roll call", () => desk.showOrder(order.id)),
       more > 0 && place === BANNERS_MAX - 1 && h("b", {}, `${count(more, "more evacuation")} under Orders`),
       unorderedNote(order),

@@ -82,6 +82,10 @@ export function audienceView({ picture: { value: picture } }, address) {
     {},
     h("p.figure", {}, address.area ? "It is for about " : "It goes to ", h("b", {}, count(value.devices, "device"))),
     value.devices === 0 && noOne(address.area ? "this area" : "these units"),
+    address.area &&
+      value.devices > 0 &&
+      value.inside.length === 0 &&
+      h("p.bad", {}, h("b", {}, "⚠ No one was last seen in it."), " All of these only lack a recent position."),
     picture && outOfContact(value.inside.concat(value.maybe_inside).filter(isAbsent).length),
     named(value.inside, address.area ? "last seen in it, or within 100 m" : "by name"),
     named(value.maybe_inside, "with no recent position, who may be in it"),

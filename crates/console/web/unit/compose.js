@@ -5,6 +5,7 @@ import { button, h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
 import { addressee, age, count, heard, number, whom } from "../words.js";
 import { audienceOf, audienceView, noOne, outOfContact } from "./audience.js";
+import { zoneField, zoneIn } from "./zone.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Kind } from "../types.js" */
@@ -69,10 +70,17 @@ class Others {
   /** @type {Set<string>} */
   #included = new Set();
   #typed = "";
+  #isKnown;
 
-  /** A name that was typed and not added is meant too. */
+  /** @param {(name: string) => boolean} isKnown */
+  constructor(isKnown) {
+    this.#isKnown = isKnown;
+  }
+
+  /** What was typed and not added is meant too. Commas part names, unless all of it is one name. */
   get names() {
-    return [...this.#included, this.#typed].filter(Boolean);
+    const typed = this.#isKnown(this.#typed) ? [this.#typed] : this.#typed.split(",").map((name) => name.trim());
+    return [...this.#included, ...typed].filter(Boolean);
   }
 
   view() {
@@ -117,14 +125,24 @@ class Others {
  */
 export function composeForArea(desk, address, whenSent) {
   ask({
-    body: () => [heading("Evacuate this area?"), audienceView(desk, address), textField("Instructions (optional)")],
+    body: () => [
+      heading("Evacuate this area?"),
+      audienceView(desk, address),
+      textField("Instructions (optional)"),
+      zoneField(desk),
+    ],
     yes: () => "Send evacuation to the area",
     isGrave: true,
     act: async (writer, field) => {
       /** @type {{id: string}} */
-      const { id } = await writer.post("/v1/commands", { kind: "evacuate", ...address, text: field("text") });
+      const { id } = await writer.post("/v1/commands", {
+        kind: "evacuate",
+        ...address,
+        text: field("text"),
+        zone: zoneIn(field("zone")),
+      });
       whenSent();
-      desk.showOrder(id);
+      desk.showOrder(id, "not_safe");
     },
   });
 }
@@ -136,7 +154,7 @@ export function composeForArea(desk, address, whenSent) {
  */
 export function compose(desk, target, first) {
   let kind = first;
-  const others = new Others();
+  const others = new Others((name) => !desk.lacks(name));
   const takesList = () => target !== desk.me && kind !== "reassign";
   /** The question and the order both go by this alone. */
   const address = () => {
@@ -171,6 +189,7 @@ export function compose(desk, target, first) {
         ),
       textField(kind === "notice" ? "Message" : "Instructions (optional)", { required: kind === "notice" }),
       kind === "notice" && choice("It ends", EXPIRIES, { name: "expiry" }),
+      kind === "evacuate" && zoneField(desk),
       takesList() && others.view(),
     ],
     yes: () => {
@@ -183,12 +202,49 @@ export function compose(desk, target, first) {
       const order = {
         ...address(),
         text: field("text"),
+        zone: zoneIn(field("zone")),
         to: field("to") || null,
         expires_s: Number(field("expiry")) || null,
       };
       /** @type {{id: string}} */
       const { id } = await writer.post("/v1/commands", order);
-      desk.showOrder(id);
+      desk.showOrder(id, kind === "evacuate" ? "not_safe" : "pending");
+    },
+  });
+}
+
+/**
+ * One order takes the place of this one, and of any other route that stands beside it.
+ * @param {Desk} desk
+ * @param {import("../types.js").RollCall} call
+ */
+export function changeRoute(desk, call) {
+  const { id, text, zone, targets, rivals = [] } = call;
+  ask({
+    body: () => [
+      heading("Change the route?"),
+      h(
+        "div.reach",
+        {},
+        h("p", {}, "It is for ", h("b", {}, quoted(addressee(call))), `, which is ${count(targets, "device")} now.`),
+        text && h("p.words.calls", { tabindex: 0 }, "The route now: ", quoted(text)),
+        rivals.length > 0 && h("p.bad", {}, `It also takes the place of ${count(rivals.length, "other route")}.`),
+      ),
+      textField("The new route", { required: true, autofocus: true }),
+      zoneField(desk, zone),
+      h(
+        "p.note",
+        {},
+        "Each phone sounds again, and shows only the new route. Everyone must answer again, even those who were safe.",
+      ),
+    ],
+    yes: () => "Send the new route",
+    isGrave: true,
+    act: async (writer, field) => {
+      const order = { kind: "evacuate", replaces: [id, ...rivals], text: field("text"), zone: zoneIn(field("zone")) };
+      /** @type {{id: string}} */
+      const issued = await writer.post("/v1/commands", order);
+      desk.showOrder(issued.id, "not_safe");
     },
   });
 }

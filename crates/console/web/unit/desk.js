@@ -16,12 +16,14 @@ import { endedBadly } from "./orders.js";
 import { nameOf, Picture } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { Reports } from "./reports.js";
+import { isLiveEvacuation } from "./safety.js";
+import { Silent } from "./silent.js";
 import { identify, needsSightings } from "./sought.js";
 import { Unable } from "./unable.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Story } from "../news.js" */
-/** @import { Command, Mayday, Maydays, RollCall, Status, Summary, Tallies, Tally } from "../types.js" */
+/** @import { Command, Mayday, Maydays, Position, RollCall, Status, Summary, Tallies, Tally } from "../types.js" */
 /** @import { Part } from "./roll-call.js" */
 
 /** The tree starts with a second tier on show, if that has no more units than this. */
@@ -37,6 +39,9 @@ const EVEN_IF_STALE = { stale: "ok" };
  */
 const unlessRefused = (read) => read.catch((error) => (error instanceof Refusal ? undefined : Promise.reject(error)));
 
+/** @param {RollCall | undefined} call */
+const countRows = (call) => (call?.not_safe?.length ?? 0) + (call?.safe_answers?.length ?? 0);
+
 const callers = remembered((/** @type {Maydays | undefined} */ list) => byCaller(list?.maydays ?? []));
 
 export class Desk {
@@ -51,6 +56,10 @@ export class Desk {
   search = "";
   /** Counts the times that the reader has asked the map to go somewhere. */
   journeys = 0;
+  /** @type {string[] | undefined} The devices that the last journey was to, if it was to several. */
+  party;
+  /** @type {((point: Position | undefined) => void) | undefined} While a question waits for a point on the map. */
+  takePoint;
 
   /** @type {Tally[]} Standing evacuations from the units above, those of this whole unit first. */
   fromAbove = [];
@@ -67,6 +76,16 @@ export class Desk {
       this.news.forget(withdrawn);
       this.#alarms.unable.check(this.#unable.stories.filter((it) => this.news.isUnread(it)).map(({ key }) => key));
     },
+  );
+  #silent = new Silent(
+    () => {
+      const { devices = 0, present = 0 } = this.summaries.value?.get(this.me) ?? {};
+      // A target that has left the roster is in no summary.
+      return this.#allOrders.filter(
+        ({ pending, left, released }) => present < devices || pending + left > 0 || released,
+      );
+    },
+    () => this.news,
   );
   #endedMaydays = new EndedMaydays();
   #maydaysWanted = MAYDAYS_AT_ONCE;
@@ -108,7 +127,7 @@ export class Desk {
   /** @type {Feed<RollCall>} */
   #rollCall = new Feed(
     () => this.#readRollCall(),
-    (call) => (call && call.pending.length > 0 ? 250 + call.pending.length / 50 : 1000),
+    (call) => (call?.pending.length ? 250 + call.pending.length / 50 : 1000) + countRows(call) / 20,
   );
   /** @type {Feed<Maydays>} */
   maydays = new Feed(
@@ -148,6 +167,7 @@ export class Desk {
     return [
       ...unlisted.map((ending) => ({ ...storyOfEnding(ending), open: () => tellOfUnlisted(ending) })),
       ...this.#unable.stories.map(({ id, ...story }) => ({ ...story, open: () => this.showOrder(id, "unable") })),
+      ...this.#silent.stories.map(({ id, ...story }) => ({ ...story, open: () => this.showOrder(id, "not_safe") })),
       ...orders.map(({ id, ...story }) => ({ ...story, open: () => this.showOrder(id) })),
       ...this.reports.unread,
     ];
@@ -164,6 +184,11 @@ export class Desk {
 
   get rollCall() {
     return this.#rollCall.value?.id === this.order ? this.#rollCall.value : undefined;
+  }
+
+  /** When the roll call on show was read. */
+  get rollCallAt() {
+    return this.#rollCall.at;
   }
 
   get unitKey() {
@@ -237,6 +262,16 @@ export class Desk {
     this.journeys += 1;
   }
 
+  /**
+   * Brings these devices into view, and leaves whom the next order goes to as it is.
+   * @param {string[]} names
+   */
+  locate(names) {
+    this.highlight(undefined);
+    this.party = names;
+    this.journeys += 1;
+  }
+
   /** @param {Mayday} call */
   chooseCaller(call) {
     const picture = this.picture.value;
@@ -251,7 +286,7 @@ export class Desk {
    * @param {string | undefined} device
    */
   highlight(device) {
-    [this.deviceKey, this.#call] = [device, undefined];
+    [this.deviceKey, this.#call, this.party] = [device, undefined, undefined];
   }
 
   /**
@@ -265,11 +300,13 @@ export class Desk {
 
   /**
    * @param {string | undefined} id Without one, the list of orders is shown.
-   * @param {Part} [part] By default those who are missing it, or if there are none, any who are unable.
+   * @param {Part} [part] By default those who are not safe. For any other order it is those who are missing it, or if there are
+   * none, any who are unable.
    */
   showOrder(id, part) {
-    const { pending, unable = 0 } = this.#allOrders.find((order) => order.id === id) ?? {};
-    this.openOrder(id, part ?? (pending === 0 && unable > 0 ? "unable" : "pending"));
+    const order = this.#allOrders.find((it) => it.id === id);
+    const other = order?.pending === 0 && order.unable > 0 ? "unable" : "pending";
+    this.openOrder(id, part ?? (order && isLiveEvacuation(order) ? "not_safe" : other));
     this.showTab("orders");
   }
 
@@ -362,7 +399,10 @@ export class Desk {
       const read = (/** @type {boolean} */ names) =>
         get(commandPath(order), { names: String(names), last_seen, ...EVEN_IF_STALE });
       /** @type {RollCall} */
-      let call = await read(["silent", "accepted", "outside"].includes(part));
+      let call = await read(["silent", "accepted", "outside", "safe"].includes(part));
+      // Once an evacuation has ended, what matters is who has yet to hear of that.
+      if (this.order === order && this.part === "not_safe" && !(call.not_safe && call.state !== "cancelled"))
+        this.part = "pending";
       // One who has not moved may have answered, so only the names give the count of those who have not.
       if (call.kind === "reassign" && !call.applied_names) call = await read(true);
       this.#targetsAge = { ms: call.targets_age_ms, at: new Moment() };
@@ -370,7 +410,7 @@ export class Desk {
       [this.sought, this.offRoster] = [keys, { all: offRoster, at: new Moment() }];
       // Keeping the last one spares all that was worked out from it.
       const mark = (/** @type {RollCall} */ it) =>
-        JSON.stringify([it.id, it.next, !it.applied_names, it.stale, it.unheard, it.partial, it.doubts]);
+        JSON.stringify([it.id, it.next, !it.applied_names, !it.last_seen, it.stale, it.unheard, it.partial, it.doubts]);
       return last && mark(last) === mark(call) ? last : call;
     } catch (error) {
       // An order is forgotten an hour after it ends.

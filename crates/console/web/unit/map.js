@@ -10,8 +10,10 @@ import { STALE_AFTER_MS } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { Sketch } from "./sketch.js";
 import { withoutGuesses } from "./sought.js";
+import { pickingNote } from "./zone.js";
 
 /** @import { Child } from "../dom.js" */
+/** @import { RollCall } from "../types.js" */
 /** @import { Desk } from "./desk.js" */
 /** @import { MarkName } from "./marks.js" */
 /** @import { Scene } from "./paint.js" */
@@ -23,6 +25,8 @@ const PICK_WITHIN = 14;
 const KEY_STEP = 80;
 /** A chosen device is shown at 10 m a pixel, or closer. */
 const CLOSE_UP = METRES_PER_DEGREE / 10;
+/** Room for a mark and its name, beside a device's card. */
+const CLEARANCE = 45;
 const dark = matchMedia("(prefers-color-scheme: dark)");
 
 /**
@@ -59,7 +63,7 @@ function widen(box, lat, lon) {
  * @param {(number | null)[]} column
  * @param {number[]} places
  */
-function median(column, places) {
+export function median(column, places) {
   const values = new Float64Array(places.map((place) => column[place]).filter((value) => value != null)).sort();
   return values[Math.floor(values.length / 2)];
 }
@@ -82,13 +86,15 @@ const placesOf = remembered((/** @type {Picture} */ picture, /** @type {string[]
   withoutGuesses(picture, names ?? []).map((name) => picture.devicePlaces.get(name) ?? -1),
 );
 
-const legend = remembered((/** @type {boolean} */ _isDark) => {
+const notSafe = remembered((/** @type {RollCall} */ call) => call.not_safe?.map(({ device }) => device));
+
+const legend = remembered((/** @type {boolean} */ _isDark, /** @type {boolean} */ isOfSafety) => {
   /** @type {[MarkName, string][]} */
   const entries = [
     ["current", `Under ${age(STALE_AFTER_MS)} old`],
     ["stale", `Over ${age(STALE_AFTER_MS)} old`],
     ["absent", "No contact"],
-    ["waiting", "Has not confirmed"],
+    ["waiting", isOfSafety ? "Not safe" : "Has not confirmed"],
     ["mayday", "Mayday"],
   ];
   return entries.map(([mark, words]) => h("li", {}, sprite(MARKS[mark]), words));
@@ -103,6 +109,10 @@ export class MapView {
   /** Until the reader moves the map, it keeps the chosen unit in view. */
   #isFollowing = true;
   #journeys = 0;
+  /** @type {string | undefined} The order whose roll call was last on show. */
+  #order;
+  /** @type {import("../types.js").Position | undefined} Where the map was last sent, until the reader moves it. */
+  #located;
   /** @type {unknown[]} All that the last painting depended on. */
   #painted = [];
 
@@ -129,6 +139,19 @@ export class MapView {
     };
     canvas.onkeydown = (event) => this.#press(event);
     canvas.onpointerdown = (event) => this.#drag(event);
+    addEventListener("keydown", (event) => {
+      if (event.key !== "Escape" || document.querySelector("dialog[open]")) return;
+      // The key must not go on to close the question that comes back.
+      event.preventDefault();
+      if (desk.takePoint) desk.takePoint(undefined);
+      else this.#sketch.corners = undefined;
+      redraw();
+    });
+  }
+
+  get #call() {
+    const { tab, rollCall } = this.desk;
+    return tab === "orders" && rollCall?.state !== "expired" ? rollCall : undefined;
   }
 
   /**
@@ -136,11 +159,13 @@ export class MapView {
    * @param {Child} card
    */
   view(picture, card) {
+    // Another question may have taken the place of the one that waited.
+    if (!document.querySelector("dialog:not([open]) [name=zone]")) this.desk.takePoint = undefined;
     this.#paint(picture);
     const { unplaced } = survey(picture, this.desk.unit);
     const zoom = (/** @type {number} */ factor) => () => this.#steer((camera) => camera.zoom(factor));
     const fit = () => {
-      this.#isFollowing = true;
+      [this.#isFollowing, this.#located] = [true, undefined];
     };
     const draw = () => {
       // The ground must not move under the corners.
@@ -149,7 +174,7 @@ export class MapView {
     };
     return h(
       "section.panel.map",
-      { "aria-label": "Map", class: this.#sketch.corners && "drawing" },
+      { "aria-label": "Map", class: this.#sketch.corners ? "drawing" : this.desk.takePoint && "pointing" },
       h(
         "div.ground",
         {},
@@ -161,15 +186,18 @@ export class MapView {
           button("small", "+", zoom(2), { "aria-label": "Zoom in" }),
           button("small", "−", zoom(0.5), { "aria-label": "Zoom out" }),
           button("small", "Fit", fit, { "aria-label": "Fit the chosen unit" }),
-          !this.#sketch.corners && button("small", "Area", draw, { "aria-label": "Draw an area" }),
+          !this.#sketch.corners &&
+            !this.desk.takePoint &&
+            button("small", "Area", draw, { "aria-label": "Draw an area" }),
         ),
-        !this.#sketch.corners && card,
+        !this.#sketch.corners && !this.desk.takePoint && card,
+        pickingNote(this.desk),
       ),
       this.#sketch.view() ??
         h(
           "ul.legend",
           {},
-          legend(dark.matches),
+          legend(dark.matches, this.#call?.not_safe !== undefined && this.desk.part === "not_safe"),
           unplaced > 0 && h("li", {}, `${count(unplaced, "device")} with no position`),
           this.#backdrop.legend(),
         ),
@@ -188,6 +216,8 @@ export class MapView {
       const { position } = desk.locateCaller(call);
       if (isInUnit && position) widen(box, position.lat, position.lon);
     }
+    const { zone } = this.#call ?? {};
+    if (zone) widen(box, zone.lat, zone.lon);
     return box.south <= box.north ? box : undefined;
   }
 
@@ -199,14 +229,30 @@ export class MapView {
     const { isChosen, labels } = survey(picture, desk.unit);
     const box = this.#box(picture);
     const maydays = desk.maydays.value?.maydays ?? [];
-    const { focus } = desk;
+    const [{ focus, party }, call] = [desk, this.#call];
     if (this.#journeys !== desk.journeys) {
-      [this.#journeys, this.#isFollowing] = [desk.journeys, !desk.device && !focus];
+      [this.#journeys, this.#isFollowing] = [desk.journeys, !desk.device && !focus && !party];
+      this.#located = focus?.position;
       if (focus) Object.assign(camera, focus.position, { scale: Math.max(camera.scale, CLOSE_UP) });
+      else if (party)
+        this.#frame(
+          boxAround(
+            picture,
+            party.flatMap((name) => picture.devicePlaces.get(name) ?? []),
+          ),
+        );
     }
-    if (this.#isFollowing && box) this.#keepInView(box);
+    if (desk.order !== this.#order && (call || !desk.order)) {
+      this.#order = desk.order;
+      const ground = boxAround(picture, []);
+      for (const [lon, lat] of call?.area?.coordinates[0] ?? []) widen(ground, lat, lon);
+      if (call?.area && call.zone) widen(ground, call.zone.lat, call.zone.lon);
+      if (!this.#sketch.corners) this.#frame(ground);
+    }
+    if (this.#located && focus) this.#uncover(this.#located);
+    // The ground must not move under a press.
+    if (this.#isFollowing && box && !desk.takePoint) this.#keepInView(box);
 
-    const call = desk.tab === "orders" && desk.rollCall?.state !== "expired" ? desk.rollCall : undefined;
     const second = Math.floor(picture.at.elapsed / 1000);
     const { corners, included } = this.#sketch;
     const backdrop = this.#backdrop;
@@ -216,6 +262,7 @@ export class MapView {
       backdrop.version,
       isChosen,
       call,
+      desk.part,
       maydays,
       focus?.name,
       camera.lat,
@@ -232,7 +279,9 @@ export class MapView {
       const { position } = desk.locateCaller(call);
       if (position) marks.push({ name: call.device, position, mark: "mayday" });
     }
-    const marked = placesOf(picture, corners ? included : call && (desk.sought.pending ?? call.pending));
+    if (call?.zone) marks.push({ name: "Zone", position: call.zone, mark: "zone" });
+    const sought = call && ((desk.part === "not_safe" && notSafe(call)) || (desk.sought.pending ?? call.pending));
+    const marked = placesOf(picture, corners ? included : sought);
     const area = corners ?? call?.area?.coordinates[0] ?? [];
     this.#painter.paint({
       picture,
@@ -243,6 +292,25 @@ export class MapView {
       backdrop,
       labels: [...marks, ...labels],
     });
+  }
+
+  /**
+   * Moves the map sideways if the device's card lies over this point. The card grows as its facts come.
+   * @param {import("../types.js").Position} position
+   */
+  #uncover(position) {
+    const card = document.querySelector(".ground > .chosen")?.getBoundingClientRect();
+    if (!card) return;
+    const [map, { x, y }] = [this.#canvas.getBoundingClientRect(), this.#camera.toScreen(position)];
+    const clear = Math.min(card.right - map.left + CLEARANCE, map.width - CLEARANCE / 3);
+    if (x < clear - 1 && y > card.top - map.top - CLEARANCE / 3) this.#camera.pan(x - clear, 0);
+  }
+
+  /** @param {Box} box */
+  #frame(box) {
+    if (box.south > box.north) return;
+    [this.#isFollowing, this.#located] = [false, undefined];
+    this.#camera.fit(box);
   }
 
   /**
@@ -260,7 +328,7 @@ export class MapView {
 
   /** @param {(camera: Camera) => void} move */
   #steer(move) {
-    this.#isFollowing = false;
+    [this.#isFollowing, this.#located] = [false, undefined];
     move(this.#camera);
     redraw();
   }
@@ -278,6 +346,7 @@ export class MapView {
       "-": (camera) => camera.zoom(1 / 1.5),
     };
     if (this.#sketch.corners) moves.Enter = (camera) => this.#sketch.add(camera, camera);
+    if (this.desk.takePoint) moves.Enter = (camera) => this.desk.takePoint?.(camera);
     const move = moves[event.key];
     if (!move || event.ctrlKey || event.metaKey || event.altKey) return;
     event.preventDefault();
@@ -297,8 +366,11 @@ export class MapView {
     canvas.onlostpointercapture = () => {
       canvas.onpointermove = null;
       if (last !== down) return;
-      if (this.#sketch.corners)
-        this.#steer((camera) => this.#sketch.add(camera.toEarth(down.offsetX, down.offsetY), camera));
+      const { lat, lon } = this.#camera.toEarth(down.offsetX, down.offsetY);
+      const { takePoint } = this.desk;
+      // The press ends in a click, which must not land on the question.
+      if (takePoint) setTimeout(takePoint, 0, { lat, lon: wrapped(lon) });
+      else if (this.#sketch.corners) this.#steer((camera) => this.#sketch.add({ lat, lon }, camera));
       else this.#pick(down.offsetX, down.offsetY);
     };
   }

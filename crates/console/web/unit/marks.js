@@ -19,6 +19,7 @@ export const MARKS = {
   absent: { path: "M-4-4l8 8M4-4l-8 8", ink: "--warn" },
   waiting: { path: "M-7-7h14v14h-14z", ink: "--warn" },
   included: { path: "M0-9l9 9l-9 9l-9-9z", ink: "--accent" },
+  zone: { path: "M-2 10v-20l13 5l-11 4v11z", ink: "--good", isFilled: true },
   chosen: { path: "M-10 0a10 10 0 1 0 20 0a10 10 0 1 0-20 0", ink: "--ink" },
   mayday: { path: "M0-11l10 18h-20z", ink: "--danger", isFilled: true },
 };

@@ -108,7 +108,7 @@ function card(desk, calls) {
       button("small", "Locate", () => desk.chooseCaller(latest)),
       desk.locateCaller(latest).position &&
         button("small", "Nearest…", () => showNearestHelp(desk, latest), { "aria-label": "Nearest help" }),
-      !revoked && button("small", "Reply…", () => compose(desk, name, "notice")),
+      !revoked && !desk.lacks(name) && button("small", "Reply…", () => compose(desk, name, "notice")),
       button("small", "Clear…", () => askToClear(name, calls)),
     ),
   );

@@ -82,7 +82,16 @@ function progress(order, isCurrent) {
     pending > 0 && h("b.bad", {}, `✕ ${number(pending)} ${awaited}`),
     maybe > 0 && h("b.bad", {}, `${number(maybe)} more in doubt`),
   );
-  return [meter({ all, applied, accepted, unable }, isSure), figures];
+  const { safe = 0, accounted = 0, not_safe } = order;
+  const safety =
+    not_safe !== undefined &&
+    h(
+      "span.progress",
+      {},
+      not_safe > 0 && h("b.problem", {}, `${number(not_safe)} not safe`),
+      safe + accounted > 0 && h("span", {}, `${number(safe + accounted)} safe or accounted for`),
+    );
+  return [safety, meter({ all, applied, accepted, unable }, isSure), figures];
 }
 
 /**

@@ -10,10 +10,12 @@ import { recordButton, recordDialog } from "../record.js";
 import { askToSignOut } from "../sign-in.js";
 import { count, heard, label, lastSeen, reading, tier, whom } from "../words.js";
 import { evacuationsFromAbove } from "./above.js";
+import { accountButtonOf } from "./accounts.js";
 import { compose } from "./compose.js";
 import { Desk } from "./desk.js";
 import { MapView } from "./map.js";
 import { maydays } from "./maydays.js";
+import { revokeButton, stopWaitingButtons } from "./reshape.js";
 import { side } from "./side.js";
 import { tree } from "./tree.js";
 
@@ -55,7 +57,9 @@ export function unitPage(contact) {
           h(
             "div.warnings",
             { tabindex: 0 },
-            contact.warnings("You can still order and count those who are in reach."),
+            contact.warnings("You can still order and count those who are in reach.", (doubt) =>
+              stopWaitingButtons(desk, doubt),
+            ),
             desk.formerEvacuations.view(),
           ),
           evacuationsFromAbove(desk),
@@ -162,9 +166,11 @@ function deviceCard(desk) {
       h(
         "footer",
         {},
+        accountButtonOf(desk, device.name),
         button("small danger", ["Evacuate ", quoted(device.name), "…"], () => compose(desk, device.name, "evacuate")),
         button("small", ["Other order to ", quoted(device.name), "…"], () => compose(desk, device.name, "notice")),
         recordButton(desk.contact.status, device.name, { device: device.name }),
+        revokeButton(desk, device.name),
         button("small", "Close", () => desk.highlight(undefined)),
       ),
     );

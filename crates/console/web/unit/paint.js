@@ -23,7 +23,7 @@ const LONGITUDES_HEIGHT = 30;
  * @typedef {object} Scene
  * @property {Picture} picture
  * @property {Uint8Array} isChosen For each device, whether it is in the chosen unit.
- * @property {number[]} waiting The devices that lack the order on show.
+ * @property {number[]} waiting The devices that lack the order on show, or are not safe from it.
  * @property {number[]} included The devices that an order to the area that is being drawn would be for.
  * @property {Corner[]} area That area, or the one of the order on show.
  * @property {Backdrop} backdrop
@@ -120,7 +120,7 @@ export class Painter {
     ]
       .map((label) => ({ ...label, ...camera.toScreen(label.position) }))
       .filter(({ x, y }) => x > 0 && y > 0 && x < camera.width && y < camera.height);
-    for (const mark of /** @type {const} */ (["chosen", "mayday"])) {
+    for (const mark of /** @type {const} */ (["zone", "chosen", "mayday"])) {
       const marked = placed.filter((label) => label.mark === mark);
       if (marked.length === 0) continue;
       const image = sprite(MARKS[mark]);

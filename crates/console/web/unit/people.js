@@ -56,7 +56,7 @@ function byTeam(picture, devices) {
  * The age is the first sign that a team has gone quiet, so it is the last thing to give way in a narrow row.
  * @param {import("./sought.js").Sighting} device
  */
-function whereabouts({ position, age, crew }) {
+export function whereabouts({ position, age, crew }) {
   const where = position
     ? [h("span", {}, place(position)), h("span.age", {}, ` · ${ago(age)}`)]
     : ["No position known"];

@@ -7,10 +7,17 @@ import { addressee } from "../words.js";
 
 /** @param {Command} order */
 export function title(order) {
-  const ended = order.state !== "standing" && h("span.tag", {}, order.state);
+  const mark = order.state === "standing" ? order.replaces && "changed" : order.state;
   const kind = { evacuate: "Evacuate", reassign: "Reassign", notice: "Notice to" }[order.kind];
   const to = order.to === null ? [] : [" to ", quoted(order.to)];
-  return [h("b.kind", { class: order.kind }, kind), " ", quoted(addressee(order)), ...to, " ", ended];
+  return [
+    h("b.kind", { class: order.kind }, kind),
+    " ",
+    quoted(addressee(order)),
+    ...to,
+    " ",
+    mark && h("span.tag", {}, mark),
+  ];
 }
 
 /**

@@ -1,9 +1,10 @@
 // A command post's changes to the tree.
 
-import { put, remove } from "../api.js";
+import { put, Refusal, remove } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { names } from "../doubt.js";
+import { recordButton } from "../record.js";
 import { count, tier } from "../words.js";
 
 /** @import { Desk } from "./desk.js" */
@@ -37,33 +38,41 @@ const pick = (label, name, options) =>
     ),
   );
 
-/** @param {string} parent */
-function askToAdd(parent) {
+/**
+ * A verb calls `ic` unless it is told otherwise.
+ * @param {Desk} desk
+ * @param {string} verb
+ */
+const onThisPost = ({ contact: { status } }, verb) =>
+  h("code", {}, `echelon ${verb}${status.node === "ic" ? "" : ` --node ${status.node}`}`);
+
+/**
+ * @param {Desk} desk
+ * @param {string} parent
+ */
+function askToAdd(desk, parent) {
   ask({
     body: () => [
       heading("Add a unit under ", quoted(parent)),
       input("Name", { name: "unit" }),
       input("Address of its relay", { name: "address", placeholder: "192.0.2.7:17000" }),
-      h("p", {}, "Then make its relay's folder on this post, with ", h("code", {}, "echelon unit replace NAME"), "."),
+      h("p", {}, "Then make its relay's folder on this post, with ", onThisPost(desk, "unit replace NAME"), "."),
     ],
     yes: () => "Add the unit",
     act: (writer, field) => writer.post("/v1/units", { unit: field("unit"), parent, address: field("address") }),
   });
 }
 
-/** @param {string} crew It may be any higher unit, which the device then works directly for. */
-function askToEnrol(crew) {
+/**
+ * @param {Desk} desk
+ * @param {string} crew It may be any higher unit, which the device then works directly for.
+ */
+function askToEnrol(desk, crew) {
   ask({
     body: () => [
       heading("Enrol a device in ", quoted(crew)),
       input("Call sign", { name: "device" }),
-      h(
-        "p",
-        {},
-        "Then make its radio's folder on this post, with ",
-        h("code", {}, "echelon enrol NAME --replace"),
-        ".",
-      ),
+      h("p", {}, "Then make its radio's folder on this post, with ", onThisPost(desk, "enrol NAME --replace"), "."),
     ],
     yes: () => "Enrol the device",
     act: (writer, field) => writer.post("/v1/enrolments", { device: field("device"), crew }),
@@ -121,7 +130,9 @@ export function askToStopWaiting(unit, radios) {
   ask({
     body: () => [
       heading("Stop waiting for ", quoted(unit), "?"),
-      h("p", {}, "This order is still waiting for ", names(radios, Infinity), "."),
+      radios.length > 0
+        ? h("p", {}, "This order is still waiting for ", names(radios, Infinity), ".")
+        : h("p", {}, "Its relay has not confirmed its retirement, and may still be serving radios."),
       h("p.bad", {}, h("b", {}, "No evacuation will wait for any radio of this unit again."), " This can't be undone."),
     ],
     yes: () => "Its radios are all off",
@@ -131,19 +142,66 @@ export function askToStopWaiting(unit, radios) {
 }
 
 /**
+ * For the banner of retired units whose relays are off.
+ * @param {Desk} desk
+ * @param {import("../types.js").Doubt} doubt
+ */
+export function stopWaitingButtons(desk, { code, names: units = [] }) {
+  if (desk.contact.status.tier !== "ic" || code !== "relay_may_not_know_retired") return [];
+  // A unit that serves under the same name would be retired by this.
+  const retired = units.filter((unit) => desk.lacks(unit));
+  return retired.flatMap((unit) => [
+    " ",
+    button("small", [quoted(unit), " is off…"], () => askToStopWaiting(unit, [])),
+  ]);
+}
+
+/**
+ * @param {Desk} desk
+ * @param {string} device
+ */
+export function revokeButton(desk, device) {
+  const question = () =>
+    ask({
+      body: () => [
+        heading("Revoke ", quoted(device), "?"),
+        h("p", {}, "This is for a radio that is lost or stolen, or a call sign that was mistyped."),
+        h(
+          "p.bad",
+          {},
+          h("b", {}, "It leaves the roster, gets no order and can't send a mayday."),
+          " This can't be undone.",
+        ),
+        input("Type its call sign", { name: "device" }),
+      ],
+      yes: () => "Revoke the radio",
+      isGrave: true,
+      act: async (writer, field) => {
+        if (field("device") !== device) throw new Refusal({ code: "bad_request", message: `that is not ${device}.` });
+        await writer.post("/v1/revocations", { device });
+        desk.highlight(undefined);
+      },
+    });
+  return desk.contact.status.tier === "ic" && button("small", "Revoke…", question, { key: "revoke" });
+}
+
+/**
  * What can be done to the chosen unit.
  * @param {Desk} desk
  * @param {Picture} picture
  */
 export function reshaping(desk, picture) {
   const unit = picture.unit(desk.unit);
-  if (desk.contact.status.tier !== "ic" || !unit) return null;
+  if (!unit) return null;
+  const record = recordButton(desk.contact.status, unit.name, { unit: unit.name }, "Record of the unit…");
+  if (desk.contact.status.tier !== "ic") return h("div.chips", {}, record);
   return h(
     "div.chips",
     {},
-    unit.tier !== "crew" && button("small", "Add a unit…", () => askToAdd(unit.name)),
-    button("small", "Enrol a device…", () => askToEnrol(unit.name)),
+    unit.tier !== "crew" && button("small", "Add a unit…", () => askToAdd(desk, unit.name)),
+    button("small", "Enrol a device…", () => askToEnrol(desk, unit.name)),
     ["strike", "crew"].includes(unit.tier) && button("small", "Transfer it…", () => askToMove(picture, unit.name)),
     unit.tier !== "ic" && button("small", "Retire it…", () => askToRetire(desk, unit.name)),
+    record,
   );
 }

@@ -3,14 +3,17 @@
 import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote, isWhole } from "../doubt.js";
+import { doubtNote, doubtsOf, isWhole } from "../doubt.js";
 import { recordButton } from "../record.js";
-import { ago, count, number, reasonForClearing } from "../words.js";
-import { MOVES_NO_ONE_BACK } from "./compose.js";
+import { ago, count, number, place, reasonForClearing } from "../words.js";
+import { accountButton } from "./accounts.js";
+import { changeRoute, MOVES_NO_ONE_BACK } from "./compose.js";
+import { cutOffUnits } from "./cut-off.js";
 import { People } from "./people.js";
 import { meter, title } from "./progress.js";
 import { remembered } from "./remembered.js";
 import { retiredCrews } from "./retired.js";
+import { countSafe, isLiveEvacuation, notSafeList, safeList, safetyFigure } from "./safety.js";
 
 /** @import { Command, Released, RollCall } from "../types.js" */
 /** @import { Desk } from "./desk.js" */
@@ -18,9 +21,12 @@ import { retiredCrews } from "./retired.js";
 
 const people = new People("roll-call");
 const REASONS_MAX = 200;
+const ROUTE_DOUBTS = ["rival_route", "route_withdrawn"];
 
-/** The lists that every roll call has. The silent have the order and have not answered. */
+/** The lists that every roll call has, and first those of an evacuation. The silent have the order and have not answered. */
 const PARTS = {
+  not_safe: { title: "Not safe", none: "✓ Everyone is safe, or accounted for." },
+  safe: { title: "Safe", none: "No answer of “safe” has reached this node." },
   pending: { title: "Missing it", none: "✓ No one is missing this order." },
   unable: { title: "Unable", none: "No answer of “unable” has reached this node." },
   silent: { title: "No answer", none: "No one has the order without having answered." },
@@ -86,6 +92,8 @@ const sorted = remembered((/** @type {RollCall} */ call) => {
   const answered = new Set(call.unable.concat(call.accepted_names ?? []));
   /** @type {Record<Part, string[] | undefined>} */
   const lists = {
+    not_safe: call.not_safe?.map(({ device }) => device),
+    safe: countSafe(call) === 0 ? [] : undefined,
     pending: call.pending,
     unable: call.unable,
     silent: call.applied_names?.filter((name) => !answered.has(name)),
@@ -116,23 +124,52 @@ export function rollCall(desk, picture) {
   const isBlind = sight.out_of_reach || sight.behind || sight.absent > 0;
   // Only its issuer, the units above that and the command posts may cancel an order.
   const mayCancel = (desk.me === "ic" || picture.unit(call.issuer) !== undefined) && call.state === "standing";
-  const names = lists[desk.part];
+  const { part } = desk;
+  const [names, isLive] = [lists[part], isLiveEvacuation(call) && call.not_safe !== undefined];
+  const isOfSafety = part === "not_safe" || part === "safe";
+  // What is in doubt of the route itself is never folded away.
+  const [ofRoute, doubts] = [true, false].map((sort) =>
+    call.doubts?.filter(({ code }) => ROUTE_DOUBTS.includes(code) === sort),
+  );
+  const caveats = doubtNote({ ...call, doubts, partial: isBlind ? sight : undefined }, "It may be for others too.");
+  const list = () => {
+    if (part === "not_safe") return notSafeList(desk, picture, call);
+    if (part === "safe") return safeList(desk, picture, call);
+    return names && people.view(desk, picture, wordsFor(call, part).title, desk.sought[part] ?? names, remarks);
+  };
   return [
     h(
       "div.roll-call",
-      { key: "call" },
+      { key: "call", class: isLive && "of-safety" },
       h(
         "nav",
         {},
         back,
         recordButton(desk.contact.status, "this order", { id: call.id }),
-        mayCancel && button("small", "Cancel order…", () => askToCancel(desk, call, text, tally?.clears)),
+        isLive && accountButton(desk, call),
+        mayCancel && isLive && button("small", "Change route…", () => changeRoute(desk, call), { key: "change" }),
+        mayCancel &&
+          button("small", "Cancel order…", () => askToCancel(desk, call, text, tally?.clears), { key: "cancel" }),
       ),
-      h("h2", {}, title(call)),
-      text && h("p.words", { key: "words", tabindex: 0 }, quoted(text)),
-      h("p.note", {}, "From ", quoted(call.issuer), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
+      h(
+        "header",
+        {},
+        h("h2", {}, title(call)),
+        h("p.note", {}, "From ", quoted(call.issuer), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
+      ),
+      (text || call.zone) &&
+        h(
+          "p.words",
+          { key: "words", tabindex: 0 },
+          quoted(text),
+          call.zone && h("small", {}, ` (zone at ${place(call.zone)})`),
+        ),
       call.note && h("p", { key: "note" }, h("b", {}, call.note)),
-      figure(call, untold, isSure),
+      doubtsOf({ doubts: ofRoute }),
+      call.replaced_by?.map((id) =>
+        button("small", "Show the route that replaced it", () => desk.showOrder(id), { key: id }),
+      ),
+      h("div.figures", {}, isLive && call.targets > 0 && safetyFigure(call, isSure), figure(call, untold, isSure)),
       isSure && call.targets_age_ms !== 0 && asOf(desk.targetsAge),
       whole_on &&
         h(
@@ -142,15 +179,15 @@ export function rollCall(desk, picture) {
           ["The whole roll call is on ", quoted(whole_on), "."],
         ),
       desk.isRollCallOld && h("p.doubt", { key: "old" }, "⚠ ", h("b", {}, "This roll call is not updating.")),
-      doubtNote({ ...call, partial: isBlind ? sight : undefined }, "It may be for others too."),
+      isLive && cutOffUnits(desk, picture, call),
       h("div.parts", { role: "group", "aria-label": "Whom to list" }, partButtons(desk, call)),
-      desk.part === "pending" && retiredCrews(desk),
+      caveats && isOfSafety
+        ? h("details.caveats", { key: "folded" }, h("summary", {}, "⚠ Others may be missing from these lists"), caveats)
+        : caveats,
+      (part === "pending" || part === "not_safe") && retiredCrews(desk),
     ),
-    reasons(call, names),
-    names?.length === 0 && h("p.empty", { key: "none" }, whyEmpty(call, desk.part, isSure)),
-    names &&
-      names.length > 0 &&
-      people.view(desk, picture, wordsFor(call, desk.part).title, desk.sought[desk.part] ?? names, remarks),
+    !isOfSafety && reasons(call, names),
+    names?.length === 0 ? h("p.empty", { key: "none" }, whyEmpty(call, part, isSure)) : list(),
   ];
 }
 
@@ -202,16 +239,17 @@ function partButtons(desk, call) {
   const unnamed = {
     silent: Math.max(0, call.applied - call.accepted - call.unable.length),
     accepted: call.accepted,
+    safe: countSafe(call),
     outside: call.outside ?? 0,
   };
   return /** @type {Part[]} */ (Object.keys(lists)).map((part) => {
     const isRare = part in RARE_PARTS;
     const size = lists[part]?.length ?? unnamed[/** @type {keyof unnamed} */ (part)];
-    if (isRare && size === 0) return null;
+    if ((isRare && size === 0) || (part.endsWith("safe") && !call.not_safe)) return null;
     const isBad =
       part === "released"
         ? untold > 0
-        : size > 0 && ((isRare && part !== "outside") || part === "pending" || part === "unable");
+        : size > 0 && ((isRare && part !== "outside") || ["not_safe", "pending", "unable"].includes(part));
     const lack = call.state === "cancelled" ? "may still obey it" : "never confirmed it";
     const label = [wordsFor(call, part).title, part === "released" && untold > 0 && `: ${number(untold)} ${lack}`];
     return button(
@@ -233,8 +271,10 @@ function whyEmpty(call, part, isSure) {
   const { lists, untold } = sorted(call);
   const words = wordsFor(call, part);
   // Anyone who is pending may belong in another list, and a cancelled order names no one who has left.
-  const isUnsettled = part !== "pending" && (call.pending.length > 0 || call.state === "cancelled");
+  const isUnsettled =
+    part !== "pending" && part !== "not_safe" && (call.pending.length > 0 || call.state === "cancelled");
   if (!isSure || call.targets === 0 || isUnsettled) return NO_ONE_KNOWN;
+  if (part === "not_safe" && call.state !== "standing") return "No one was left when it ended.";
   if (part !== "pending") return words.none;
   if (untold > 0) return `No one else, but ${count(untold, "retired or revoked radio")} never confirmed it.`;
   const unable = call.state === "standing" ? call.unable.length : 0;
@@ -264,7 +304,7 @@ function figure(call, untold, isSure) {
       : [applied, call.kind === "reassign" ? "have moved" : had, { applied, accepted, unable: unable.length }];
   const limit = call.partial?.whole_on ? " here" : !isSure && ", as far as this node knows";
   return [
-    h("p.figure", {}, h("b", {}, number(amount)), ` of ${count(targets, "device")} ${words}`, limit),
+    h("p.figure.reached", {}, h("b", {}, number(amount)), ` of ${count(targets, "device")} ${words}`, limit),
     meter({ all: targets, ...counts }, isSure),
   ];
 }
@@ -285,6 +325,10 @@ function askToCancel(desk, call, text, clearedMayday) {
         {},
         "Those who have it are told that it is cancelled. Any who are out of contact go on obeying it until contact returns.",
       ),
+      call.rivals && h("p", {}, h("b", {}, "Another route stands, so this does not call the evacuation off.")),
+      call.replaces &&
+        !call.rivals &&
+        h("p", {}, h("b", {}, "This calls the evacuation off. The old route does not come back.")),
       call.kind === "reassign" && h("p", {}, h("b", {}, MOVES_NO_ONE_BACK)),
       clearedMayday && h("p", {}, h("b", {}, "The mayday stays cleared.")),
     ],

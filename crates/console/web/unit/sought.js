@@ -17,6 +17,7 @@ const LISTS = /** @type {const} */ (["unable", "left", "pending"]);
  */
 export const needsSightings = (call, picture) =>
   call.pending.some((name) => !picture?.devicePlaces.has(name)) ||
+  call.not_safe?.some(({ device }) => !picture?.devicePlaces.has(device) || picture.isShared(device)) ||
   LISTS.some((list) => call[list].some((name) => !picture || picture.namesakes(name).length > 0));
 
 /**
@@ -39,6 +40,17 @@ function unlikeness(one, other) {
 }
 
 /**
+ * Which of the radios that share a name a sighting is of.
+ * @param {string[]} keys
+ * @param {Sighting} sighting
+ * @param {Picture | undefined} picture
+ */
+export function likeliest(keys, sighting, picture) {
+  const distance = (/** @type {string} */ key) => unlikeness(sighting, picture?.device(key));
+  return keys.toSorted((one, other) => distance(one) - distance(other))[0];
+}
+
+/**
  * Gives the keys of those who are sought, and where those of the pending were whom the picture lacks.
  * @param {RollCall} call
  * @param {Picture | undefined} picture
@@ -57,9 +69,8 @@ export function identify(call, picture) {
       const position = lat == null || lon == null ? null : { lat, lon };
       const sighting = { crew, present: seen.present[place] === true, position, age: seen.age_ms[place] ?? null };
       if (list === "pending" && !picture?.devicePlaces.has(name)) found.offRoster.set(name, sighting);
-      const distance = (/** @type {string} */ key) => unlikeness(sighting, picture?.device(key));
       const bearers = picture?.namesakes(name).filter((key) => !taken.has(key)) ?? [];
-      const [key = name] = bearers.sort((one, other) => distance(one) - distance(other));
+      const key = likeliest(bearers, sighting, picture) ?? name;
       taken.add(key);
       return key;
     });

@@ -2,6 +2,7 @@
 
 import { h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
+import { recordButton } from "../record.js";
 import { age, label, mayBeDirection, mean, number, reading, tier } from "../words.js";
 import { LongList } from "./long-list.js";
 import { nameOf } from "./picture.js";
@@ -66,7 +67,13 @@ export function tree(desk, picture) {
       { "aria-hidden": true },
       ["Unit", "Present", "Missing", "Age"].map((title) => h("span", {}, title)),
     ),
-    names.length === 0 && h("p.empty", { key: "none" }, "No name has that in it"),
+    names.length === 0 &&
+      h(
+        "p.empty",
+        { key: "none" },
+        "No name has that in it. ",
+        recordButton(desk.contact.status, search, { device: search }, "Record of a former device…"),
+      ),
     list.view("Units", {
       names,
       chosen: desk.deviceKey ?? desk.unitKey,
@@ -183,10 +190,10 @@ function totals(desk, picture) {
       {},
       `Age of these figures: ${age(at.aged(summary.age_ms))}. Longest unheard: ${age(at.aged(summary.oldest_ms))}.`,
     ),
+    reshaping(desk, picture),
     doubtNote(summary, "These figures may be wrong."),
     h("h3", {}, "Capabilities, present or not"),
     capabilities.length > 0 ? h("ul.chips", {}, capabilities) : h("p.note", {}, "None known"),
     readings.length > 0 && h("table", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, readings)),
-    reshaping(desk, picture),
   );
 }

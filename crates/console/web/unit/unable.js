@@ -49,7 +49,7 @@ export class Unable {
 /** @param {Tally} order */
 async function storiesOf(order) {
   /** @type {RollCall} */
-  const { id, kind, unable, reasons = {} } = await get(commandPath(order.id), { stale: "ok" });
+  const { id, kind, unable, reasons = {} } = await get(commandPath(order.id), { safety: "false", stale: "ok" });
   const deed = { evacuate: "evacuate", reassign: "move", notice: "follow a notice" }[kind];
   return unable.map((name) => ({
     id,

@@ -1,0 +1,135 @@
+// Saying that people are safe when their own radios can't, and taking that back.
+
+import { commandPath, Refusal } from "../api.js";
+import { ask, heading, textField } from "../dialog.js";
+import { button, h, quoted, redraw } from "../dom.js";
+import { count, number } from "../words.js";
+import { isLiveEvacuation } from "./safety.js";
+
+/** @import { RollCall } from "../types.js" */
+/** @import { Desk } from "./desk.js" */
+
+/** No one checks a longer list by voice. */
+const NAMES_MAX = 200;
+
+/** @param {RollCall} call */
+const accountPath = ({ id }) => `${commandPath(id)}/accounted`;
+
+/**
+ * Among several, no one is ticked at first, so that each is a person's own choice.
+ * @param {Desk} desk
+ * @param {RollCall} call
+ * @param {string[]} names
+ */
+export function askToAccount(desk, call, names) {
+  const calling = new Set(call.not_safe?.filter(({ why }) => why === "mayday").map(({ device }) => device));
+  const offered = [...new Set(names)].filter((name) => !calling.has(name)).slice(0, NAMES_MAX);
+  const ticked = new Set(names.length === 1 ? offered : []);
+  const { name = [], kind = [] } = desk.picture.value?.devices ?? {};
+  const sought = new Set(names);
+  const kinds = names.length > 1 ? [...new Set(kind.filter((it, at) => it && sought.has(name[at] ?? "")))] : [];
+  const box = (/** @type {string} */ name) => {
+    const onchange = () => {
+      if (!ticked.delete(name)) ticked.add(name);
+      redraw();
+    };
+    return h(
+      "label",
+      { key: name },
+      h("input", { type: "checkbox", checked: ticked.has(name), onchange }),
+      quoted(name),
+    );
+  };
+  /** @param {(name: string) => boolean} isMeant */
+  const tick = (isMeant) => () => {
+    document.querySelectorAll(".ticks input").forEach((box, at) => {
+      if (box instanceof HTMLInputElement && !box.checked && isMeant(offered[at] ?? "")) box.click();
+    });
+  };
+  const isOfKind = (/** @type {string} */ wanted) => (/** @type {string} */ device) =>
+    kind[desk.picture.value?.devicePlaces.get(device) ?? -1] === wanted;
+  const callers = names.filter((name) => calling.has(name)).length;
+  ask({
+    body: () => [
+      heading("Who is safe?"),
+      h(
+        "p",
+        {},
+        "They leave the list of those who are not safe. The roll call and the record say that this is ",
+        quoted(desk.contact.status.node),
+        "'s word, and not their own.",
+      ),
+      h("div.ticks", { role: "group", "aria-label": "Those who are safe" }, offered.map(box)),
+      offered.length > 1 &&
+        h(
+          "div.chips",
+          { key: "all" },
+          button(
+            "small",
+            `Tick all ${number(offered.length)}`,
+            tick(() => true),
+          ),
+          kinds.map((it) => button("small", ["Each ", quoted(it)], tick(isOfKind(it)))),
+        ),
+      callers > 0 &&
+        h(
+          "p.bad",
+          { key: "callers" },
+          `${count(callers, "device")} with a mayday open can't be accounted for until it is cleared.`,
+        ),
+      names.length - callers > NAMES_MAX &&
+        h("p.note", { key: "more" }, `These are the first ${NAMES_MAX}. Choose a smaller unit for the rest.`),
+      textField("How you know", { required: true }),
+    ],
+    yes: () => `Account for ${number(ticked.size)}`,
+    isGrave: true,
+    act: async (writer, field) => {
+      if (ticked.size === 0) throw new Refusal({ code: "bad_request", message: "no one is ticked." });
+      await writer.post(accountPath(call), { names: [...ticked], text: field("text") });
+    },
+  });
+}
+
+/**
+ * For those of the chosen unit.
+ * @param {Desk} desk
+ * @param {RollCall} call
+ */
+export function accountButton(desk, call) {
+  const open = () => {
+    const { unit, me, picture } = desk;
+    const isInUnit = (/** @type {string} */ name) => picture.value?.lineage(name).some((it) => it.name === unit);
+    askToAccount(
+      desk,
+      call,
+      (call.not_safe ?? []).map(({ device }) => device).filter((name) => unit === me || isInUnit(name)),
+    );
+  };
+  return Boolean(call.not_safe?.length) && button("small", "Account for…", open, { key: "account" });
+}
+
+/**
+ * For a device's card, while an evacuation's roll call is open.
+ * @param {Desk} desk
+ * @param {string} name
+ */
+export function accountButtonOf(desk, name) {
+  const call = desk.tab === "orders" ? desk.rollCall : undefined;
+  if (!call || !isLiveEvacuation(call)) return null;
+  const account = call.accounted?.find(({ device }) => device === name);
+  const takeBack = () =>
+    ask({
+      body: () => [
+        heading("Take back that ", quoted(name), " is safe?"),
+        h("p.reach", {}, quoted(account?.by ?? ""), " said: ", quoted(account?.text ?? "")),
+      ],
+      yes: () => "Take it back",
+      act: (writer) => writer.post(accountPath(call), { names: [name], remove: true }),
+    });
+  if (account) return button("small", "Not safe after all…", takeBack, { key: "take back" });
+  const isSought = call.not_safe?.some(({ device, why }) => device === name && why !== "mayday");
+  return (
+    isSought &&
+    button("small", ["Account for ", quoted(name), "…"], () => askToAccount(desk, call, [name]), { key: "account" })
+  );
+}
