@@ -94,6 +94,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Areas, terrain and wall maps in the console](console-areas.md)
 - [A page built round those who are not safe](not-safe-page.md)
 - [An alarm that is heard](alarm.md)
+- [Faults before the shift](health.md)
 - [Published zones as areas](published-areas.md)
 - [A feed repeats what stands](feeds.md)
 - [A device's own fixes, from gpsd](gps.md)

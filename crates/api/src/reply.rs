@@ -54,6 +54,7 @@ pub enum Reply {
     Record(crate::RecordPage),
     Archived(crate::Archived),
     Accounted(crate::AccountSaved),
+    Health(crate::Health),
 }
 
 fn is_false(flag: &bool) -> bool {

@@ -91,6 +91,8 @@ pub enum Request {
     SetDuty(Duty),
     /// `POST /v1/commands/{id}/accounted`
     Account { id: String, account: crate::NewAccount, key: Option<String> },
+    /// `GET /v1/health`
+    Health(UnitQuery),
 }
 
 pub type Capabilities = BTreeMap<String, i64>;

@@ -15,6 +15,7 @@ mod verbs;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -29,6 +30,12 @@ macro_rules! examples {
 /// The program with the test bench starts a whole incident at once. The build for radios starts one node.
 const HAS_TEST_BENCH: bool = cfg!(feature = "test-bench");
 
+/// Only programs with the same wire format can link.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (release, commit) = (env!("CARGO_PKG_VERSION"), env!("ECHELON_COMMIT"));
+    format!("{release} (commit {commit}, wire format {})", echelon_daemon::WIRE_VERSION)
+});
+
 macro_rules! first_examples {
     ($start:literal) => {
         examples!($start, "order evacuate ic \"Leave by the south road\" --wait", "inbox --node d1-s1-c1-u1")
@@ -36,7 +43,7 @@ macro_rules! first_examples {
 }
 
 #[derive(Parser)]
-#[command(name = "echelon", version, about)]
+#[command(name = "echelon", version = VERSION.as_str(), about)]
 #[command(after_help = if HAS_TEST_BENCH { first_examples!("up") } else { first_examples!("node incident/nodes/ic") })]
 struct Cli {
     #[command(subcommand)]
@@ -70,11 +77,14 @@ enum Command {
     ))]
     Node(node::NodeArgs),
     /// Print the link that opens a node's web console. It holds the node's token, so keep it private
-    #[command(after_help = examples!("console", "console d1-s1-c1-u1"))]
-    Console(picture::ConsoleArgs),
+    #[command(after_help = examples!("console", "console d1-s1-c1-u1", "console d1-s1-c1-u1 --qr"))]
+    Console(verbs::console::ConsoleArgs),
     /// Show a node's state, links and counters
     #[command(after_help = examples!("status", "status d1-s2"))]
     Status(NamedNode),
+    /// List what is wrong with a unit's radios and relays, and exit with 3 if anything is
+    #[command(after_help = examples!("health", "health d1-s2 --json"))]
+    Health(picture::UnitArgs),
     /// List a unit's devices, whether they are present, and what they can do
     #[command(after_help = examples!("roster", "roster d1-s2 --json"))]
     Roster(picture::UnitArgs),
@@ -246,13 +256,14 @@ impl Command {
             Self::Order(args) => return orders::order(args),
             Self::Cancel(args) => return orders::cancel(args),
             Self::Orders(args) => return orders::orders(args),
+            Self::Health(args) => return verbs::health::health(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
             Self::ConfirmCapabilities { folder } => node::confirm_capabilities(&folder),
             Self::Tak(args) => tak::serve(args),
             Self::TakCert(args) => tak::cert(args),
             Self::Completions { shell } => completions(shell),
-            Self::Console(args) => picture::console(args),
+            Self::Console(args) => verbs::console::console(args),
             Self::Mayday(args) => maydays::mayday(args),
             Self::Maydays(args) => maydays::maydays(args),
             Self::Clear(args) => maydays::clear(args),

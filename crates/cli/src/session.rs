@@ -145,7 +145,7 @@ pub(crate) use call;
 
 fn takes_stale(request: &Request) -> bool {
     use Request::*;
-    matches!(request, Roster(_) | Summary(_) | Positions(_) | Nearest(_) | Commands(_) | RollCall { .. })
+    matches!(request, Roster(_) | Summary(_) | Positions(_) | Nearest(_) | Health(_) | Commands(_) | RollCall { .. })
 }
 
 impl Session {

@@ -59,6 +59,7 @@ const FILES: &[(&str, &str)] = files![
     "unit/compose.js",
     "unit/cut-off.js",
     "unit/desk.js",
+    "unit/health.js",
     "unit/help.js",
     "unit/lists.css",
     "unit/long-list.js",

@@ -1,16 +1,19 @@
 // What a commander or a firefighter would look for, and once could not find or reach.
 
 import assert from "node:assert/strict";
+import { appendFileSync } from "node:fs";
+import { join } from "node:path";
 import { afterEach, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { assertUnsaid, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
 import { poster, signal } from "./nodes.js";
-import { button, isUncovered, see } from "./rig.js";
+import { assertAccessible, button, isUncovered, see } from "./rig.js";
 import { LAPTOP, SMALL_PHONE, screen, seeInView } from "./screens.js";
 
 /** @import { Page } from "playwright-core" */
 
-useIncident(`${ROSTER}Alpha,Valley,Spare,Diaz\nAlpha,Valley,Pumps,Evans\n`, () => {}, true);
+const breakAlarm = () => appendFileSync(join(rig.dir, "incident/nodes/Diaz/node.toml"), 'alarm = "./no-such-buzzer"\n');
+useIncident(`${ROSTER}Alpha,Valley,Spare,Diaz\nAlpha,Valley,Pumps,Evans\n`, breakAlarm, true);
 afterEach(() => {
   for (const { id } of json("orders").commands) rig.run("cancel", id);
   for (const { id } of json("maydays").maydays) rig.run("clear", id);
@@ -37,8 +40,23 @@ const paintedAt = (page, colour) =>
     return { size: found.size, isBare: found.size > 0 && document.elementFromPoint(x, y) === canvas };
   }, colour);
 
+test("the tab of faults names each, on the deputy too, and follows the chosen unit", async () => {
+  await Promise.all(
+    ["Ortiz", "Baker", "Diaz", "Evans"].map((it) => put(it, 39.8, { battery_pct: it === "Baker" ? 9 : 90 })),
+  );
+  const ic = await open("ic2", {}, LAPTOP);
+  await ic.getByRole("tab", { name: "Health" }).click();
+  await see(ic, "3 faults among the 5 devices of ic");
+  await see(ic.getByRole("option", { name: /Diaz/ }), "Its alarm fails");
+  await see(ic.getByRole("option", { name: /Baker/ }), "Its battery is at 9%");
+  await see(ic.getByRole("option", { name: /Chen/ }), "no fix");
+  await assertAccessible(ic);
+  await find(ic, "Pumps");
+  await see(ic, "✓ No faults among the 1 device of Pumps");
+});
+
 test("a caller is located clear of the card, and a team-mate is told the way", async () => {
-  await Promise.all([put("Ortiz", 39.8), put("Baker", 39.805, { battery_pct: 9 })]);
+  await Promise.all([put("Ortiz", 39.8), put("Baker", 39.805)]);
   rig.run("mayday", "Trapped", "--node", "Baker");
   const ic = await open("ic", {}, screen(1366, 768));
   await button(ic, "Locate").click();

@@ -1,5 +1,6 @@
 //! Feeds a node its datagrams, calls, commits and time, and carries out what it asks.
 
+mod equipment;
 mod hosting;
 mod modems;
 mod radio;
@@ -13,10 +14,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use echelon_api::{Reply, Request};
+use echelon_api::{Reply, Request, Status};
 use echelon_incident::{Incident, NodeId};
 use echelon_node::{Address, Disk, DiskError, Micros, Node, Output, RadioId, RequestId};
 use echelon_store::StoreError;
+use equipment::Equipment;
 pub use hosting::Hosting;
 pub use modems::{ModemAddress, ModemAddresses, Modems};
 pub use radio::{Radio, is_not_up};
@@ -26,6 +28,7 @@ use switch::{KNOCK_EVERY, Sought, To};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tracing::{info, warn};
 
+use crate::alarm;
 use crate::boot::Opened;
 use crate::clock::{Timer, now, with_wall_clock};
 use crate::folder::AddressBook;
@@ -50,6 +53,8 @@ pub struct Driver {
     timer: Timer,
     monitor: Monitor,
     pub room: Room,
+    pub alarm_fault: alarm::Fault,
+    equipment: Equipment,
     mismatches: MismatchLog,
     waiting: HashMap<RequestId, Responder>,
     knock_at: Micros,
@@ -81,6 +86,8 @@ impl Driver {
             timer: Timer::new()?,
             monitor: Monitor::new(now()),
             room: Room::default(),
+            alarm_fault: alarm::Fault::default(),
+            equipment: Equipment::default(),
             mismatches: MismatchLog::default(),
             waiting: HashMap::new(),
             knock_at: 0,
@@ -124,7 +131,10 @@ impl Driver {
             tokio::select! {
                 () = poll_fn(|context| {
                     let mut log_mismatch = |node: &mut Node| {
-                        node.take_mismatch().into_iter().for_each(|found| self.mismatches.log(now(), &self.incident, found));
+                        if let Some(found) = node.take_mismatch() {
+                            self.mismatches.log(now(), &self.incident, found);
+                            self.equipment.note(now(), node.tree(), found);
+                        }
                     };
                     let links = self.switch.poll_receive(context, &mut buffer, |from, bytes| {
                         node.handle_datagram(now(), Address::udp(RadioId::FIRST, from), bytes);
@@ -228,11 +238,14 @@ impl Driver {
                         self.finish_batch(node, Err(refusal));
                     }
                 }
-                Output::Reply(MONITORS_REQUEST, Ok(Reply::Status(status))) => self.monitor.look(status),
+                Output::Reply(MONITORS_REQUEST, Ok(Reply::Status(mut status))) => {
+                    self.describe_equipment(&mut status);
+                    node.set_faults(|me| self.equipment.look(now(), me, &status));
+                    self.monitor.look(status);
+                }
                 Output::Reply(id, mut reply) => {
                     if let Ok(Reply::Status(status)) = &mut reply {
-                        self.modems.describe(status);
-                        status.doubts.extend(self.room.doubt());
+                        self.describe_equipment(status);
                         status.counters.extend(
                             self.counters()
                                 .into_iter()
@@ -249,6 +262,11 @@ impl Driver {
                 }
             }
         }
+    }
+
+    fn describe_equipment(&self, status: &mut Status) {
+        self.modems.describe(status);
+        status.doubts.extend(self.room.doubt().into_iter().chain(self.alarm_fault.doubt()));
     }
 
     /// It has no timer of its own, as the node wakes every second anyway.

@@ -8,7 +8,7 @@ use echelon_api::{ApiError, ErrorCode, Reply, Request, Status};
 use echelon_node::{Micros, RequestId};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{alarm, clock};
+use crate::clock;
 
 /// A hosted unit that takes longer is still opening its store, and so has no links.
 const HOSTED_WAIT: Duration = Duration::from_millis(250);
@@ -38,7 +38,6 @@ pub struct Handle {
     hosted: Arc<Mutex<Vec<Self>>>,
     /// When a client last set the duty, of which another client must know.
     duty_set_at: Arc<Mutex<Option<Micros>>>,
-    pub alarm_fault: alarm::Fault,
 }
 
 impl Handle {
@@ -51,7 +50,6 @@ impl Handle {
                 turned_away: Arc::default(),
                 hosted: Arc::default(),
                 duty_set_at: Arc::default(),
-                alarm_fault: alarm::Fault::default(),
             },
             receiver,
         )
@@ -93,7 +91,6 @@ impl Handle {
     async fn complete(&self, status: &mut Status) {
         let busy = self.turned_away.load(Ordering::Relaxed);
         *status.counters.entry("requests_busy".to_owned()).or_default() += busy;
-        status.doubts.extend(self.alarm_fault.doubt());
         let hosted = self.hosted.lock().expect("nothing panics under this lock").clone();
         for unit in hosted {
             if let Ok(Ok(Reply::Status(part))) = tokio::time::timeout(HOSTED_WAIT, unit.ask(Request::Status)).await {

@@ -21,6 +21,7 @@ mod writer;
 pub use alarm::AlarmCommand;
 pub use clock::{boot_id, now as uptime_micros};
 pub use driver::ModemAddress;
+pub use echelon_node::WIRE_VERSION;
 pub use gps::{GpsAddress, GpsReports};
 pub use http::client::{CallError, Client, Doubt};
 pub use map::MapFiles;

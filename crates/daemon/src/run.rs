@@ -140,7 +140,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     if let Some(address) = gps {
         tokio::spawn(gps::follow(address, handle.clone(), folder.data()));
     }
-    let start_alarm = |command| Runner::start(command, std::path::absolute(folder.path())?, handle.alarm_fault.clone());
+    let start_alarm = |command| Runner::start(command, std::path::absolute(folder.path())?, driver.alarm_fault.clone());
     let alarm = alarm.map(start_alarm).transpose()?;
     if let Some(runner) = &alarm {
         tokio::spawn(alarm::follow(handle.clone(), runner.remote.clone()));

@@ -37,7 +37,7 @@ pub use estimate::Estimate;
 pub use hails::Reach;
 pub use handshake::Greeting;
 pub use outgoing::Fate;
-pub use packet::{Ask, Envelope};
+pub use packet::{Ask, Envelope, WIRE_VERSION};
 pub use questions::{ANSWER_OVERHEAD_BYTES, Question};
 pub use radios::{Address, RadioId};
 pub use session::{Frame, Grant, Session};

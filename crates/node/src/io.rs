@@ -2,7 +2,7 @@
 
 use echelon_api::{ApiError, Reply};
 use echelon_incident::{NodeId, Role};
-pub use echelon_link::{Address, Cause, Mismatch, RadioId};
+pub use echelon_link::{Address, Cause, Mismatch, RadioId, WIRE_VERSION};
 
 /// Microseconds on a clock that never goes back and keeps running through a pause. Its origin may be anything,
 /// and may change with each start.

@@ -1,9 +1,11 @@
 //! The operator's verbs. Each is a thin client of the HTTP API.
 
 mod caveats;
+pub mod console;
 pub mod device;
 pub mod enrol;
 pub mod events;
+pub mod health;
 pub mod maydays;
 pub mod messages;
 mod muster;

@@ -1,4 +1,4 @@
-//! `status`, `console`, `roster`, `summary` and `positions`
+//! `status`, `roster`, `summary` and `positions`
 
 use anyhow::Result;
 use echelon_api::{Feature, LinkStatus, NetStatus, ReadingSummary, Request, UnitQuery, body_of};
@@ -18,11 +18,11 @@ pub struct UnitArgs {
     #[command(flatten)]
     stale: StaleArg,
     #[command(flatten)]
-    session: SessionArgs,
+    pub(super) session: SessionArgs,
 }
 
 impl UnitArgs {
-    fn query(&self) -> UnitQuery {
+    pub(super) fn query(&self) -> UnitQuery {
         UnitQuery { unit: self.unit.clone(), stale: self.stale.query() }
     }
 }
@@ -52,30 +52,6 @@ pub fn status(args: SessionArgs) -> Result<()> {
         let counters = status.counters.iter().filter(|&(_, &count)| count > 0);
         table(["COUNTER, IF NOT 0", "VALUE"], counters.map(|(name, count)| [name.clone(), count.to_string()]))
     })
-}
-
-#[derive(clap::Args)]
-pub struct ConsoleArgs {
-    /// A link that shows everything and can change nothing, as for a wall map
-    #[arg(long)]
-    read_only: bool,
-    #[command(flatten)]
-    node: crate::session::NamedNode,
-}
-
-/// The node is called first, so that a link that is printed works.
-pub fn console(ConsoleArgs { node, read_only }: ConsoleArgs) -> Result<()> {
-    let args = SessionArgs::from(node);
-    let ((api, mut token), folder) = (args.target.access()?, args.target.folder());
-    let session = args.open()?;
-    session.status()?;
-    if read_only && !token.starts_with("read-") {
-        token = echelon_daemon::folder::read_token(&token);
-        // The link works without the file.
-        folder.iter().for_each(|folder| _ = folder.write_read_token());
-    }
-    let link = echelon_console::link(api, &token);
-    session.show(&serde_json::json!({ "link": link }), |_| line(&link))
 }
 
 fn percent(share: f64) -> String {

@@ -30,7 +30,7 @@ import { Unable } from "./unable.js";
 const UNFOLDED_MAX = 12;
 const EVEN_IF_STALE = { stale: "ok" };
 
-/** @typedef {"orders" | "missing" | "reports" | "links"} Tab */
+/** @typedef {"orders" | "missing" | "reports" | "health" | "links"} Tab */
 
 /**
  * For a read of a unit below this one, which may have left at any moment. The rest of the page must go on without it.

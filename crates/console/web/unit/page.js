@@ -13,6 +13,7 @@ import { evacuationsFromAbove } from "./above.js";
 import { accountButtonOf } from "./accounts.js";
 import { compose } from "./compose.js";
 import { Desk } from "./desk.js";
+import { Health } from "./health.js";
 import { MapView } from "./map.js";
 import { maydays } from "./maydays.js";
 import { revokeButton, stopWaitingButtons } from "./reshape.js";
@@ -28,6 +29,7 @@ export function unitPage(contact) {
   const desk = new Desk(contact);
   const map = new MapView(desk);
   const card = deviceCard(desk);
+  const health = new Health(desk);
   return () => {
     const picture = desk.picture.value;
     desk.keepChoices();
@@ -68,7 +70,7 @@ export function unitPage(contact) {
             {},
             picture && tree(desk, picture),
             h("div.middle", {}, maydays(desk), picture && map.view(picture, card(picture))),
-            picture && side(desk, picture),
+            picture && side(desk, picture, health),
           ),
         ),
       ),

@@ -21,8 +21,9 @@ const absentees = remembered((/** @type {Picture} */ picture, /** @type {string}
 /**
  * @param {Desk} desk
  * @param {Picture} picture
+ * @param {import("./health.js").Health} health
  */
-export function side(desk, picture) {
+export function side(desk, picture, health) {
   const absent = absentees(picture, desk.unit);
   const down = desk.contact.status.links.filter((link) => !link.up).length;
   const wrong = (/** @type {number} */ amount) => amount > 0 && h("b.pill", {}, "✕ ", number(amount));
@@ -33,6 +34,7 @@ export function side(desk, picture) {
     ["orders", "Orders", null, () => (desk.order ? rollCall(desk, picture) : orderList(desk))],
     ["missing", "Missing", wrong(absent.length), () => missing(desk, picture, absent)],
     ["reports", "Reports", fresh, () => desk.reports.view()],
+    ["health", "Health", null, () => health.view()],
     ["links", "Links", wrong(down), () => [h("div.scroll", { key: "links", tabindex: 0 }, desk.contact.links())]],
   ];
   const current = tabs.findIndex(([tab]) => tab === desk.tab);

@@ -46,7 +46,10 @@ pub struct Caller {
 
 impl Caller {
     pub async fn call(self, request: Request) -> Result<Response, ErrorBody> {
-        let is_list = matches!(request, Request::Roster(_) | Request::Positions(_) | Request::Whereabouts(_));
+        let is_list = matches!(
+            request,
+            Request::Roster(_) | Request::Positions(_) | Request::Whereabouts(_) | Request::Health(_)
+        );
         let turn = if is_list { Some(self.api.list_turn.clone().lock_owned().await) } else { None };
         let reply = match request {
             Request::Events(query) => self.api.event_pages.read(query).await.map(Reply::Events),
@@ -100,6 +103,7 @@ async fn encode(reply: Reply, turn: Option<OwnedMutexGuard<()>>) -> (StatusCode,
             call.unable.len() + call.pending.len() + call.left.len() + call.applied_names.as_ref().map_or(0, Vec::len)
         }
         Reply::Inbox(inbox) => inbox.entries.len(),
+        Reply::Health(health) => health.faults.len(),
         Reply::Whereabouts(all) => all.devices.name.len(),
         _ => 0,
     };

@@ -169,6 +169,8 @@ routes! {
     GET "/v1/positions": Positions { 0: query } => OK Positions;
     /// The devices with a capability that are nearest to a point
     GET "/v1/nearest": Nearest { 0: query } => OK Nearest;
+    /// What is wrong with a unit's radios and relays, by name
+    GET "/v1/health": Health { 0: query } => OK Health;
     /// A unit's totals and readings, and their age
     GET "/v1/summary": Summary { 0: query } => OK Summary;
     /// Issue a command from a unit

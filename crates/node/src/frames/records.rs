@@ -121,6 +121,7 @@ impl Records<'_> {
                 crate::sync::memo_receipts_item(replica, (!self.is_upstream).then_some(&exchange.interest), id)?
             }
             Key::MemoClosed(id) => Item::MemoClosed(id),
+            Key::Faults => exchange.faults.as_ref()?.item(),
             Key::AskForMates => Item::AskForMates,
             Key::Mates => crate::sync::mates_item(replica, now, &exchange.interest)?,
             Key::Confirmation(id) => Item::Confirmation(id),

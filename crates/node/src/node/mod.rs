@@ -182,6 +182,11 @@ impl Node {
         self.saver.unread = Some(cause);
     }
 
+    /// All the faults of equipment that the machine sees now, given this node's id. They go up the tree, for `health`.
+    pub fn set_faults(&mut self, find: impl FnOnce(NodeId) -> Vec<(echelon_api::FaultKind, NodeId)>) {
+        self.peers.own_faults = find(self.me).into_iter().collect();
+    }
+
     /// Until the store has passed a check of every row, each copy of the record ends in a gap, and none of it is archived.
     pub fn set_store_unchecked(&mut self, is_unchecked: bool) {
         self.saver.is_unchecked = is_unchecked;

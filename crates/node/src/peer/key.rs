@@ -50,6 +50,8 @@ pub enum Key {
     MaydayAges(EventId, bool),
     /// Where a device that has one open is now.
     MaydayFix(echelon_crdt::Caller),
+    /// The faults of equipment on our side.
+    Faults,
     AskForMates,
     /// Where the rest of the peer's crew are now.
     Mates,

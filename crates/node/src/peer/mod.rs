@@ -5,6 +5,7 @@
 
 mod backlog;
 mod cue;
+mod faults;
 mod held_back;
 mod key;
 mod nets;
@@ -117,6 +118,7 @@ pub struct Exchange {
     pub address_told_to: Option<NodeId>,
     /// The radios whose addresses have gone this way, for each unit that they were for.
     pub addresses_told: BTreeMap<NodeId, IdSet>,
+    pub faults: Option<Box<faults::FaultsOnLink>>,
     pub scheduler: Scheduler,
     pub on_net: Option<Box<nets::OnNet>>,
 }
@@ -178,6 +180,7 @@ impl Exchange {
 
     pub fn drop_records(&mut self) {
         self.outbox.drop_records();
+        self.faults.iter_mut().for_each(|link| link.is_owed = true);
         self.fence = Fence::default();
         self.telemetry.clear();
         self.starts = OwedStarts::default();
@@ -266,6 +269,8 @@ pub struct Peers {
     all: BTreeMap<NodeId, Peer>,
     /// `None` for a node with no radio on a net.
     pub nets: Option<Box<Nets>>,
+    /// The faults of equipment that this node's machine has found.
+    pub own_faults: crate::wire::Faults,
     /// Those whose latest frame said that old maydays are still to come.
     holding_back: IdSet,
     /// The units below whose last session ended so, each with when. A new start can't know what its callers had yet to send.

@@ -59,6 +59,7 @@ impl Routing<'_> {
         self.review_search();
         self.review_enquiries();
         self.review_hosts();
+        self.peers.report_faults(self.now, &self.incident.tree, self.me);
     }
 
     pub fn note(&mut self, change: &Change) {

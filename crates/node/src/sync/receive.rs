@@ -114,6 +114,7 @@ impl Replicating<'_> {
             }
             Item::MemoReceipts(id, nodes, rulings) => self.merge_memo_receipts(id, &nodes, &rulings, source),
             Item::MemoClosed(id) => self.close_memo(id, source),
+            Item::Faults(version, faults) => self.peers.receive_faults(peer, version, faults),
             Item::AskForMates => self.peers.queue(peer, crate::peer::Class::Roster, Key::Mates),
             Item::Mates(all) => self.receive_mates(all.fixes(built_at)),
             Item::Confirmation(id) => self.receive_confirmation(id),

@@ -4,6 +4,7 @@ mod alerts;
 mod bans;
 mod deeds;
 mod given;
+mod health;
 mod held;
 mod history;
 mod link_rates;
@@ -156,6 +157,7 @@ impl Serving<'_> {
             Request::Summaries(query) => self.view.summaries(query).map(Reply::Summaries).map(Read::from),
             Request::Message { id } => self.view.message(id).map(Reply::Message).map(Read::from),
             Request::Preview(command) => self.view.preview(command),
+            Request::Health(query) => self.view.health(query),
             Request::Whereabouts(query) => self.view.whereabouts(query),
             Request::Tallies(query) => self.view.tallies(query).map(Reply::Tallies).map(Read::from),
             Request::Maydays(_)

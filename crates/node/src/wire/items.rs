@@ -491,6 +491,8 @@ pub enum Item {
         id: CommandId,
         account: Arc<echelon_crdt::Account>,
     },
+    /// All the faults of equipment on the sender's side. The highest version holds.
+    Faults(u32, super::Faults),
 }
 
 /// On disk and under its signature, a command's text is plain.

@@ -2,6 +2,7 @@
 
 mod beyond;
 mod dense;
+mod faults;
 mod forgery;
 mod items;
 mod mates;
@@ -12,6 +13,7 @@ mod vetting;
 mod word;
 
 pub use beyond::Beyond;
+pub use faults::Faults;
 pub use forgery::{Evidence, Forgery};
 pub use items::*;
 pub use mates::MateFixes;

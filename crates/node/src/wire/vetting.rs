@@ -105,6 +105,7 @@ impl Item {
             }
             Self::MemoReceipts(_, nodes, rulings) => tree.are_nodes(nodes) && rulings.fits(tree),
             Self::MemoClosed(_) => true,
+            Self::Faults(_, faults) => faults.fits(tree),
             Self::AskForMates => true,
             Self::Mates(all) => all.fixes(0).all(|(device, _)| tree.is_device(device)),
             Self::Confirmation(id) => id.fits(tree),
@@ -184,6 +185,7 @@ impl Item {
             Self::MemoReceipts(_, nodes, rulings) => *nodes == IdSet::of(sender.0) && *rulings == Default::default(),
             Self::MemoClosed(_) | Self::Account { .. } => false,
             Self::AskForMates | Self::Crew { .. } => true,
+            Self::Faults(_, faults) => faults.are_all_of(sender),
             Self::Mates(_) => false,
             Self::Start { id, .. } => id.device == sender,
             Self::Answer { device, .. } | Self::Card { device, .. } | Self::MaydayFix { device, .. } => {

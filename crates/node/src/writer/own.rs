@@ -146,6 +146,7 @@ impl Own {
             | Maydays(_)
             | Summaries(_)
             | Whereabouts(_)
+            | Health(_)
             | Record(_)
             | Preview(_)
             | Nearest(_)
