@@ -13,6 +13,7 @@ ROOT = Path(__file__).parent.parent
 PAGES = [
     "docs/areas.md",
     "docs/routes.md",
+    "docs/leaders.md",
     "docs/messages.md",
     "docs/record.md",
     "docs/safety.md",

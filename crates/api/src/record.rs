@@ -83,6 +83,10 @@ pub enum Recorded {
     Area,
     /// The point that the evacuation before it is to make for.
     Zone,
+    /// The order before it was given by this leader.
+    OrderedBy,
+    /// A post named the unit's leaders.
+    Leaders,
     /// An evacuation's route was changed. The text is the id of the order that replaced it.
     Replaced,
     Outside,

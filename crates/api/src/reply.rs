@@ -119,6 +119,12 @@ pub struct Status {
     /// Likewise, the capabilities that it has not taken. Setting them settles it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maybe_capabilities: Option<Capabilities>,
+    /// The units that a device's holder leads, the highest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leads: Vec<String>,
+    /// The last writes that it has asked their relays for in this start, the newest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub requests: Vec<crate::LeaderRequest>,
     /// Whether a device's holder has gone off shift.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub off_shift: bool,
@@ -365,6 +371,9 @@ pub enum Unmoved {
 pub struct Command {
     pub id: String,
     pub issuer: String,
+    /// The leader who gave it, through the issuer's relay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
     pub kind: CommandKind,
     /// With `target_names`, it is the issuer's own unit, and the order is for those alone.
     pub target: String,
@@ -560,6 +569,9 @@ pub struct InboxEntry {
     pub reason: Option<RepeatReason>,
     pub id: String,
     pub issuer: String,
+    /// The leader who gave it, through the issuer's relay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
     pub kind: CommandKind,
     pub text: String,
     pub to: Option<String>,

@@ -372,6 +372,9 @@ pub struct RollCallQuery {
     /// Also say where the unable, left, pending and not safe were last seen.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_seen: Option<bool>,
+    /// On a leader's radio: give the radio's own part, and don't ask the relay for the unit's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own: Option<bool>,
     /// With `false`, an evacuation's roll call leaves out who is safe and who is not, and no read waits for a change in that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub safety: Option<bool>,

@@ -54,6 +54,9 @@ pub struct UnitChange {
     /// The rate of its uplink from now on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kbps: Option<f64>,
+    /// All the radios, up to four, whose holders may give its orders from now on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaders: Option<Vec<String>>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -92,6 +95,9 @@ pub struct Unit {
     /// The rate of its uplink, if it has one of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kbps: Option<f64>,
+    /// The radios whose holders may give its orders.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaders: Vec<String>,
     /// Until it is known to have saved its move, the other parents whose evacuations bind it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub also_under: Vec<String>,

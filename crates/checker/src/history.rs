@@ -91,6 +91,9 @@ pub enum Entry {
         due_us: Micros,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         label: Option<String>,
+        /// The leader on whose radio it was made. `node` is then the relay that is to save it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        by: Option<String>,
         request: Request,
     },
     /// The write `id` has ended. One that never returns counts as [`Outcome::Unknown`].

@@ -131,6 +131,13 @@ pub fn run(args: InitArgs) -> Result<()> {
             let roster = read_roster(file, catalogue, args.base_port, settings.net.is_some(), args.confirm_rows)?;
             *catalogue = roster.catalogue;
             settings.unit_kbps = roster.kbps.iter().map(|(&unit, &kbps)| (roster.tree.name(unit), kbps)).collect();
+            let names = |radios: &Vec<NodeId>| radios.iter().map(|&radio| roster.tree.name(radio)).collect();
+            settings.leaders = roster
+                .leaders
+                .iter()
+                .flatten()
+                .map(|(&unit, radios)| (roster.tree.name(unit), names(radios)))
+                .collect();
             if let Some(net) = &mut settings.net {
                 net.channels = roster.channels;
             }

@@ -192,6 +192,9 @@ enum Command {
         "unit retire d1-s1-c2"
     ))]
     Unit(units::UnitVerb),
+    /// Let a device's holder order and count a unit from that radio
+    #[command(after_help = examples!("lead d1-s1-c1-u1 --of d1", "lead d1-s1-c1-u1 --of d1 --remove"))]
+    Lead(verbs::leaders::LeadArgs),
     /// Replace or revoke a command post, with authority.key
     #[command(subcommand, after_help = examples!(
         "post replace ic --address 192.0.2.8:17000",
@@ -285,6 +288,7 @@ impl Command {
             Self::Enrol(args) => enrol::enrol(args),
             Self::Revoke(args) => enrol::revoke(args),
             Self::Unit(verb) => units::unit(verb),
+            Self::Lead(args) => verbs::leaders::lead(args),
             Self::Post(verb) => verbs::posts::post(verb),
             Self::Units(node) => units::units(node.into()),
             Self::Duty(args) => device::duty(args),

@@ -101,6 +101,11 @@ pub enum Action {
         audience: Arc<Audience>,
     },
     Routed(Arc<Route>),
+    /// A notice that its issuer gives for a leader.
+    LeadersNotice {
+        leader: NodeId,
+        audience: Option<Arc<Audience>>,
+    },
 }
 
 impl Action {
@@ -108,6 +113,7 @@ impl Action {
         self.destination().is_none_or(|to| tree.is_crew(to))
             && self.audience().is_none_or(|audience| audience.fits(tree))
             && self.route().is_none_or(|route| route.fits(tree))
+            && self.leader().is_none_or(|leader| tree.is_device(leader))
     }
 
     pub fn is_evacuation(&self) -> bool {
@@ -115,7 +121,25 @@ impl Action {
     }
 
     pub fn audience(&self) -> Option<&Audience> {
-        if let Self::Narrowed { audience, .. } = self { Some(audience) } else { self.route()?.audience.as_ref() }
+        match self {
+            Self::Narrowed { audience, .. } => Some(audience),
+            Self::LeadersNotice { audience, .. } => audience.as_deref(),
+            _ => self.route()?.audience.as_ref(),
+        }
+    }
+
+    /// The radio at whose request it was given.
+    pub fn leader(&self) -> Option<NodeId> {
+        if let Self::LeadersNotice { leader, .. } = self { Some(*leader) } else { self.route()?.leader }
+    }
+
+    /// The same evacuation or notice, given for a leader.
+    pub fn led_by(&self, leader: NodeId) -> Self {
+        let (audience, zone, replaces) = (self.audience().cloned(), self.zone(), self.replaces().into());
+        match self.is_evacuation() {
+            true => Self::Routed(Arc::new(Route { audience, zone, replaces, leader: Some(leader) })),
+            false => Self::LeadersNotice { leader, audience: audience.map(Arc::new) },
+        }
     }
 
     fn route(&self) -> Option<&Route> {

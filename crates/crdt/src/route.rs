@@ -11,12 +11,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_incident::Topology;
+use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::{Audience, CommandId, CommandLog, Entry, Point};
 
-/// An evacuation that has a zone, or replaces another.
+/// An evacuation that has a zone, replaces another, or is given for a leader.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     /// `None` if it is for all of its target.
@@ -25,6 +25,7 @@ pub struct Route {
     pub zone: Option<Point>,
     /// Every earlier order of this evacuation that its issuer knew. The one that began the evacuation is first.
     pub replaces: Box<[CommandId]>,
+    pub leader: Option<NodeId>,
 }
 
 impl Route {

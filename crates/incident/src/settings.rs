@@ -64,6 +64,9 @@ pub struct Settings {
     /// The same for single founding units, by name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub unit_kbps: BTreeMap<String, f64>,
+    /// The leaders of founding units, all by name, until a post names others.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub leaders: BTreeMap<String, Vec<String>>,
     /// Without this, every pair of neighbours has a private link.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub net: Option<NetSettings>,
@@ -88,6 +91,7 @@ impl Default for Settings {
             radio: Radio::default(),
             uplink_kbps: BTreeMap::new(),
             unit_kbps: BTreeMap::new(),
+            leaders: BTreeMap::new(),
             net: None,
             catalogue: Catalogue::default(),
             ranges: Ranges::default(),

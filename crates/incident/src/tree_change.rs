@@ -1,6 +1,6 @@
 //! A change to the tree of a running incident, signed by a command post.
 //!
-//! An addition and a retirement stand for good. A unit's parent, address and rate are *registers*: a change to one names the
+//! An addition and a retirement stand for good. A unit's parent, address, rate and leaders are *registers*: a change to one names the
 //! changes that its post had seen, and takes their place. Two that are both left in force are in conflict. A superseded change is kept:
 //! departures refer to it, and it is in force again if the later one turns out to be a thief's.
 
@@ -54,6 +54,8 @@ pub enum Act {
     Rate {
         bits_per_s: u32,
     },
+    /// The radios whose holders may give its orders.
+    Leaders(Vec<NodeId>),
 }
 
 /// Where those who are moved may still believe themselves to be.
@@ -132,6 +134,7 @@ layouts! { Signed:
         5 = Distrust { key: [u8; 32], kept: Vec<[u8; 12]>, part: Part },
         6 = Claim { key: [u8; 32] },
         7 = Rate { bits_per_s: u32 },
+        8 = Leaders { 0: Vec<NodeId> },
     }
 }
 
@@ -185,8 +188,10 @@ impl Act {
 
     /// Whether both write the same register of a unit.
     pub fn rivals(&self, other: &Self) -> bool {
-        matches!(self, Self::Move { .. } | Self::Address(_) | Self::Rate { .. } | Self::Replace { .. })
-            && std::mem::discriminant(self) == std::mem::discriminant(other)
+        matches!(
+            self,
+            Self::Move { .. } | Self::Address(_) | Self::Rate { .. } | Self::Replace { .. } | Self::Leaders(_)
+        ) && std::mem::discriminant(self) == std::mem::discriminant(other)
     }
 }
 
@@ -376,6 +381,11 @@ impl TreeChange {
             }
             Act::Address(address) => is_address(address),
             Act::Rate { .. } => self.act.kbps().is_some_and(|kbps| Act::rate(kbps).is_ok()),
+            Act::Leaders(radios) => {
+                !tree.is_post(self.unit)
+                    && radios.len() <= crate::LEADERS_MAX
+                    && radios.iter().all(|&it| tree.is_device(it))
+            }
             Act::Replace { .. } => true,
             Act::Distrust { kept, .. } => kept.is_sorted(),
             Act::Claim { .. } => {

@@ -71,8 +71,9 @@ impl Settings {
         self.unit_kbps.iter().try_for_each(|(name, &kbps)| check_kbps(&format!("unit_kbps.{name:?}"), kbps))
     }
 
-    /// Refuses a rate for a unit that the founding tree lacks, or has on a net.
+    /// Refuses a rate or a leader for a unit that the founding tree lacks, and a rate for one that it has on a net.
     pub fn check_units(&self, tree: &Tree) -> Result<(), SettingError> {
+        self.check_leaders(tree)?;
         self.unit_kbps.keys().try_for_each(|name| {
             let Some(unit) = tree.find(name).filter(|&node| tree.is_unit(node) && tree.name(node) == *name) else {
                 return Err(SettingError(format!(

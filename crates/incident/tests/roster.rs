@@ -371,3 +371,22 @@ fn a_dash_that_is_not_plain_is_neither_a_ditto_nor_a_name() {
         }
     }
 }
+
+#[test]
+fn a_row_names_the_units_that_its_holder_leads() {
+    let file = |leads: [&str; 3]| {
+        let rows = ["A,T1,Ash,a1", "A,T2,Ash,a2", "B,T3,Oak,b1"]
+            .iter()
+            .zip(leads)
+            .map(|(row, leads)| format!("{row},{leads}\n"));
+        read(format!("division,strike team,crew,device,Leads\n{}", String::from_iter(rows)))
+    };
+    let Roster { tree, leaders, .. } = file(["a; T2", "ash", "-"]).unwrap();
+    let named = |(unit, radios): (NodeId, Vec<NodeId>)| format!("{} {}", tree.name(unit), tree.name(radios[0]));
+    assert_eq!(Vec::from_iter(leaders.unwrap().into_iter().map(named)), ["A a1", "T2 a1", "T2-Ash a2"]);
+    for stranger in ["Elm", "B", "a2"] {
+        assert!(file([stranger, "", ""]).unwrap_err().starts_with("row 2: leads is"), "{stranger}");
+    }
+    let ticked = file(["yes", "", "no"]).unwrap();
+    assert!(ticked.leaders.is_none() && ticked.catalogue.capabilities.contains(&"leads".to_owned()));
+}

@@ -28,6 +28,7 @@ mod counters;
 mod disk;
 mod frames;
 mod io;
+mod leading;
 mod node;
 mod peer;
 mod period;

@@ -27,8 +27,9 @@ layouts! { Signed:
         6 = ClearSealed { 0: Box<([u8; 8], Signature)> },
         7 = Narrowed { is_evacuation: bool, audience: Arc<Audience> },
         8 = Routed { 0: Arc<Route> },
+        9 = LeadersNotice { leader: NodeId, audience: Option<Arc<Audience>> },
     }
-    struct Route { audience: Option<Audience>, zone: Option<Point>, replaces: Box<[CommandId]> }
+    struct Route { audience: Option<Audience>, zone: Option<Point>, replaces: Box<[CommandId]>, leader: Option<NodeId> }
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }
     struct Setback { start: [u8; 4], last: u32, last_unable: u32 }
@@ -66,6 +67,10 @@ pub enum Statement<'a> {
     AfterDepartures(CommandId, &'a Header, &'a Body),
     /// A cancellation that leaves these rivals standing.
     Withdraw(CommandId, &'a Header, &'a [CommandId]),
+    /// A leader's call on a relay.
+    Call(Vec<u8>),
+    /// The response to one of this radio's calls.
+    Response(NodeId, Vec<u8>),
     /// All of it but its signature.
     Account(CommandId, &'a Account),
 }
@@ -99,6 +104,8 @@ impl<'a> Statement<'a> {
             Self::Keyed(id, header, action, text, token) => numbered(7, (id, header, action, text, token)),
             Self::ClearSealed(id, seal, reason) => numbered(8, (id, seal, reason)),
             Self::Withdraw(id, header, rivals) => numbered(11, (id, header, rivals.to_vec())),
+            Self::Call(call) => numbered(12, call),
+            Self::Response(leader, response) => numbered(13, (leader, response)),
             Self::ShuttingOut(id, header, Body { action, text, token, shuts_out, .. }) => {
                 numbered(9, (id, header, action, text, (token, shuts_out)))
             }

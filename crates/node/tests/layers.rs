@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top down.
-const LAYERS: [&str; 21] = [
+const LAYERS: [&str; 22] = [
     "node",
     "views",
+    "leading",
     "writer",
     "client",
     "frames",

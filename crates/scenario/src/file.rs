@@ -151,8 +151,32 @@ impl Scenario {
             uplink_kbps: self.uplink_kbps.clone(),
             radio: self.link.radio(),
             net: self.net.as_ref().map(Nets::told),
+            leaders: self.leaders(),
             ..Settings::default()
         }
+    }
+
+    /// Each unit's, from the steps that have `by`.
+    fn leaders(&self) -> BTreeMap<String, Vec<String>> {
+        let mut all = BTreeMap::<String, Vec<String>>::new();
+        for step in &self.steps {
+            if let crate::Deed::Command(crate::CommandStep { issuer, by: Some(leader), .. }) = &step.deed {
+                let leaders = all.entry(issuer.clone()).or_default();
+                leaders.extend((!leaders.contains(leader)).then(|| leader.clone()));
+            }
+        }
+        all
+    }
+
+    /// A radio that led two units would choose between their relays itself.
+    fn check_leaders(&self) -> Result<(), String> {
+        let settings = Settings { leaders: self.leaders(), ..Settings::default() };
+        let mut seen = std::collections::BTreeSet::new();
+        if let Some(leader) = settings.leaders.values().flatten().find(|leader| !seen.insert(*leader)) {
+            return Err(format!("{leader} is `by` for two issuers; give each its own leaders"));
+        }
+        let tree = (!seen.is_empty()).then(|| echelon_incident::Tree::from_shape(self.shape));
+        tree.iter().try_for_each(|tree| settings.check_units(tree)).map_err(|problem| format!("`by`: {problem}"))
     }
 
     /// Whether a link ever loses over 75%, or runs at under a third of its rate, or a net is as bad. A deadline is then partly chance.
@@ -196,6 +220,7 @@ impl Scenario {
         posts_link.validate().map_err(|error| Error::Scenario(format!("posts_kbps: {error}")))?;
         self.net.iter().try_for_each(Nets::validate).map_err(in_net)?;
         self.settings().check_uplinks().map_err(|error| Error::Scenario(error.0))?;
+        self.check_leaders().map_err(Error::Scenario)?;
         self.load.validate().map_err(|error| Error::Scenario(format!("[load]: {error}")))?;
         let partitions = self.steps.iter().filter(|step| step.is_partition()).count();
         within("the count of partition steps", partitions as f64, 0.0..=u64::BITS.into()).map_err(Error::Scenario)?;

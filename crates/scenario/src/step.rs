@@ -139,6 +139,8 @@ pub enum DiskFate {
 #[serde(default, deny_unknown_fields)]
 pub struct CommandStep {
     pub issuer: String,
+    /// A device that leads the issuer, and gives the order from its own radio.
+    pub by: Option<String>,
     pub kind: CommandKind,
     pub to: Option<String>,
     /// Whether all its nodes get one order, as a list.
@@ -163,6 +165,7 @@ impl Default for CommandStep {
     fn default() -> Self {
         Self {
             issuer: "ic".to_owned(),
+            by: None,
             kind: CommandKind::Evacuate,
             to: None,
             together: false,
@@ -475,6 +478,13 @@ impl CommandStep {
                 return Err(format!("cancel_by {unit} is a device; only units cancel commands"));
             }
             _ => {}
+        }
+        if let Some(leader) = &self.by {
+            if names.tier("by", leader)? != Tier::Device {
+                return Err(format!("by {leader} is a unit; name the radio of the issuer's leader"));
+            } else if self.kind == CommandKind::Reassign {
+                return Err("a leader gives no reassign; leave out `by`".to_owned());
+            }
         }
         match self.replace_after_s {
             Some(_) if self.kind != CommandKind::Evacuate => {

@@ -44,6 +44,9 @@ pub struct Args {
     /// Add an evacuation to every seed, with answers and accounts of who is safe
     #[arg(long, conflicts_with = "RunArgs")]
     pub answers: bool,
+    /// Add orders that leaders give from their own radios to every seed
+    #[arg(long, conflicts_with = "RunArgs")]
+    pub leaders: bool,
     /// Let every seed draw these, and no other change to the incident [default: every third seed draws all of them]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
@@ -78,6 +81,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let draw = |seed| if args.answers { swarm::with_answers(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.audiences { swarm::with_audiences(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.extras { swarm::with_extras(seed, &draw(seed)) } else { draw(seed) };
+    let draw = |seed| if args.leaders { swarm::with_leaders(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.routes { swarm::with_routes(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.nets { swarm::on_nets(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.radios { swarm::with_radios(seed, &draw(seed)) } else { draw(seed) };

@@ -46,6 +46,13 @@ fn an_order_crosses_both_nets_and_nothing_goes_by_the_links_that_they_replace() 
 }
 
 #[test]
+fn a_leaders_order_crosses_both_nets_to_its_relay_and_back() {
+    let report =
+        play("", &["{ at_s = 40, do = 'command', issuer = 'd1', nodes = 'd1', by = 'd1-s2-c1-u1', label = 'led' }"]);
+    assert_eq!(report.orders["led"].applied_ms.n, 12, "{report}");
+}
+
+#[test]
 fn long_orders_cross_modems_that_hold_one_frame() {
     let text = "shape = '1x1x2x10'\nduration_s = 60\nnet = { tiers = ['crew', 'strike'], modem = 'meshcore' }
         step = [{ at_s = 5, every_s = 20, times = 3, do = 'command', nodes = 'ic', text_bytes = 300, label = 'everyone' }]";

@@ -62,6 +62,13 @@ fn the_first_seeds_show_no_fault_with_changed_routes() {
 }
 
 #[test]
+fn the_first_seeds_show_no_fault_with_leaders() {
+    use echelon_sim::swarm::{with_leaders, with_routes};
+    let draw = |seed| with_leaders(seed, &scenario_text(seed));
+    assert_no_fault(1..=24, |seed| if seed % 2 == 0 { with_routes(seed, &draw(seed)) } else { draw(seed) });
+}
+
+#[test]
 fn the_first_seeds_show_no_fault_with_messages_shifts_and_retirements_as_gone() {
     assert_no_fault(1..=24, |seed| echelon_sim::swarm::with_extras(seed, &scenario_text(seed)));
 }

@@ -55,6 +55,7 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
     let doubts: String = doubts.into_iter().flatten().flat_map(|doubt| ["\n", doubt]).collect();
     let &Order { is_missing, is_left, is_former, command: ref order, .. } = order;
     let Command { issuer, target, text, .. } = order;
+    let issuer = &order.by.as_ref().map_or_else(|| issuer.clone(), |leader| format!("{leader} ({issuer})"));
     let number = number(order);
     let target = match order.area {
         Some(_) => format!("all of {target} who are in or near \"{}\" on your map", area_label(order)),

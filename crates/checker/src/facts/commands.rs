@@ -22,6 +22,8 @@ pub struct Issue {
     pub list: Vec<NodeId>,
     pub due: Micros,
     pub label: Option<String>,
+    /// The leader who asked for it.
+    pub by: Option<String>,
     /// From the reply.
     pub id: Option<Id>,
     /// It is the notice that tells a device of its mayday's clearing, so the node words it.
@@ -38,7 +40,17 @@ impl Issue {
         }
         let target = setup.tree.find(&command.target)?;
         let list = command.targets.iter().map(|name| setup.tree.find(name)).collect::<Option<_>>()?;
-        Some(Self { command, target, list, due, label: None, id: None, is_clearing: false, replaces: Vec::new() })
+        Some(Self {
+            command,
+            target,
+            list,
+            due,
+            label: None,
+            id: None,
+            is_clearing: false,
+            by: None,
+            replaces: Vec::new(),
+        })
     }
 }
 
@@ -46,6 +58,7 @@ impl Issue {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Wording<Text = String> {
     pub issuer: Text,
+    pub by: Option<Text>,
     pub kind: CommandKind,
     pub text: Text,
     pub to: Option<Text>,
@@ -146,6 +159,7 @@ impl Commands {
             label: None,
             id: None,
             is_clearing: false,
+            by: None,
             replaces,
         })
     }
@@ -183,7 +197,7 @@ impl Commands {
         let Name { wording, codes, .. } = &mut self.names[id.0 as usize];
         let (first, known) = wording.get_or_insert_with(|| {
             let (issuer, text, to) = (shown.issuer.to_owned(), shown.text.to_owned(), shown.to.map(str::to_owned));
-            (read, Wording { issuer, kind: shown.kind, text, to, target: None })
+            (read, Wording { issuer, by: shown.by.map(str::to_owned), kind: shown.kind, text, to, target: None })
         });
         // A node that has waited long for an enrolled radio's name gives its code.
         let code = shown.target.filter(|code| setup.tree.crew_of_code(code).is_some());
@@ -197,7 +211,8 @@ impl Commands {
             shown.target.is_none_or(|target| known.target.get_or_insert_with(|| target.to_owned()) == target)
         };
         let words = (known.issuer.as_str(), known.kind, known.text.as_str(), known.to.as_deref());
-        if !same_target || words != (shown.issuer, shown.kind, shown.text, shown.to) {
+        if !same_target || known.by.as_deref() != shown.by || words != (shown.issuer, shown.kind, shown.text, shown.to)
+        {
             findings.fail(Promise::Delivered, || {
                 format!(
                     "{} showed command {text} as {shown:?}, but {} as {known:?}",
@@ -210,8 +225,15 @@ impl Commands {
     }
 
     fn sight_in_full(&mut self, setup: &Setup, read: Read, command: &Command, findings: &mut Findings) -> Id {
-        let Command { id, issuer, kind, target, text, to, .. } = command;
-        let wording = Wording { issuer: issuer.as_str(), kind: *kind, text, to: to.as_deref(), target: Some(target) };
+        let Command { id, issuer, by, kind, target, text, to, .. } = command;
+        let wording = Wording {
+            issuer: issuer.as_str(),
+            by: by.as_deref(),
+            kind: *kind,
+            text,
+            to: to.as_deref(),
+            target: Some(target),
+        };
         self.sight(setup, read, id, wording, findings)
     }
 

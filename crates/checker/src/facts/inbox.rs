@@ -118,11 +118,17 @@ impl Inbox {
         let lately = read.at.saturating_sub(POLL_LAG_MAX);
         let waited = read.sent < lately && faults.of(read.node).running().covers(lately, read.at);
         let earliest = if waited { lately } else { self.last_sent };
-        for InboxEntry { entry_type: kind, id, issuer, kind: command_kind, text, to, reason, doubts, .. } in
+        for InboxEntry { entry_type: kind, id, issuer, by, kind: command_kind, text, to, reason, doubts, .. } in
             &page.entries
         {
-            let wording =
-                Wording { issuer: issuer.as_str(), kind: *command_kind, text, to: to.as_deref(), target: None };
+            let wording = Wording {
+                issuer: issuer.as_str(),
+                by: by.as_deref(),
+                kind: *command_kind,
+                text,
+                to: to.as_deref(),
+                target: None,
+            };
             let id = commands.sight(setup, read, id, wording, findings);
             findings.check(Promise::OnceInOrder, reason.is_some() == (*kind == EntryType::Repeat), || {
                 format!("{} showed {} as {kind:?} with the reason {reason:?}", setup.shown(read), commands.name(id))
@@ -153,8 +159,15 @@ impl Inbox {
             self.cursor += 1;
         }
         let before = std::mem::take(&mut self.alerting);
-        for InboxEntry { id, issuer, kind, text, to, .. } in &page.alerts {
-            let wording = Wording { issuer: issuer.as_str(), kind: *kind, text, to: to.as_deref(), target: None };
+        for InboxEntry { id, issuer, by, kind, text, to, .. } in &page.alerts {
+            let wording = Wording {
+                issuer: issuer.as_str(),
+                by: by.as_deref(),
+                kind: *kind,
+                text,
+                to: to.as_deref(),
+                target: None,
+            };
             let (id, moment) = (commands.sight(setup, read, id, wording, findings), (earliest.max(read.sent), read.at));
             let index = before.iter().copied().find(|&index| self.alerts[index].id == id).unwrap_or_else(|| {
                 self.alerts.push(Alert { id, first: moment, last: moment });

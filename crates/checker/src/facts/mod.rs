@@ -159,8 +159,8 @@ impl Facts {
                 return Err(HistoryError("the check must come at least 60 s after the heal".into()));
             }
             Entry::Phase(Phase::Check) => self.check = at,
-            Entry::Call { id, node: name, due_us, label, request } => {
-                self.call(*id, self.call_to(name)?, *due_us, label.as_ref(), request)?;
+            Entry::Call { id, node: name, due_us, label, by, request } => {
+                self.call(*id, self.call_to(name)?, *due_us, [label, by].map(Option::as_ref), request)?;
             }
             Entry::Return { id, outcome } => self.end_call(*id, outcome, findings)?,
             Entry::TreeCall { id, node, change } => self.tree_call(*id, node, change)?,

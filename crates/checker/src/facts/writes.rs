@@ -81,7 +81,7 @@ impl Facts {
         id: u64,
         call: Call,
         due: Micros,
-        label: Option<&String>,
+        [label, by]: [Option<&String>; 2],
         request: &Request,
     ) -> Result<(), HistoryError> {
         let node = call.node;
@@ -104,11 +104,17 @@ impl Facts {
             Request::SetDuty(duty) => Some((Kind::Duty, append(&mut self.off_shift[index], call, !duty.on))),
             Request::Issue { command, .. } if !command.replaces.is_empty() => {
                 commands.replacement(command, due).map(|issue| {
-                    (Kind::Issue, append(&mut commands.issues, call, Issue { label: label.cloned(), ..issue }))
+                    (
+                        Kind::Issue,
+                        append(&mut commands.issues, call, Issue { label: label.cloned(), by: by.cloned(), ..issue }),
+                    )
                 })
             }
             Request::Issue { command, .. } => Issue::new(&self.setup, node, command.clone(), due).map(|issue| {
-                (Kind::Issue, append(&mut commands.issues, call, Issue { label: label.cloned(), ..issue }))
+                (
+                    Kind::Issue,
+                    append(&mut commands.issues, call, Issue { label: label.cloned(), by: by.cloned(), ..issue }),
+                )
             }),
             Request::Cancel { id, .. } => {
                 let id = commands.id(id);
@@ -138,6 +144,7 @@ impl Facts {
                     label: None,
                     id: None,
                     is_clearing: true,
+                    by: None,
                     replaces: Vec::new(),
                 };
                 (Kind::Issue, append(&mut commands.issues, call, issue))
@@ -180,6 +187,7 @@ impl Facts {
             // What a stolen relay has saved may or may not count anywhere else.
             Outcome::Reply(_) if pending.call.is_stolen => return Ok(()),
             Outcome::Reply(_) => Fate::Saved,
+            Outcome::Refused(error) if error.code == ErrorCode::OutcomeUnknown => return Ok(()),
             Outcome::Refused(_) | Outcome::NotSent => Fate::Refused,
             Outcome::Unknown => return Ok(()),
         };

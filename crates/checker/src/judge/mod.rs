@@ -6,6 +6,7 @@ mod critical;
 mod currency;
 mod delivery;
 mod inbox;
+mod leaders;
 mod maydays;
 mod messages;
 mod moves;
@@ -75,6 +76,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     safety::judge(truth, findings, report);
     command_lists::judge(truth, findings);
     routes::judge(truth, findings);
+    leaders::judge(truth, findings);
     wholeness::judge(truth, findings);
     messages::judge(truth, findings);
     moves::judge(truth, findings);

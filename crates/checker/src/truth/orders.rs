@@ -97,6 +97,7 @@ pub struct Orders<'a> {
 pub fn matches(facts: &Facts, write: &Write<Issue>, wording: &Wording) -> bool {
     let command = &write.value.command;
     command.kind == wording.kind
+        && write.value.by == wording.by
         && (write.value.is_clearing || command.text == wording.text)
         && (command.to == wording.to || wording.to.is_none() && command.kind != CommandKind::Reassign)
         && wording.target.as_ref().is_none_or(|target| *target == command.target)

@@ -219,6 +219,7 @@ fn a_target_goes_by_a_code_only_if_that_may_be_its_radio_and_only_before_the_che
             area: None,
             spared: false,
             zone: None,
+            by: None,
             replaces: Vec::new(),
             replaced_by: Vec::new(),
             rivals: Vec::new(),

@@ -173,6 +173,7 @@ impl History {
             area: None,
             spared: false,
             zone: None,
+            by: None,
             replaces: Vec::new(),
             replaced_by: Vec::new(),
             rivals: Vec::new(),

@@ -44,7 +44,7 @@ pub fn read(at: Micros, node: &str, request: Request, reply: Reply) -> Record {
 pub fn write(at: Micros, node: &str, request: Request, outcome: Outcome) -> [Record; 2] {
     let label = matches!(request, Request::Issue { .. }).then(|| "orders".to_owned());
     [
-        Record { at_us: at, entry: Entry::Call { id: at, node: node.into(), due_us: at, label, request } },
+        Record { at_us: at, entry: Entry::Call { id: at, node: node.into(), due_us: at, label, by: None, request } },
         Record { at_us: at + SAVING, entry: Entry::Return { id: at, outcome } },
     ]
 }
@@ -52,6 +52,7 @@ pub fn write(at: Micros, node: &str, request: Request, outcome: Outcome) -> [Rec
 pub fn entry(entry_type: EntryType, id: &str) -> InboxEntry {
     InboxEntry {
         zone: None,
+        by: None,
         replaces: Vec::new(),
         entry_type,
         id: id.into(),
@@ -345,6 +346,7 @@ impl Model {
             area: None,
             spared: false,
             zone: None,
+            by: None,
             replaces: Vec::new(),
             replaced_by: Vec::new(),
             rivals: Vec::new(),
@@ -541,6 +543,8 @@ impl Model {
             stranger: None,
             maybe_crew: None,
             maybe_capabilities: None,
+            leads: Vec::new(),
+            requests: Vec::new(),
             posts: Vec::new(),
             cannot_save: false,
             doubts: Vec::new(),

@@ -79,7 +79,7 @@ fn row(entry: &InboxEntry, held: Option<&Tallies>, status: Option<&Status>) -> [
         fate.or(remark(entry)),
     );
     text.extend(entry.to.iter().filter_map(|crew| tuning(status, crew)).map(|words| format!(" {words}")));
-    [word(entry.entry_type), entry.id.clone(), entry.issuer.clone(), word(entry.kind), text]
+    [word(entry.entry_type), entry.id.clone(), super::sender(&entry.issuer, entry.by.as_ref()), word(entry.kind), text]
 }
 
 /// What has become of an order since it entered. The inbox itself tells only of cancellations.

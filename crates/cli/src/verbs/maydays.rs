@@ -35,7 +35,7 @@ pub fn mayday(args: MaydayArgs) -> Result<()> {
 
 #[derive(clap::Args)]
 pub struct MaydaysArgs {
-    /// The unit to show [default: the node itself, or a device's strike team]
+    /// The unit to show [default: the node itself, or the unit that a device leads, or its strike team]
     unit: Option<String>,
     #[command(flatten)]
     session: SessionArgs,
@@ -43,7 +43,7 @@ pub struct MaydaysArgs {
 
 pub fn maydays(args: MaydaysArgs) -> Result<()> {
     let session = args.session.open()?;
-    session.show(&read_all(&session, args.unit.clone())?, |list| {
+    session.show(&read_all(&session, super::leaders::or_unit_led(&session, args.unit.clone())?)?, |list| {
         // The list is shown even if the node fails in between.
         let status = session.status().ok();
         let within = within("in", &list.unit);

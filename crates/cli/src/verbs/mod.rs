@@ -6,6 +6,7 @@ pub mod device;
 pub mod enrol;
 pub mod events;
 pub mod health;
+pub mod leaders;
 pub mod maydays;
 pub mod messages;
 mod muster;
@@ -67,6 +68,11 @@ impl StaleArg {
 /// An order's text, with the crew that a reassignment is to.
 fn order_text(text: &str, to: Option<&str>, remark: Option<&str>) -> String {
     to.map(|crew| format!("[to {crew}] ")).unwrap_or_default() + &remarked(text, remark)
+}
+
+/// An order's issuer, with the leader who gave it.
+fn sender(issuer: &str, by: Option<&String>) -> String {
+    by.map_or_else(|| issuer.to_owned(), |leader| format!("{leader} ({issuer})"))
 }
 
 /// An evacuation's text, with whether it changes the route, and the point to make for.

@@ -160,7 +160,11 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
         })?,
         None => {
             let state = args.all.then_some(StateFilter::All);
-            let query = CommandsQuery { unit: args.unit.clone(), state, stale: args.stale.query() };
+            let query = CommandsQuery {
+                unit: super::leaders::or_unit_led(&session, args.unit.clone())?,
+                state,
+                stale: args.stale.query(),
+            };
             session.show(&call!(session, Request::Commands(query) => Commands)?, |found| {
                 let status = session.status()?;
                 let within = within("for", &found.unit);
@@ -189,7 +193,7 @@ fn list(commands: &[Command]) -> Result<()> {
             (*state == CommandState::Replaced).then(|| format!("Replaced by {}.", command.replaced_by.join(" and ")));
         let text = route_text(text, &command.replaces, command.zone);
         let text = order_text(&text, to.as_deref(), note.as_deref().or(replaced.as_deref()));
-        [id.clone(), word(state), issuer.clone(), word(kind), command.audience(), text]
+        [id.clone(), word(state), super::sender(issuer, command.by.as_ref()), word(kind), command.audience(), text]
     });
     table(["ID", "STATE", "FROM", "KIND", "TARGET", "TEXT"], rows)
 }

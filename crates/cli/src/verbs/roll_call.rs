@@ -338,7 +338,10 @@ fn report_for(goal: Goal, roll_call: &RollCall, status: &Status) -> Result<()> {
         line(format_args!("That is as of {when}. Word of anyone who has joined since may be on its way."))?;
     }
     if let Some(whole_on) = roll_call.partial.as_ref().and_then(|partial| partial.whole_on.as_ref()) {
-        line(format_args!("This counts only {}; the whole roll call is on {whole_on}.", status.node))?;
+        let is_answering =
+            |unit: &&String| roll_call.partial.iter().all(|partial| !partial.out_of_reach.contains(unit));
+        let counted = status.leads.first().filter(is_answering).unwrap_or(&status.node);
+        line(format_args!("This counts only {counted}; the whole roll call is on {whole_on}."))?;
     }
     for (title, names) in sought(roll_call) {
         line("")?;

@@ -239,3 +239,26 @@ fn no_radio_is_sent_to_a_crew_that_only_has_a_radio_which_a_neighbour_serves() {
     ground.start("Oak");
     eventually(|| (changes(&ground, "") == "reassign").then_some(()));
 }
+
+#[test]
+fn the_first_roster_names_leaders_and_a_later_one_changes_them() {
+    let mut ground = Ground::made(21_700, &[",,", "Alpha,,", "Alpha,T1,", "Alpha,T1,Ash"], "Alpha,T1,Ash,a1,-,", "");
+    let path = ground.path("roster.csv");
+    let relays = std::fs::read_to_string(&path).unwrap().replace("address\n", "address,leads\n");
+    let write = |[one, other]: [&str; 2]| {
+        let devices = format!("Alpha,T1,Ash,a1,-,,{one}\nAlpha,T1,Ash,a2,-,,{other}");
+        std::fs::write(&path, relays.replace("Alpha,T1,Ash,a1,-,", &devices)).unwrap();
+    };
+    write(["Alpha", ""]);
+    std::fs::remove_dir_all(ground.path("incident")).unwrap();
+    ground.ok("init --roster roster.csv --kbps 1000");
+    ground.start("ic Alpha T1 Ash a1 a2");
+    ground.until("summary", |summary| summary["present"] == 2 && summary["stale"] != true);
+    assert_eq!(ground.json("order evacuate Alpha south --node a1 --wait")["by"], "a1");
+    assert_eq!(changes(&ground, ""), "");
+
+    write(["", "Ash"]);
+    assert_eq!(changes(&ground, "--apply"), "leaders leaders");
+    ground.until("status --node a1", |status| status["leads"].is_null());
+    ground.until("status --node a2", |status| status["leads"][0] == "Ash");
+}

@@ -27,6 +27,7 @@ pub struct Columns {
     pub kind: Option<usize>,
     pub address: Option<usize>,
     pub kbps: Option<usize>,
+    pub leads: Option<usize>,
     /// Of the strike team's net, and of the crew's.
     pub channels: [Option<usize>; 2],
     /// Each with its place in the catalogue.
@@ -82,14 +83,22 @@ impl Columns {
         let [kind, address, kbps] = ["kind", "address", "kbps"].map(|title| position(header, title));
         let channels =
             CHANNELS.map(|titles| titles.iter().find_map(|title| position(header, title)).filter(|_| has_nets));
-        let mut columns = Self { tiers, kind, address, kbps, channels, capabilities: Vec::new(), unused: Vec::new() };
+        // An earlier release took a column of ticks with that title for a capability.
+        let is_capability = |&index: &usize| {
+            catalogue.capabilities.iter().any(|name| name == "leads")
+                || add_ticked(&mut catalogue.clone(), "leads", rows, index).is_some()
+        };
+        let leads = position(header, "leads").filter(|index| !is_capability(index));
+        let mut columns =
+            Self { tiers, kind, address, kbps, leads, channels, capabilities: Vec::new(), unused: Vec::new() };
         let mut used = Vec::new();
         for (index, title) in header.cells.iter().enumerate().filter(|(_, title)| !title.is_empty()) {
             if used.contains(&key(title)) {
                 let number = header.number;
                 return Err(SettingError(format!("row {number}: two columns are named {title:?}; remove one")));
             }
-            if !tiers.contains(&index) && ![kind, address, kbps, channels[0], channels[1]].contains(&Some(index)) {
+            if !tiers.contains(&index) && ![kind, address, kbps, leads, channels[0], channels[1]].contains(&Some(index))
+            {
                 let known = catalogue.capabilities.iter().position(|name| key(name) == key(title));
                 let Some(place) = known.or_else(|| add_ticked(catalogue, title, rows, index)) else {
                     columns.unused.push(title.clone());

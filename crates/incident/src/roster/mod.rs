@@ -3,6 +3,7 @@
 mod columns;
 mod ditto;
 mod doubts;
+mod leaders;
 mod outline;
 mod sheet;
 
@@ -31,6 +32,8 @@ pub struct Roster {
     pub named: BTreeMap<NodeId, Addresses>,
     /// The rates of units' uplinks.
     pub kbps: BTreeMap<NodeId, f64>,
+    /// The radios that lead each unit that has any. `None` if the file has no such column.
+    pub leaders: Option<BTreeMap<NodeId, Vec<NodeId>>>,
     /// The nodes whose addresses were written with no port.
     pub portless: BTreeSet<NodeId>,
     pub channels: Channels,
@@ -87,13 +90,19 @@ impl Roster {
         }
         problems.refuse_any()?;
         let Reader { mut outline, columns, .. } = reader;
+        let leaders = leaders::find(&outline, &mut problems);
         let qualified = outline.qualify(&mut problems);
         if outline.entries.len() == 1 {
             problems.add(sheet.header.number, "no device is listed below it; add a row for each".to_owned());
         }
         problems.refuse_any()?;
 
-        let entries: Vec<_> = outline.breadth_first().into_iter().map(|index| &outline.entries[index]).collect();
+        let order = outline.breadth_first();
+        let ids: HashMap<usize, NodeId> =
+            order.iter().copied().zip((0..).map(NodeId)).take_while(|_| !leaders.is_empty()).collect();
+        let leaders = leaders.iter().map(|(unit, radios)| (ids[unit], radios.iter().map(|radio| ids[radio]).collect()));
+        let leaders = columns.leads.map(|_| leaders.collect());
+        let entries: Vec<_> = order.into_iter().map(|index| &outline.entries[index]).collect();
         let mut fan_outs = entries.iter().map(|entry| entry.children.len() as u32);
         let tree = Tree::from_fan_outs(|_| fan_outs.next().expect("every unit has an entry"));
         let listings = entries.iter().map(|entry| Listing {
@@ -123,6 +132,7 @@ impl Roster {
             addresses,
             named,
             kbps,
+            leaders,
             portless,
             channels,
             unused_columns: columns.unused,
@@ -207,6 +217,9 @@ impl Reader<'_> {
         });
         let capabilities = amounts.filter(|pair| !matches!(pair, Ok((_, 0)))).collect::<Result<_, _>>()?;
 
+        let leads = columns.leads.into_iter().flat_map(|index| row.cell(index).split(';')).map(str::trim);
+        let leads = Vec::from_iter(leads.filter(|unit| !["", NONE].contains(unit)).map(str::to_owned));
+
         let cells = columns.tiers.map(|index| row.cell(index));
         let (path, rest) = cells.split_at(cells.iter().take_while(|cell| !cell.is_empty()).count());
         let is_relay = kind.eq_ignore_ascii_case(RELAY)
@@ -235,7 +248,9 @@ impl Reader<'_> {
             }
         }
         if is_device {
-            (entry.kind, entry.capabilities) = (kind.to_owned(), capabilities);
+            (entry.kind, entry.capabilities, entry.leads) = (kind.to_owned(), capabilities, leads);
+        } else if !leads.is_empty() {
+            return Err("only a device leads a unit; name the device, or clear `leads`".to_owned());
         } else if !capabilities.is_empty() {
             return Err("only a device has capabilities; name the device, or clear them".to_owned());
         }

@@ -20,6 +20,8 @@ pub struct Entry {
     /// The rate of its uplink.
     pub kbps: Option<f64>,
     pub is_portless: bool,
+    /// For a device, the units that its holder leads, as the row spells them.
+    pub leads: Vec<String>,
     /// The label of the net that it heads, and the first row to give it.
     pub channel: Option<(String, usize)>,
     /// The first row to mention it.

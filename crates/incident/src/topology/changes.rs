@@ -386,6 +386,7 @@ impl Topology {
             }
             Act::Address(address) => !self.is_retired(change.unit) && self.address(change.unit) != Some(address),
             Act::Rate { .. } => !self.is_retired(change.unit) && self.given_kbps(change.unit) != change.act.kbps(),
+            Act::Leaders(radios) => !self.is_retired(change.unit) && self.given_leaders(change.unit) != Some(radios),
             Act::Replace { .. } => {
                 let has_lost_to = |last: &Arc<TreeChange>| last != *change && last.is_blind_to(change);
                 !self.is_retired(change.unit) && self.last_replacement(change.unit).is_some_and(has_lost_to)

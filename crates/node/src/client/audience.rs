@@ -79,7 +79,8 @@ impl Lookup<'_> {
     /// radios means each of them that this unit may command, and the last is the latest.
     pub fn addressees(&self, command: &NewCommand) -> Outcome<Vec<(NodeId, Option<Action>)>> {
         if self.is_device {
-            let message = "a device can't issue commands; call the node of a unit above the target";
+            let message =
+                "a device can't issue commands unless it leads a unit; call the node of a unit above the target";
             return Err(ApiError::new(ErrorCode::WrongTier, message));
         }
         let zone = parse_zone(command)?;

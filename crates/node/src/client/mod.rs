@@ -3,6 +3,7 @@
 mod audience;
 mod clashes;
 mod ground;
+mod leaders;
 mod memos;
 mod names;
 pub mod record;
@@ -15,6 +16,7 @@ pub use audience::{Whereabout, show_area};
 use echelon_api::{ApiError, ErrorCode, Reply};
 use echelon_crdt::Time;
 use echelon_incident::Incident;
+pub use leaders::is_for_leaders;
 pub use names::{Measured, check_length, digest, parse_position, position};
 pub use roll::Roll;
 

@@ -165,6 +165,7 @@ impl Lookup<'_> {
         api::Command {
             id,
             issuer,
+            by: body.action.leader().map(|leader| self.name(leader)),
             kind,
             target,
             target_names,

@@ -29,7 +29,7 @@ pub(super) fn action_of(
     replaces: Box<[CommandId]>,
 ) -> Option<Action> {
     if zone.is_some() || !replaces.is_empty() {
-        return Some(Action::Routed(Arc::new(Route { audience, zone, replaces })));
+        return Some(Action::Routed(Arc::new(Route { audience, zone, replaces, leader: None })));
     }
     Some(Action::Narrowed { is_evacuation: kind == CommandKind::Evacuate, audience: Arc::new(audience?) })
 }

@@ -52,6 +52,7 @@ impl Lookup<'_> {
             relays: tree.serving_replacements(unit).filter_map(|it| Some(hex::encode(&it.key()?[..8]))).collect(),
             address: tree.address(unit).map(str::to_owned),
             kbps: self.incident.settings.kbps_of(tree, unit),
+            leaders: self.leader_names(&self.incident.settings.leaders_of(tree, unit)),
             also_under: tree.also_under(unit).map(|parent| self.name(parent)).collect(),
         }
     }
@@ -198,6 +199,11 @@ impl Lookup<'_> {
                 format!("gave the uplink of {unit} {} kbps", lost.act.kbps()?),
                 format!("It has {} kbps. Give its rate again to settle this", tree.given_kbps(lost.unit)?),
             ),
+            Act::Leaders(radios) => {
+                let names = |radios| Some(self.leader_names(radios).join(", ")).filter(|all| !all.is_empty());
+                let [named, present] = [&radios[..], tree.given_leaders(lost.unit)?].map(|all| names(all).unwrap_or("no one".into()));
+                (format!("named {named} to lead {unit}"), format!("It is led by {present}. Name its leaders again to settle this"))
+            }
             Act::Replace { .. } if tree.serving_replacements(lost.unit).count() > 1 => {
                 let text = format!(
                     "{unit} has been given two new relays, by changes that had not seen each other. Start only one. Either works, \

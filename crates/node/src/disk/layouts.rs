@@ -58,8 +58,9 @@ layouts! { Stored:
         6 = ClearSealed { 0: Box<([u8; 8], Signature)> },
         7 = Narrowed { is_evacuation: bool, audience: Arc<Audience> },
         8 = Routed { 0: Arc<Route> },
+        9 = LeadersNotice { leader: NodeId, audience: Option<Arc<Audience>> },
     }
-    struct Route { audience: Option<Audience>, zone: Option<Point>, replaces: Box<[CommandId]> }
+    struct Route { audience: Option<Audience>, zone: Option<Point>, replaces: Box<[CommandId]>, leader: Option<NodeId> }
     struct Sweep { numbers: IdSet, signature: Signature }
     struct InboxLine { kind: LineKind, id: CommandId, at: i64, action: Action, text: String }
     enum LineKind {

@@ -2,12 +2,13 @@
 
 mod check;
 mod datagrams;
+mod leaders;
 mod nets;
 mod parts;
 mod revocations;
 mod start;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use echelon_api::{ApiError, ErrorCode, Request};
@@ -22,6 +23,7 @@ use crate::change::Changes;
 use crate::client::Replies;
 use crate::counters::Counters;
 use crate::disk::Saver;
+use crate::leading::Leading;
 use crate::peer::{Key, Peers, Sessions};
 use crate::presence::Presence;
 use crate::recovery::Progress;
@@ -52,6 +54,7 @@ pub struct Node {
     tick_at: Time,
 
     views: Views,
+    leading: Leading,
     own: Own,
     replicator: Replicator,
     presence: Presence,
@@ -68,6 +71,8 @@ pub struct Node {
     revocations: Vec<revocations::HeldRevocation>,
     /// The calls to replace a stolen relay that ask to wait likewise.
     confirming: Vec<RequestId>,
+    /// The reads that a leader's radio answers itself, each with the unit whose relay it could not ask.
+    read_in_place: BTreeMap<RequestId, NodeId>,
 }
 
 impl Node {
@@ -96,6 +101,7 @@ impl Node {
             started_at,
             tick_at: started_at + random.random_range(0..TICK),
             views: Views::new(started_at),
+            leading: Leading::default(),
             own: found.own,
             replicator: Replicator::new(&found.replica, found.recent, &mut random, started_at),
             presence: Presence::default(),
@@ -110,6 +116,7 @@ impl Node {
             outputs: VecDeque::new(),
             revocations: Vec::new(),
             confirming: Vec::new(),
+            read_in_place: BTreeMap::new(),
             random,
             credentials,
             incident,
@@ -137,6 +144,12 @@ impl Node {
         self.advance(now);
         self.reroute();
         self.show_unsaved_lines();
+        if let Some(request) = self.pass_to_relay(id, request) {
+            self.take_request(id, request);
+        }
+    }
+
+    fn take_request(&mut self, id: RequestId, request: Request) {
         self.confirming.extend(matches!(&request, Request::AddUnit { unit, .. } if unit.confirm).then_some(id));
         let replies = if Own::takes(&request) {
             self.lookup().place_in(&request).into_iter().for_each(|place| self.writer().fix_was_given(id, place));
@@ -169,6 +182,8 @@ impl Node {
         self.views.forget(id);
         self.saver.forget(id);
         self.forget_revocation(id);
+        self.leading.asking.forget(id);
+        self.read_in_place.remove(&id);
     }
 
     /// For a start on a disk that is known to take no write. The node says `cannot_save` until a batch is saved.
@@ -241,12 +256,26 @@ impl Node {
 
     pub fn poll_output(&mut self, now: Micros) -> Option<Output> {
         self.advance(now);
+        loop {
+            match self.next_output()? {
+                Output::Reply(id, outcome) => {
+                    if let Some(outcome) = self.review_reply(id, outcome) {
+                        return Some(Output::Reply(id, outcome));
+                    }
+                }
+                output => return Some(output),
+            }
+        }
+    }
+
+    fn next_output(&mut self) -> Option<Output> {
         self.hold_revocations();
         if self.outputs.is_empty() {
             if self.replicator.custody().due().is_some_and(|due| due <= self.now) {
                 self.replicator().review_custody();
             }
             self.reroute();
+            self.take_hops();
             // Frames first: a relay passes an order on before its own fsync.
             self.poll_links();
             self.start_batch();
@@ -301,6 +330,7 @@ impl Node {
         self.recovery().tick();
         self.pass_on_changes();
         self.replicator().tick();
+        self.tick_leaders();
         self.views.tick(self.now, &self.peers, &self.endpoint);
         self.pass_on_changes();
     }

@@ -42,9 +42,10 @@ impl Node {
 
     pub(super) fn views(&mut self) -> (&mut Views, Sources<'_>) {
         let Self { own, replicator, route, peers, presence, endpoint, counters, .. } = self;
+        let asking = &self.leading.asking;
         (
             &mut self.views,
-            Sources { lookup: lookup!(self), own, replicator, route, peers, presence, endpoint, counters },
+            Sources { lookup: lookup!(self), own, asking, replicator, route, peers, presence, endpoint, counters },
         )
     }
 

@@ -292,6 +292,7 @@ impl Replicating<'_> {
             Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
             Message::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),
             Message::Since(device, version, age) => self.receive_since(device, version, age, origin),
+            Message::Leader(hop) => self.state.hops.push((origin.peer, *hop)),
             Message::ForgetBases => {
                 self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.telemetry.forget_bases())
             }

@@ -35,6 +35,8 @@ pub struct Replicator {
     pub(super) comparisons: Comparisons,
     pub(super) custody: Custody,
     pub(super) compact_at: Time,
+    /// The leaders' calls and responses that have come since the last poll, each with its sender. They are no records, so the node takes them.
+    pub hops: Vec<(NodeId, crate::wire::Hop)>,
 }
 
 impl Replicator {
@@ -48,6 +50,7 @@ impl Replicator {
             telemetry: Telemetry::new(recent),
             comparisons: Comparisons::default(),
             custody: Custody::default(),
+            hops: Vec::new(),
             compact_at: now + random.random_range(compact::PERIOD / 2..compact::PERIOD),
         }
     }

@@ -172,6 +172,10 @@ impl View<'_> {
             Act::Add { parent, .. } => format!("added {unit} under {}", self.name(*parent)),
             Act::Move { parent, .. } => format!("moved {unit} under {}", self.name(*parent)),
             Act::Rate { .. } => format!("set the rate of the uplink of {unit}"),
+            Act::Leaders(radios) => format!(
+                "named the leaders of {unit}: {}",
+                self.sorted_names(&radios.iter().map(|it| it.0).collect()).join(", ")
+            ),
             Act::Address(address) => format!("gave {unit} the address {address}"),
             Act::Retire(_) => format!("retired {unit}"),
             Act::Replace { .. } | Act::Claim { .. } => format!("gave {unit} a new relay"),

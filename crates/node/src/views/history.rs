@@ -62,13 +62,13 @@ impl View<'_> {
         let (kind, to) = self.describe_action(&line.action);
         let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
         let (entry_type, reason) = line.kind.shown();
-        let doubts = self.doubts_of_entry(&line);
+        let (doubts, by) = (self.doubts_of_entry(&line), line.action.leader().map(|leader| self.name(leader)));
         let area = if let Some(Audience::Area(area)) = line.action.audience() { Some(show_area(area)) } else { None };
         let (zone, replaces) = (
             line.action.zone().map(crate::client::position),
             self.command_names(line.action.replaces().iter().copied()),
         );
-        InboxEntry { entry_type, id, issuer, kind, text: line.text, to, area, zone, replaces, reason, doubts }
+        InboxEntry { entry_type, id, issuer, by, kind, text: line.text, to, area, zone, replaces, reason, doubts }
     }
 
     pub(super) fn inbox(&self, query: &CursorQuery) -> Outcome<Inbox> {

@@ -42,6 +42,7 @@ use crate::RequestId;
 use crate::change::Change;
 use crate::client::{Lookup, Outcome, Replies};
 use crate::counters::Counters;
+use crate::leading::Asking;
 use crate::peer::{Peers, Sessions};
 use crate::presence::Presence;
 use crate::router::Route;
@@ -58,6 +59,7 @@ pub struct Views {
 pub struct Sources<'a> {
     pub lookup: Lookup<'a>,
     pub own: &'a Own,
+    pub asking: &'a Asking,
     pub replicator: &'a Replicator,
     pub route: &'a Route,
     pub peers: &'a Peers,

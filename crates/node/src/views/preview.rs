@@ -37,6 +37,12 @@ impl Rows for PreviewRows {
 impl View<'_> {
     /// Like an order, it does not wait for the node to be ready.
     pub(super) fn preview(&self, command: &NewCommand) -> Outcome<Read> {
+        if !self.units_led().is_empty() {
+            // The command line tells names from words by this refusal.
+            Some(&command.target).filter(|name| !name.is_empty()).map(|name| self.find_target(name)).transpose()?;
+            let message = "a leader's radio has no preview, as it lacks the unit's positions; ask the relay";
+            return Err(echelon_api::ApiError::new(echelon_api::ErrorCode::Forbidden, message));
+        }
         let (target, action) = self.addressees(command)?.pop().expect("an order has a target");
         let plain = if command.kind == CommandKind::Evacuate { Action::Evacuate } else { Action::Notice };
         let action = action.unwrap_or(plain);

@@ -79,6 +79,8 @@ fn what(fact: &Fact, is_of_unit: bool) -> Recorded {
         Fact::Shown { .. } => Recorded::Shown,
         Fact::Area(..) => Recorded::Area,
         Fact::Zone(..) => Recorded::Zone,
+        Fact::OrderedBy(..) => Recorded::OrderedBy,
+        Fact::Leaders { .. } => Recorded::Leaders,
         Fact::Replaced { .. } => Recorded::Replaced,
         Fact::Message { .. } => Recorded::Message,
         Fact::Mayday(..) => Recorded::Mayday,
@@ -208,6 +210,10 @@ impl View<'_> {
         let (kind, text) = match (fact, fact.wording()) {
             (&Fact::Gap { cause, since }, _) => Some(describe_gap(cause, since, self.saver.unread.is_some())).unzip(),
             (&Fact::Replaced { by, .. }, _) => (None, Some(tree.has(by.issuer()).then(|| self.command_name(by))?)),
+            (Fact::Leaders { radios, .. }, _) => {
+                let names = radios.iter().filter(|&&radio| tree.has(radio)).map(|&radio| names.at(*number, radio));
+                (None, Some(Vec::from_iter(names).join(", ")).filter(|text| !text.is_empty()))
+            }
             (&Fact::Clock(by), _) => {
                 let way = if by < 0 { "back" } else { "forward" };
                 (None, Some(format!("The wall clock has jumped {way} by {} s.", (by.unsigned_abs() + 500) / 1_000)))

@@ -17,6 +17,8 @@ pub(super) struct Revising {
     /// Of the links, their roles and the doubts of channels. These change with time alone.
     links: u64,
     cannot_save: bool,
+    /// Of a leader's requests.
+    requests: u64,
     /// Of the evacuations that a device keeps out of its inbox.
     withheld: u64,
     alerts: Option<u64>,
@@ -101,6 +103,8 @@ impl Revising {
         let channels = Vec::from_iter(sources.doubts_of_channels().map(|doubt| doubt.text));
         let links = fingerprint(&(Vec::from_iter(sources.peers.iter().map(link)), channels));
         self.counts.status += u64::from(std::mem::replace(&mut self.links, links) != links);
+        let requests = sources.asking.revision;
+        self.counts.status += u64::from(std::mem::replace(&mut self.requests, requests) != requests);
         let cannot_save = sources.saver.cannot_save;
         self.counts.status += u64::from(std::mem::replace(&mut self.cannot_save, cannot_save) != cannot_save);
         let withheld = sources.withheld_evacuations().map(|(id, ..)| fingerprint(&id)).fold(0, u64::wrapping_add);

@@ -90,6 +90,8 @@ impl View<'_> {
                 .collect(),
             clashes: clashes.into_iter().collect(),
             revoked: self.is_revoked(),
+            leads: self.units_led().into_iter().map(|unit| self.name(unit)).collect(),
+            requests: self.asking.requests(self.now, |unit| self.name(unit)),
             off_shift: self.is_off_shift(self.me),
             cannot_save: self.saver.cannot_save,
             unheard: self.unheard(self.me),

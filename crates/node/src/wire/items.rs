@@ -274,6 +274,7 @@ pub enum Message {
     ForgetBases,
     /// From the frame with this number on, these devices' readings rest on no earlier ones, so those need not be kept.
     BasesForgotten(IdSet, u64),
+    Leader(Box<super::Hop>),
 }
 
 /// Who says that a command stands.

@@ -1,6 +1,7 @@
 //! What crosses a link, and who may send it. It is public only for tests that play a captured node.
 
 mod beyond;
+mod calls;
 mod dense;
 mod faults;
 mod forgery;
@@ -13,6 +14,7 @@ mod vetting;
 mod word;
 
 pub use beyond::Beyond;
+pub use calls::{Call, CallId, CallProof, Hop, Leg, RelayTime, Response};
 pub use faults::Faults;
 pub use forgery::{Evidence, Forgery};
 pub use items::*;

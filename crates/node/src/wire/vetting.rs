@@ -52,6 +52,7 @@ impl Item {
                 }
                 super::Forgery::Clearing(id, clearing) => is_sound_clearing(incident, id, &clearing),
             },
+            Self::Message { message: Message::Leader(hop), .. } => hop.fits(tree),
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
                 let is_sound = |body: &Body| {
@@ -175,6 +176,9 @@ impl Item {
             Self::Message { message: Message::OutOfReach(..) | Message::Since(..), .. } | Self::Gap { .. } => false,
             Self::Message { message: Message::Standing { .. } | Message::HeardAt { .. }, .. } => false,
             Self::Message { message: Message::SinceWhen(device, _), .. } => *device == sender,
+            Self::Message { message: Message::Leader(hop), .. } => {
+                hop.path == [sender] && matches!(hop.leg, super::Leg::Out(..))
+            }
             // The telemetry receiver checks each entry of the readings.
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Receipts { devices, .. } | Self::TreeSaved { nodes: devices, .. } => *devices == IdSet::of(sender.0),

@@ -37,6 +37,8 @@ pub(super) struct Draft {
     pub(super) mark: Vec<u8>,
     /// What its token is made from: its key and its request. It is empty likewise.
     pub(super) write: Vec<u8>,
+    /// The leader who has asked for it.
+    pub(super) leader: Option<echelon_incident::NodeId>,
     keys: BTreeSet<KeyHash>,
 }
 
@@ -118,6 +120,7 @@ impl Drafting<'_> {
             && let Some((id, request)) =
                 self.own.requests.pop_front_if(|(_, request)| draft.can_take(request, hash(request)))
         {
+            draft.leader = self.own.leaders.get(&id).copied();
             match self.first_reply(&request, hash(&request)).transpose() {
                 Some(outcome) => replies.push((id, outcome)),
                 None => match self.draft_keyed(&mut draft, &request, hash(&request)) {

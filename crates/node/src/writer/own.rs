@@ -25,6 +25,9 @@ pub struct Own {
     /// Writes that wait for the next batch.
     pub(super) requests: VecDeque<(RequestId, Request)>,
 
+    /// The requests that this relay has taken from leaders' radios.
+    pub leaders: BTreeMap<RequestId, echelon_incident::NodeId>,
+
     pub inbox: Inbox,
     pub(super) alerts: Alerts,
     pub(super) patience: Patience,

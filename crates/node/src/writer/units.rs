@@ -171,20 +171,24 @@ impl Drafting<'_> {
         self.require_post()?;
         let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
         if *wanted == (UnitChange { direct: wanted.direct, ..UnitChange::default() }) {
-            return Err(bad_request("there is nothing to change; give the unit's new `parent`, `address` or `kbps`"));
+            return Err(bad_request(
+                "there is nothing to change; give the unit's new `parent`, `address`, `kbps` or `leaders`",
+            ));
         }
         let berth =
             wanted.parent.as_deref().map(|parent| self.find_new_parent(unit, parent, wanted.direct)).transpose()?;
         let address = wanted.address.as_deref().map(read_address).transpose()?;
         let parent = berth.as_ref().map(|berth| berth.named).or(tree.named_parent(unit));
         let rate = self.read_rate(wanted.kbps, &self.name(unit), tree.tier(unit), parent)?;
+        let leaders = wanted.leaders.as_deref().map(|names| self.read_leaders(unit, names)).transpose()?;
         if tree.is_post(unit) && unit != self.me {
             let message = format!("neither post can give the other's address or rate; call {}", self.name(unit));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let tree = berth.as_ref().map_or_else(|| tree.clone(), |berth| self.draft_berth(draft, berth));
         let acts = berth.map(|berth| tree.act_to_move(unit, berth.unit)).into_iter().chain(address.map(Act::Address));
-        let changes = Vec::from_iter(acts.chain(rate).map(|act| self.draft_tree_change(draft, unit, act)));
+        let changes =
+            Vec::from_iter(acts.chain(rate).chain(leaders).map(|act| self.draft_tree_change(draft, unit, act)));
         Ok(self.unit_row(&tree.with_changes(changes), unit))
     }
 

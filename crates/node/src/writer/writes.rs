@@ -74,7 +74,9 @@ impl Drafting<'_> {
             Request::Ban(ban) => self.draft_ban(draft, ban).map(Reply::Banned),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer).map(Reply::Answered),
-            Request::Account { id, account, .. } => self.draft_account(draft, id, account, None).map(Reply::Accounted),
+            Request::Account { id, account, .. } => {
+                self.draft_account(draft, id, account, draft.leader).map(Reply::Accounted)
+            }
             Request::Say { message, .. } => self.draft_memo(draft, message).map(Reply::Said),
             Request::ClearMayday { id, clearing, .. } => {
                 self.draft_clearing(draft, id, &clearing.text).map(Reply::Cleared)
@@ -221,6 +223,8 @@ impl Drafting<'_> {
             (CommandKind::Reassign, None) => return Err(bad_request("a reassign needs `to`, the crew to join")),
             (_, Some(_)) => return Err(bad_request("only a reassign takes `to`; leave it out")),
         };
+
+        let action = draft.leader.map(|leader| action.led_by(leader)).unwrap_or(action);
 
         let (id, after) = self.next_command(draft);
         draft.last_issued = Some(id);

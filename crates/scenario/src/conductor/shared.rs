@@ -27,6 +27,9 @@ impl Scenario {
             Deed::Command(command) if !command.replace_by.is_empty() => Some(
                 "replace_by needs one host, as nothing carries a command's id from its issuer's host to another".into(),
             ),
+            Deed::Command(command) if command.by.is_some() => Some(
+                "by needs one host, as nothing carries a command's id from its leader's host to its issuer's".into(),
+            ),
             Deed::Command(command) if command.watched_on.is_some() => Some(
                 "watched_on needs one host, as nothing carries a command's id from its issuer's host to another".into(),
             ),

@@ -93,7 +93,7 @@ impl Conductor {
             let node = self.name(device);
             let Some(capabilities) = saved.get(&node).filter(|_| self.tree().exists(device)) else { continue };
             let (id, request) = (self.next_id(), Request::SetCapabilities(capabilities.clone()));
-            self.record(self.now, Entry::Call { id, node, due_us: self.now, label: None, request });
+            self.record(self.now, Entry::Call { id, node, due_us: self.now, label: None, by: None, request });
             let outcome = Outcome::Reply(Reply::Capabilities(capabilities.clone()));
             self.record(self.now, Entry::Return { id, outcome });
             self.contact(device).equipped = true;

@@ -68,7 +68,7 @@ fn find(tree: &Chart, name: &str) -> NodeId {
 }
 
 fn desk(tree: &Chart, name: &str) -> Desk {
-    Desk { node: find(tree, name), is_stolen: name.ends_with(STOLEN_SUFFIX) }
+    Desk { node: find(tree, name), is_stolen: name.ends_with(STOLEN_SUFFIX), by: None }
 }
 
 impl Conductor {
@@ -189,7 +189,8 @@ impl Conductor {
 
     fn command(&mut self, due: Micros, step: &CommandStep, targets: &[NodeId], rng: &mut Generator) {
         let Some(&target) = targets.first() else { return };
-        let issuer = desk(self.tree(), &step.issuer);
+        let issuer =
+            Desk { by: step.by.as_ref().map(|leader| find(self.tree(), leader)), ..desk(self.tree(), &step.issuer) };
         let text = self.traffic().command_text(rng, step.text_bytes);
         let to = step.to.as_ref().map(|to| self.destination(to, issuer.node, target, rng));
         if let Some(crew) = to {

@@ -20,17 +20,19 @@ const HOLDERS_GIVE_UP_AFTER: Micros = 600 * SECOND;
 pub(super) struct Desk {
     pub(super) node: NodeId,
     pub(super) is_stolen: bool,
+    /// The leader on whose radio it is made.
+    pub(super) by: Option<NodeId>,
 }
 
 impl From<NodeId> for Desk {
     fn from(node: NodeId) -> Self {
-        Self { node, is_stolen: false }
+        Self { node, is_stolen: false, by: None }
     }
 }
 
 impl Desk {
     pub(super) fn call(self, id: CallId, request: Request) -> Action {
-        let node = self.node;
+        let node = self.by.unwrap_or(self.node);
         if self.is_stolen {
             Action::Tree(TreeAction::CallStolen { id, node, request })
         } else {
@@ -123,16 +125,23 @@ impl Conductor {
         label: Option<String>,
         write: Write,
     ) {
-        let desk @ Desk { node, is_stolen } = desk.into();
+        let desk @ Desk { node, is_stolen, by } = desk.into();
         if self.is_away || !self.share().has(node) || (is_stolen && !self.contact(node).health.was_stolen) {
             return;
         }
         let id = CallId(self.next_id());
         let name = self.name(node) + if is_stolen { STOLEN_SUFFIX } else { "" };
-        let call = Entry::Call { id: id.0, node: name, due_us: due, label, request: request.clone() };
+        let call = Entry::Call {
+            id: id.0,
+            node: name,
+            due_us: due,
+            label,
+            by: by.map(|leader| self.name(leader)),
+            request: request.clone(),
+        };
         self.record(self.now, call);
         self.errands.insert(id, (node, Errand::Write(write)));
-        if is_stolen || self.contact(node).health.admits_write() {
+        if is_stolen || self.contact(by.unwrap_or(node)).health.admits_write() {
             self.actions.push_back(desk.call(id, request));
         } else {
             self.handle_outcome(self.now, id, Outcome::NotSent);

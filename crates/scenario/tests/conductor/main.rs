@@ -68,6 +68,8 @@ impl StandIns {
                 fingerprint: String::new(),
                 maybe_crew: None,
                 maybe_capabilities: None,
+                leads: Vec::new(),
+                requests: Vec::new(),
                 posts: Vec::new(),
                 cannot_save: false,
                 node: name,
@@ -102,6 +104,7 @@ impl StandIns {
                         (unique.clone(), name.clone(), command.kind, command.text, command.to);
                     let entries = vec![InboxEntry {
                         zone: None,
+                        by: None,
                         replaces: Vec::new(),
                         entry_type: EntryType::Applied,
                         id,

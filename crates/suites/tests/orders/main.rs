@@ -6,6 +6,7 @@ mod ended_orders;
 mod first_orders;
 mod forgetting;
 mod held_up_orders;
+mod leaders;
 mod many_orders;
 mod old_reassignments;
 mod others_orders;

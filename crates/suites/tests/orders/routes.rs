@@ -130,7 +130,7 @@ fn the_old_route_stays_while_the_new_one_waits_for_an_earlier_order() {
     let (first, ic) =
         (parse(&cluster, &old), Captured::with(&cluster, cluster.authority().credentials(cluster.id("ic"))));
     let (id, header) = (first.stream.command(3), to_everyone(&cluster));
-    let route = Route { audience: None, zone: None, replaces: [first].into() };
+    let route = Route { audience: None, zone: None, replaces: [first].into(), leader: None };
     let item = command_item(id, header.clone(), ic.body(id, &header, Action::Routed(route.into()), "Go north"));
     pass_on(&mut cluster, item);
     assert_eq!(codes(&cards(&mut cluster, DEVICE)[0].doubts), ["route_changing"]);

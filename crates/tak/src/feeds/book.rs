@@ -193,6 +193,7 @@ pub mod tests {
         Command {
             id,
             issuer,
+            by: None,
             kind: CommandKind::Evacuate,
             target,
             text,

@@ -62,7 +62,7 @@ impl<'a> States<'a> {
         if let Some(order) = self.listed.iter().find(|order| order.id == id) {
             return Ok(Some(order.clone()));
         }
-        let query = RollCallQuery { stale: Some(Stale::Ok), ..RollCallQuery::default() };
+        let query = RollCallQuery { stale: Some(Stale::Ok), own: Some(true), ..RollCallQuery::default() };
         match ask!(self.node, Request::RollCall { id: id.to_owned(), query } => RollCall) {
             Ok(roll_call) => Ok(Some(roll_call.command)),
             Err(error) if matches!(code(&error), Some(ErrorCode::NotFound | ErrorCode::OutOfView)) => Ok(None),
@@ -290,13 +290,14 @@ impl Inbox {
 }
 
 async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Result<Option<Command>, CallError> {
-    let InboxEntry { entry_type, id, issuer, kind, text, to, area, zone, replaces, .. } = entry.clone();
+    let InboxEntry { entry_type, id, issuer, by, kind, text, to, area, zone, replaces, .. } = entry.clone();
     match entry_type {
         EntryType::Cancelled => {
             let (target, state) = (device.into(), CommandState::Cancelled);
             Ok(Some(Command {
                 id,
                 issuer,
+                by,
                 kind,
                 target,
                 target_names: Vec::new(),

@@ -166,7 +166,7 @@ struct AtNode {
 }
 
 async fn at_node(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<AtNode, CallError> {
-    let query = RollCallQuery { names: Some(true), ..RollCallQuery::default() };
+    let query = RollCallQuery { names: Some(true), own: Some(true), ..RollCallQuery::default() };
     let roll_call = ask!(attempt.gateway.node, Request::RollCall { id: order.id.clone(), query } => RollCall)?;
     let is_less_than_safe = roll_call.accepted > roll_call.safe.unwrap_or(0);
     let those_who_differ = match reply {

@@ -207,7 +207,7 @@ impl Muster<'_> {
     fn make(&self, step: &Step, pending: &mut Pending) -> Result<Vec<Doubt>> {
         let change = |name, parent, address, kbps| Request::ChangeUnit {
             name,
-            change: UnitChange { parent, address, kbps, direct: true },
+            change: UnitChange { parent, address, kbps, direct: true, leaders: None },
             key: None,
         };
         let request = match step.clone() {
@@ -223,6 +223,11 @@ impl Muster<'_> {
             Step::MoveUnit { unit, to, .. } => change(unit, Some(to), None, None),
             Step::Address { unit, to, .. } => change(unit, None, Some(to.to_string()), None),
             Step::Rate { unit, kbps } => change(unit, None, None, Some(kbps)),
+            Step::Leaders { unit: name, leaders } => Request::ChangeUnit {
+                name,
+                change: UnitChange { leaders: Some(leaders), ..UnitChange::default() },
+                key: None,
+            },
             Step::Reassign { device: target, to, .. } => {
                 let (kind, text) = (CommandKind::Reassign, String::new());
                 Request::Issue {

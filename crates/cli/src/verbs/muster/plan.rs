@@ -30,6 +30,10 @@ pub enum Step {
         unit: String,
         kbps: f64,
     },
+    Leaders {
+        unit: String,
+        leaders: Vec<String>,
+    },
     Enrol {
         device: NewDevice,
         listen: Option<SocketAddr>,
@@ -103,6 +107,7 @@ impl<'a> Planner<'a> {
         planner.plan_units(post);
         planner.plan_devices(bound_for);
         planner.plan_missing();
+        planner.plan_leaders();
         planner
     }
 
@@ -195,6 +200,20 @@ impl<'a> Planner<'a> {
             _ => return,
         };
         self.problems.push(format!("{name:?} is the name of {holder} already; check its column, or choose another"));
+    }
+
+    /// They come last, as a leader must be enrolled and in the unit's division.
+    fn plan_leaders(&mut self) {
+        let (tree, Some(all)) = (&self.file.tree, &self.file.leaders) else { return };
+        let folded = |names: &[String]| HashSet::<String>::from_iter(names.iter().map(|it| name::fold(it)));
+        for node in tree.units() {
+            let leaders = Vec::from_iter(all.get(&node).into_iter().flatten().map(|&radio| tree.name(radio)));
+            let known = self.matched.get(&node);
+            if folded(&leaders) != folded(known.map_or(&[], |known| &known.leaders)) {
+                self.steps
+                    .push(Step::Leaders { unit: known.map_or_else(|| tree.name(node), |it| it.name.clone()), leaders });
+            }
+        }
     }
 
     fn plan_devices(&mut self, bound_for: &BoundFor) {

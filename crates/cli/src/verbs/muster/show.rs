@@ -17,6 +17,8 @@ fn row(step: &Step) -> [String; 3] {
         Step::Address { unit, from: Some(from), to } => ("address", unit, format!("from {from} to {to}")),
         Step::Address { unit, from: None, to } => ("address", unit, to.to_string()),
         Step::Rate { unit, kbps } => ("rate", unit, format!("{kbps} kbps")),
+        Step::Leaders { unit, leaders } if leaders.is_empty() => ("leaders", unit, "no one".to_owned()),
+        Step::Leaders { unit, leaders } => ("leaders", unit, leaders.join(", ")),
         Step::Enrol { device, listen } => {
             let crew = device.crew.as_deref().unwrap_or_default();
             ("enrol", &device.device, format!("in {crew}{}", at(listen.map(|listen| listen.to_string()))))

@@ -75,6 +75,12 @@ pub enum Fact {
     Area(CommandId, String),
     /// An evacuation's zone, likewise.
     Zone(CommandId, String),
+    /// The leader who gave an order.
+    OrderedBy(CommandId, NodeId),
+    Leaders {
+        by: NodeId,
+        radios: Vec<NodeId>,
+    },
     /// An evacuation's route was changed by that order.
     Replaced {
         id: CommandId,
@@ -181,6 +187,8 @@ layouts! { Stored:
         34 = Safe { id: CommandId, is_details: bool, text: String },
         35 = SafeWithdrawn { 0: CommandId },
         36 = Account { id: CommandId, is_removal: bool, by: NodeId, text: String },
+        40 = OrderedBy { 0: CommandId, 1: NodeId },
+        41 = Leaders { by: NodeId, radios: Vec<NodeId> },
     }
     enum GapCause {
         0 = EmptyDisk, 1 = Upgrade, 2 = Restart, 3 = OldDisk, 4 = FullDisk, 5 = Damage, 6 = Undated, 7 = Archived,
@@ -279,6 +287,7 @@ impl Fact {
             }
             Act::Replace { .. } => Self::RelayReplaced { by },
             Act::Distrust { .. } => Self::RelayDistrusted { by },
+            Act::Leaders(radios) => Self::Leaders { by, radios: radios.clone() },
             Act::Rate { .. } => Self::UnitRate { by, kbps: act.kbps()?.to_string() },
             Act::Claim { .. } => return None,
         };
@@ -302,7 +311,7 @@ impl Fact {
             Self::Receipt(id, _) | Self::Area(id, _) | Self::Answer { id, .. } | Self::Cancelled { id, .. } => {
                 Some(Subject::Order(id))
             }
-            Self::Zone(id, _) | Self::Replaced { id, .. } => Some(Subject::Order(id)),
+            Self::Zone(id, _) | Self::OrderedBy(id, _) | Self::Replaced { id, .. } => Some(Subject::Order(id)),
             Self::Safe { id, .. } | Self::SafeWithdrawn(id) | Self::Account { id, .. } => Some(Subject::Order(id)),
             Self::Mayday(id, _) | Self::Cleared { id, .. } => Some(Subject::Mayday(id)),
             _ => Some(Subject::Order(self.wording()?.id)),
@@ -328,6 +337,8 @@ impl Fact {
             | Self::UnitMoved { by, .. }
             | Self::UnitAddress { by, .. }
             | Self::UnitRate { by, .. }
+            | Self::OrderedBy(_, by)
+            | Self::Leaders { by, .. }
             | Self::Retired { by }
             | Self::RelayReplaced { by }
             | Self::RelayDistrusted { by } => Some(by),

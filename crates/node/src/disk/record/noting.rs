@@ -59,6 +59,8 @@ impl Recorder {
             unsure.insert_all(&maybe_late.minus(&sure));
             facts.push((Fact::Order(order.clone()), named()));
             facts.extend(after.area().map(|area| (Fact::Area(id, area.to_string()), named())));
+            let leader = after.body.as_ref().and_then(|body| body.action.leader());
+            facts.extend(leader.map(|leader| (Fact::OrderedBy(id, leader), named())));
             let zone = after.body.as_ref().and_then(|body| body.action.zone()).map(|zone| geo::Point::from(zone).x_y());
             facts.extend(zone.map(|(lon, lat)| (Fact::Zone(id, format!("POINT ({lon} {lat})")), named())));
             // Those that an earlier replacement names have their line from that one.

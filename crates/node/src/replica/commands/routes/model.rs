@@ -58,8 +58,12 @@ impl World {
             let (mut entry, signature) = (Entry::new(header, IssuedAt::Before(0)), [0; 64].into());
             match record.clone() {
                 Record::Order(_, replaces) => {
-                    let action =
-                        Action::Routed(Arc::new(Route { audience: None, zone: None, replaces: replaces.into() }));
+                    let action = Action::Routed(Arc::new(Route {
+                        audience: None,
+                        zone: None,
+                        replaces: replaces.into(),
+                        leader: None,
+                    }));
                     let (text, token, shuts_out, departures) = Default::default();
                     entry.body = Some(Arc::new(Body { action, text, token, shuts_out, departures, signature }));
                 }

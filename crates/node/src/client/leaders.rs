@@ -1,0 +1,112 @@
+//! Who leads a unit, and which of a leader's calls its relay answers.
+
+use echelon_api::{ApiError, CommandKind, ErrorCode, Request};
+use echelon_incident::{Act, LEADERS_MAX, NodeId};
+
+use super::{Lookup, Outcome, bad_request};
+
+/// All that a leader may ask of a relay.
+pub fn is_for_leaders(request: &Request) -> bool {
+    match request {
+        Request::Issue { command, .. } => command.kind != CommandKind::Reassign,
+        Request::Cancel { .. } | Request::Account { .. } => true,
+        Request::RollCall { .. } | Request::Commands(_) | Request::Tallies(_) | Request::Maydays(_) => true,
+        _ => false,
+    }
+}
+
+impl Lookup<'_> {
+    /// Only the radio's own division is sure to hear of its revocation, so the right holds only there.
+    fn may_lead(&self, radio: NodeId, unit: NodeId) -> bool {
+        let (replica, tree) = (self.replica, &self.incident.tree);
+        replica.is_on_roster(radio)
+            && !replica.amendments.shut_out().contains(radio.0)
+            && !tree.is_retired(unit)
+            && tree.division_of(replica.crew_of(radio)) == tree.division_of(unit)
+    }
+
+    pub fn leads(&self, radio: NodeId, unit: NodeId) -> bool {
+        self.incident.settings.leaders_of(&self.incident.tree, unit).contains(&radio) && self.may_lead(radio, unit)
+    }
+
+    /// The highest is first.
+    pub fn units_led(&self) -> Vec<NodeId> {
+        let named = if self.is_device { self.incident.units_naming(self.me) } else { Vec::new() };
+        named.into_iter().filter(|&unit| self.may_lead(self.me, unit)).collect()
+    }
+
+    /// The unit whose relay is to answer a call that this radio has been given. It is the lowest that can, as that is the nearest.
+    pub fn relay_for(&self, request: &Request) -> Outcome<Option<NodeId>> {
+        let (tree, issuer) = (&self.incident.tree, |id: &str| Some(self.parse_command_id(id)?.issuer()));
+        let unit = |name: &str| Some(self.replica.unit_of(self.find(name).ok()?));
+        let (about, needs_all): (Vec<Option<NodeId>>, _) = match request {
+            Request::Issue { command, .. } => {
+                let names = command.targets.iter().chain([&command.target]).filter(|name| !name.is_empty());
+                (names.map(|name| unit(name)).chain(command.replaces.iter().map(|id| issuer(id))).collect(), false)
+            }
+            Request::RollCall { query, .. } if query.own == Some(true) => return Ok(None),
+            Request::Cancel { id, .. } | Request::Account { id, .. } | Request::RollCall { id, .. } => {
+                (vec![issuer(id)], false)
+            }
+            Request::Commands(query) | Request::Tallies(query) => (vec![query.unit.as_deref().and_then(unit)], true),
+            // The radio has those of its own strike team.
+            Request::Maydays(query) => {
+                let is_far = |&unit: &NodeId| !tree.contains(tree.team_of(self.replica.unit_of(self.me)), unit);
+                (vec![query.unit.as_deref().and_then(unit).filter(is_far)], true)
+            }
+            _ => return Ok(None),
+        };
+        let led = self.units_led();
+        let covers =
+            |&&led: &&NodeId| !about.is_empty() && about.iter().all(|it| it.is_some_and(|it| tree.contains(led, it)));
+        let chosen = led.iter().rfind(covers).or(led.first().filter(|_| !needs_all)).copied();
+        match chosen {
+            Some(unit) if !is_for_leaders(request) => {
+                let message = format!("a leader can't reassign anyone; call the node of {}", self.name(unit));
+                Err(ApiError::new(ErrorCode::Forbidden, message))
+            }
+            chosen => Ok(chosen),
+        }
+    }
+
+    /// Those who have been revoked or retired are left out.
+    pub(super) fn leader_names(&self, radios: &[NodeId]) -> Vec<String> {
+        let serves = |radio: &&NodeId| !self.replica.amendments.retired().contains(radio.0);
+        radios.iter().filter(serves).map(|&radio| self.name(radio)).collect()
+    }
+
+    /// On a post.
+    pub fn read_leaders(&self, unit: NodeId, names: &[String]) -> Outcome<Act> {
+        let (tree, unit_name) = (&self.incident.tree, self.name(unit));
+        if tree.is_post(unit) {
+            return Err(bad_request(format!(
+                "{unit_name} is a command post; only a crew, strike team or division has leaders"
+            )));
+        }
+        let (mut radios, present) = (Vec::new(), self.incident.settings.leaders_of(tree, unit));
+        for name in names {
+            let radio = self.find_target(name)?;
+            if tree.is_unit(radio) {
+                return Err(bad_request(format!(
+                    "{name} is a unit; name the radio of the person who leads {unit_name}"
+                )));
+            } else if !self.replica.rivals(radio).is_empty() || self.replica.amendments.contested().contains(radio.0) {
+                let message = format!("two radios share the name or id of {name}, so revoke one first");
+                return Err(ApiError::new(ErrorCode::Conflict, message));
+            } else if !self.may_lead(radio, unit) && !present.contains(&radio) {
+                let message =
+                    format!("{name} is not on the roster of the division of {unit_name}, so it can't lead that");
+                return Err(ApiError::new(ErrorCode::Conflict, message));
+            }
+            radios.extend((!radios.contains(&radio)).then_some(radio));
+        }
+        if radios.len() > LEADERS_MAX {
+            let message = format!(
+                "{unit_name} would have {} leaders, and the most is {LEADERS_MAX}; remove one first",
+                radios.len()
+            );
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        Ok(Act::Leaders(radios))
+    }
+}

@@ -1,0 +1,24 @@
+//! Limits what a relay passes on for each leader, so that a captured one can't hold up the maydays that its calls travel with.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{SECOND, Time};
+use echelon_incident::NodeId;
+
+use crate::wire::Call;
+
+/// A sixth of what a link delivers.
+const BYTES_PER_S: Time = 300;
+const BURST: Time = (Call::REQUEST_BYTES_MAX as Time + 2_000) * SECOND / BYTES_PER_S;
+
+/// For each neighbour and leader, when all that has come is paid for. No neighbour can spend what another needs.
+#[derive(Default)]
+pub struct Allowances(BTreeMap<[NodeId; 2], Time>);
+
+impl Allowances {
+    pub fn admit(&mut self, now: Time, sender: [NodeId; 2], bytes: usize) -> bool {
+        self.0.retain(|_, paid_at| *paid_at > now);
+        let paid_at = self.0.get(&sender).unwrap_or(&now) + bytes as Time * SECOND / BYTES_PER_S;
+        (paid_at <= now + BURST).then(|| self.0.insert(sender, paid_at)).is_some()
+    }
+}

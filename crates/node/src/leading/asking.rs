@@ -1,0 +1,268 @@
+//! The radio's side: its calls that are under way, and what became of its last writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use echelon_api::{ApiError, CommandKind, ErrorCode, LeaderRequest, Reply, Request, RequestKind, RequestState};
+use echelon_crdt::{Incarnation, MILLISECOND, SECOND, Time};
+use echelon_incident::NodeId;
+
+use super::coding::{key_of, pack_request, unpack_outcome};
+use super::{TRIES_FOR, WAIT_S_MAX};
+use crate::RequestId;
+use crate::client::Outcome;
+use crate::wire::{Call, CallId, RelayTime, Response};
+
+/// A write's client is then told that it has no outcome yet.
+const CLIENT_WAITS: Time = 10 * SECOND;
+const READ_LASTS: Time = (WAIT_S_MAX as Time + 9) * SECOND;
+/// Each link sends a call until it has crossed, so a second try is only for one that died with a relay or a session.
+const TRY_AGAIN_AFTER: [Time; 2] = [5 * SECOND, 30 * SECOND];
+/// And so much later for each byte, so that the tries of a long one don't pile up on a slow radio.
+const TRY_AGAIN_PER_BYTE: Time = 10 * MILLISECOND;
+const ASKS_TIME_EVERY: Time = 30 * SECOND;
+const UNDER_WAY_MAX: usize = 16;
+const FINISHED_KEPT: usize = 16;
+
+/// What a relay's last response said.
+struct Clock {
+    start: Incarnation,
+    /// On this node's clock. It is never too early, so no deadline is too late.
+    started_at: Time,
+    has_key: bool,
+}
+
+struct Ask {
+    id: CallId,
+    unit: NodeId,
+    key: Option<CallId>,
+    /// With none, it only asks the time.
+    request: Option<Request>,
+    is_write: bool,
+    /// Each with when it is given up on.
+    clients: Vec<(RequestId, Time)>,
+    asked_at: Time,
+    until: Time,
+    try_at: Option<Time>,
+    /// When it first left the radio in a form that a relay would act on, and the starts of the relay that would.
+    sent: Option<(Time, BTreeSet<Incarnation>)>,
+    /// Once it is over, the relay's order or refusal.
+    outcome: Option<Outcome<String>>,
+}
+
+/// A client's call is over.
+pub enum Ended {
+    Answered(RequestId, Box<Outcome<Reply>>),
+    /// A write, which the radio may still be sending.
+    Unsettled {
+        client: RequestId,
+        unit: NodeId,
+        has_left: bool,
+    },
+    /// A read that the relay has not answered.
+    Unanswered(RequestId, NodeId, Request),
+}
+
+#[derive(Default)]
+pub struct Asking {
+    clocks: BTreeMap<NodeId, Clock>,
+    under_way: Vec<Ask>,
+    /// The last writes that are over, the oldest first.
+    finished: Vec<Ask>,
+    /// It rises whenever `requests` may have changed.
+    pub revision: u64,
+}
+
+impl Ask {
+    fn new(now: Time, id: CallId, unit: NodeId, lasts: Time) -> Self {
+        let (key, request, clients, sent, outcome) = Default::default();
+        let (asked_at, until, try_at) = (now, now + lasts, Some(now));
+        Self { id, unit, key, request, is_write: false, clients, asked_at, until, try_at, sent, outcome }
+    }
+
+    fn state(&self) -> RequestState {
+        match &self.outcome {
+            Some(Ok(_)) => RequestState::Given,
+            Some(Err(error)) if error.code != ErrorCode::OutcomeUnknown => RequestState::NotSent,
+            None if self.sent.is_none() => RequestState::NotSent,
+            _ => RequestState::Unknown,
+        }
+    }
+
+    /// A refusal speaks only for the start of the relay that gave it.
+    fn weigh(&self, outcome: Outcome<Reply>, start: Incarnation) -> Outcome<Reply> {
+        let had_other_chance = self.sent.iter().flat_map(|(_, starts)| starts).any(|&other| other != start);
+        outcome.map_err(|error| match self.is_write && had_other_chance {
+            true => ApiError::new(
+                ErrorCode::OutcomeUnknown,
+                format!("the relay has restarted, and may have taken this before that. It now says: {error}"),
+            ),
+            false => error,
+        })
+    }
+}
+
+impl Asking {
+    /// `id` is random. The same write again, while it is under way, waits for the first.
+    pub fn begin(
+        &mut self,
+        now: Time,
+        id: CallId,
+        client: RequestId,
+        unit: NodeId,
+        mut request: Request,
+    ) -> Outcome<()> {
+        let key = key_of(&mut request).map(Option::take);
+        let (is_write, hash) = (key.is_some(), |key: String| *blake3::hash(key.as_bytes()).as_bytes());
+        let key = key.flatten().and_then(|key| hash(key).first_chunk().copied());
+        let client = (client, now + if is_write { CLIENT_WAITS } else { READ_LASTS });
+        let is_same =
+            |ask: &&mut Ask| is_write && (ask.unit, ask.key, ask.request.as_ref()) == (unit, key, Some(&request));
+        if let Some(ask) = self.under_way.iter_mut().find(is_same) {
+            ask.clients.push(client);
+            return Ok(());
+        }
+        if pack_request(&request).len() > Call::REQUEST_BYTES_MAX {
+            let message =
+                "this is too long to send from a leader's radio, so nothing was sent; name units, or fewer devices";
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        if self.under_way.iter().filter(|ask| ask.is_write == is_write).count() >= UNDER_WAY_MAX {
+            let message =
+                format!("{UNDER_WAY_MAX} calls are waiting for the relay, so this one was not sent; use voice");
+            return Err(ApiError::new(ErrorCode::Busy, message));
+        }
+        let ask = Ask::new(now, id, unit, if is_write { TRIES_FOR } else { READ_LASTS });
+        self.under_way.push(Ask { key, request: Some(request), is_write, clients: vec![client], ..ask });
+        self.revision += u64::from(is_write);
+        Ok(())
+    }
+
+    pub fn lacks_clock_of(&self, unit: NodeId) -> bool {
+        self.clocks.get(&unit).is_none_or(|clock| !clock.has_key) && self.under_way.iter().all(|ask| ask.unit != unit)
+    }
+
+    pub fn ask_time(&mut self, now: Time, id: CallId, unit: NodeId) {
+        self.under_way.push(Ask::new(now, id, unit, ASKS_TIME_EVERY));
+    }
+
+    /// A write goes on without its client.
+    pub fn forget(&mut self, client: RequestId) {
+        self.under_way.iter_mut().for_each(|ask| ask.clients.retain(|&(other, _)| other != client));
+    }
+
+    /// The units for which a call is due.
+    pub fn units_due(&self, now: Time) -> BTreeSet<NodeId> {
+        self.under_way.iter().filter(|ask| ask.try_at.is_some_and(|at| at <= now)).map(|ask| ask.unit).collect()
+    }
+
+    /// Each call that is due for a unit, with whether it is a write, and whether the relay has this radio's key. They count as sent.
+    pub fn take_due(&mut self, now: Time, leader: NodeId, unit: NodeId) -> Vec<(Call, bool, bool)> {
+        let (clock, mut calls) = (self.clocks.get(&unit), Vec::new());
+        let is_due = |ask: &&mut Ask| ask.unit == unit && now < ask.until && ask.try_at.is_some_and(|at| at <= now);
+        for ask in self.under_way.iter_mut().filter(is_due) {
+            let whole = clock.zip(ask.request.as_ref());
+            let deadline = whole.map(|(clock, _)| RelayTime::new(clock.start, ask.until - clock.started_at));
+            if let Some(deadline) = deadline {
+                self.revision += u64::from(ask.is_write && ask.sent.is_none());
+                ask.sent.get_or_insert((now, BTreeSet::new())).1.insert(deadline.start);
+            }
+            let request = whole.map(|(_, request)| pack_request(request)).unwrap_or_default();
+            let [least, most] = TRY_AGAIN_AFTER;
+            let pause = ((now - ask.asked_at) / 4).clamp(least, most) + request.len() as Time * TRY_AGAIN_PER_BYTE;
+            ask.try_at = ask.is_write.then_some(now + pause);
+            let call = Call { leader, unit, id: ask.id, key: ask.key, deadline, request };
+            calls.push((call, ask.is_write, clock.is_some_and(|clock| clock.has_key)));
+        }
+        calls
+    }
+
+    /// The unit that must have signed a response with this id.
+    pub fn unit_of(&self, id: CallId) -> Option<NodeId> {
+        self.under_way.iter().find(|ask| ask.id == id).map(|ask| ask.unit)
+    }
+
+    /// Its signature has been checked.
+    pub fn take_response(&mut self, now: Time, response: &Response) -> Vec<Ended> {
+        let Some(place) = self.under_way.iter().position(|ask| ask.id == response.id) else { return Vec::new() };
+        let (ask, start, started_at) = (&mut self.under_way[place], response.now.start, now - response.now.uptime());
+        self.clocks.insert(ask.unit, Clock { start, started_at, has_key: response.has_key });
+        // A start that had ended before the call left can't have acted on it.
+        if let Some((_, starts)) = ask.sent.as_mut().filter(|(at, _)| started_at < *at) {
+            starts.retain(|&other| other == start);
+        }
+        let on_the_way = now - ask.sent.as_ref().map_or(ask.asked_at, |&(at, _)| at) - response.held.span();
+        let Some(outcome) = response.outcome.as_deref().and_then(|bytes| unpack_outcome(bytes, on_the_way)) else {
+            ask.try_at = ask.request.is_some().then_some(now);
+            return Vec::new();
+        };
+        let mut ask = self.under_way.remove(place);
+        let outcome = ask.weigh(outcome, start);
+        let ended = ask.clients.drain(..).map(|(client, _)| Ended::Answered(client, outcome.clone().into())).collect();
+        ask.outcome = Some(outcome.map(|reply| match reply {
+            Reply::Issued(issued) => issued.id,
+            Reply::Cancelled(command) => command.id,
+            Reply::Accounted(account) => account.id,
+            _ => String::new(),
+        }));
+        self.finish(ask);
+        ended
+    }
+
+    fn finish(&mut self, ask: Ask) {
+        if ask.is_write {
+            self.finished.drain(..self.finished.len().saturating_sub(FINISHED_KEPT - 1));
+            self.finished.push(ask);
+            self.revision += 1;
+        }
+    }
+
+    /// Ends the calls whose time is up, and the reads for units that are out of reach.
+    pub fn give_up(&mut self, now: Time, is_in_reach: impl Fn(NodeId) -> bool) -> Vec<Ended> {
+        let mut ended = Vec::new();
+        for ask in &mut self.under_way {
+            let Some(request) = &ask.request else { continue };
+            let is_over = ask.until <= now || !(ask.is_write || is_in_reach(ask.unit));
+            ask.until = if is_over { ask.until.min(now) } else { ask.until };
+            for (client, _) in ask.clients.extract_if(.., |&mut (_, until)| is_over || until <= now) {
+                ended.push(match ask.is_write {
+                    true => Ended::Unsettled { client, unit: ask.unit, has_left: ask.sent.is_some() },
+                    false => Ended::Unanswered(client, ask.unit, request.clone()),
+                });
+            }
+        }
+        Vec::from_iter(self.under_way.extract_if(.., |ask| ask.until <= now))
+            .into_iter()
+            .for_each(|ask| self.finish(ask));
+        ended
+    }
+
+    /// The writes, the newest first.
+    pub fn requests(&self, now: Time, name: impl Fn(NodeId) -> String) -> Vec<LeaderRequest> {
+        let all = self.finished.iter().map(|ask| (ask, false)).chain(self.under_way.iter().map(|ask| (ask, true)));
+        let show = |(ask, trying): (&Ask, bool)| {
+            let (kind, text) = match ask.request.as_ref()? {
+                Request::Issue { command, .. } if command.kind == CommandKind::Evacuate => {
+                    (RequestKind::Evacuate, &command.text)
+                }
+                Request::Issue { command, .. } => (RequestKind::Notice, &command.text),
+                Request::Cancel { id, .. } => (RequestKind::Cancel, id),
+                Request::Account { account, .. } => (RequestKind::Account, &account.text),
+                _ => return None,
+            };
+            Some(LeaderRequest {
+                id: hex::encode(ask.id),
+                unit: name(ask.unit),
+                kind,
+                text: text.clone(),
+                state: ask.state(),
+                trying,
+                order: ask.outcome.clone().and_then(Result::ok),
+                error: ask.outcome.clone().and_then(Result::err).map(|error| error.message),
+                age_ms: ((now - ask.asked_at) / MILLISECOND) as u64,
+            })
+        };
+        let mut requests = Vec::from_iter(all.rev().filter_map(show));
+        requests.sort_by_key(|request| request.age_ms);
+        requests
+    }
+}

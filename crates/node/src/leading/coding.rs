@@ -1,0 +1,66 @@
+//! Requests and replies as they cross the air. They are the API's own JSON, so a new field needs nothing here.
+
+use echelon_api::{ApiError, ErrorCode, Reply, Request};
+use echelon_crdt::{MILLISECOND, Time};
+use serde_json::Value;
+
+use crate::client::Outcome;
+use crate::wire::Item;
+
+/// It leaves room for the path and the signature.
+const OUTCOME_BYTES_MAX: usize = Item::BYTES_MAX - 1_024;
+const INFLATED_BYTES_MAX: usize = 8 << 20;
+const COMPRESSION_LEVEL: u8 = 6;
+
+/// Calls `visit` on each object, from the outside in.
+fn each_object(value: &mut Value, visit: &impl Fn(&mut serde_json::Map<String, Value>)) {
+    match value {
+        Value::Object(fields) => {
+            visit(fields);
+            fields.values_mut().for_each(|value| each_object(value, visit));
+        }
+        Value::Array(all) => all.iter_mut().for_each(|value| each_object(value, visit)),
+        _ => {}
+    }
+}
+
+pub fn pack_request(request: &Request) -> Vec<u8> {
+    let mut value = serde_json::to_value(request).expect("a request serialises");
+    each_object(&mut value, &|fields| fields.retain(|_, value| !value.is_null()));
+    value.to_string().into_bytes()
+}
+
+/// The idempotency key of a write.
+pub fn key_of(request: &mut Request) -> Option<&mut Option<String>> {
+    match request {
+        Request::Issue { key, .. } | Request::Cancel { key, .. } | Request::Account { key, .. } => Some(key),
+        _ => None,
+    }
+}
+
+pub fn pack_outcome(outcome: &Outcome<Reply>) -> Vec<u8> {
+    let json = serde_json::to_vec(outcome).expect("a reply serialises");
+    let bytes = miniz_oxide::deflate::compress_to_vec(&json, COMPRESSION_LEVEL);
+    if bytes.len() <= OUTCOME_BYTES_MAX {
+        return bytes;
+    }
+    let message = "the reply is too long to cross the air; leave out `names` and `last_seen`, or read it on the relay";
+    pack_outcome(&Err(ApiError::new(ErrorCode::TooLarge, message)))
+}
+
+/// Each age in it grows by the time that it may have been on the way.
+pub fn unpack_outcome(bytes: &[u8], on_the_way: Time) -> Option<Outcome<Reply>> {
+    let json = miniz_oxide::inflate::decompress_to_vec_with_limit(bytes, INFLATED_BYTES_MAX).ok()?;
+    let mut value = serde_json::from_slice(&json).ok()?;
+    let extra_ms = (on_the_way.max(0) as u64).div_ceil(MILLISECOND as u64);
+    let grow = |age: &mut Value| age.as_u64().into_iter().for_each(|ms| *age = ms.saturating_add(extra_ms).into());
+    each_object(&mut value, &|fields| {
+        for (_, ages) in fields.iter_mut().filter(|(name, _)| name.ends_with("age_ms") || *name == "silent_ms") {
+            match ages {
+                Value::Array(all) => all.iter_mut().for_each(grow),
+                age => grow(age),
+            }
+        }
+    });
+    serde_json::from_value(value).ok()
+}

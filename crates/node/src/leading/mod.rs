@@ -1,0 +1,30 @@
+//! Lets a leader's radio be a client of its unit's relay.
+//!
+//! The radio signs each call, and the relay answers it as it would a client of its own. So a leader's order is the relay's order, and
+//! every promise of one holds. Nothing here is saved: a call is acknowledged only by the relay's reply, and an idempotency key makes its
+//! tries one write.
+//!
+//! The two share no clock, so each response says what time the relay has, and each call has a deadline by that clock. A radio asks the
+//! time as soon as it is named, so that its first order takes no more trips than the rest.
+
+mod allowance;
+mod asking;
+mod coding;
+mod serving;
+
+pub use allowance::Allowances;
+pub use asking::{Asking, Ended};
+use echelon_crdt::{SECOND, Time};
+pub use serving::{Caller, Serving, Taken};
+
+/// How long a radio goes on sending a write.
+const TRIES_FOR: Time = 300 * SECOND;
+/// The longest that a relay holds a leader's read, so that the reply can still cross before the command line gives up.
+const WAIT_S_MAX: f64 = 10.0;
+
+#[derive(Default)]
+pub struct Leading {
+    pub asking: Asking,
+    pub serving: Serving,
+    pub allowances: Allowances,
+}
