@@ -169,5 +169,6 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Each excuse of the judges needs a cause](excuses-need-causes.md)
 - [Slack for the scenarios that pass by a hair](slack.md)
 - [A newcomer's first turns](net-openings.md)
+- [One transfer for all who are behind](net-transfers.md)
 - [The promises that were weakened, and whether they can hold again](weakened-promises.md)
 - [Four promises about keys that were weakened](weakened-promises-on-keys.md)

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3360: On nets, the last of several radios that change divisions can take over a minute to be current
 
@@ -28,7 +28,9 @@ Each was tried on the 20 seeds of that shape. In all of them, `audience` in `fra
 
 None was kept, as none passes the test, and each changes the draws of other scenarios on nets.
 
+## Fix
+A trace showed that the late mover had mostly missed whole broadcasts by a part or two, and was then sent their orders by letters. A long broadcast is now a [transfer](../net-transfers.md), which goes on until every station has it.
+One station's backlog goes the same way, and only one mover hands in the old division's orders.
+
 ## Test
-The failing half of that test is now the expected failure `open_radios_that_move_to_a_division_with_many_orders_on_nets_are_current_in_a_minute`, with the same seeds, load and deadline.
-That makes the suite pass with a regression in it. It still fails on a wrong result, or if over five of its 20 seeds are late. Its failure rests on the draw: at 3 late in 19, all 20 would pass about one time in 30.
-A second reader did not approve this: the test was right, and the node fails it. Nothing now bounds how late those seeds are. The fix is still owed.
+`radios_that_move_to_a_division_with_many_orders_on_nets_are_current_in_a_minute`, with its first seeds, load and deadline. For a time it had wrongly been made an expected failure.

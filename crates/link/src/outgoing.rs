@@ -39,6 +39,8 @@ struct Awaited<T> {
     sent_at: Time,
     /// When its acknowledgment is due, the round trip aside.
     due: Time,
+    /// Whether it is still being sent, so that nothing shows it to be lost.
+    is_held: bool,
     token: T,
 }
 
@@ -95,7 +97,7 @@ impl<T> Outgoing<T> {
         if let Some(delay) = ask.delay() {
             self.unanswered_since.get_or_insert(frame.at + delay);
             let due = frame.at + frame.air_time + delay;
-            self.awaited.push_back(Awaited { number, sent_at: frame.at, due, token });
+            self.awaited.push_back(Awaited { number, sent_at: frame.at, due, is_held: false, token });
         }
     }
 
@@ -132,7 +134,7 @@ impl<T> Outgoing<T> {
         (self.confirmed, self.confirmed_at) = (highest + 1, frame.at);
         // The peer's highest may be one of those that were thinned out.
         self.air.start = self.departures.get(known).filter(|_| !sharp).map_or(frame, |&(_, next)| next).air_so_far;
-        self.unanswered_since = self.awaited.front().map(|frame| frame.due);
+        self.unanswered_since = self.awaited.iter().find(|frame| !frame.is_held).map(|frame| frame.due);
         // A few stay for acknowledgments that come out of order.
         self.departures.drain(..known.saturating_sub(RESTING_FRAMES));
         if self.awaited.is_empty() && self.awaited.capacity() > RESTING_FRAMES {
@@ -152,7 +154,7 @@ impl<T> Outgoing<T> {
         let mut index = 0;
         while let Some(frame) = self.awaited.get(index).filter(|frame| frame.number <= highest) {
             let delivered = ack.covers(frame.number);
-            if delivered || frame.sent_at < overtaken_after {
+            if delivered || (frame.sent_at < overtaken_after && !frame.is_held) {
                 let Awaited { number, token, .. } = self.awaited.remove(index).expect("it was just read");
                 self.fates.push_back(Fate { number, delivered, token });
             } else {
@@ -183,7 +185,7 @@ impl<T> Outgoing<T> {
 
     /// While frames keep going out, a later acknowledgment will tell of the earlier ones, so they wait for it.
     pub fn timeout(&self, link: &Estimate) -> Option<Time> {
-        let (first, last) = (self.awaited.front()?, self.awaited.back()?);
+        let (first, last) = (self.awaited.iter().find(|frame| !frame.is_held)?, self.awaited.back()?);
         if link.is_on_net {
             return Some(first.sent_at + PERIODS_AWAITED * link.period + patience(link));
         }
@@ -196,10 +198,31 @@ impl<T> Outgoing<T> {
         }
     }
 
-    /// Gives up the oldest frames, so many at most.
+    /// Gives up the oldest frames that are not held, so many at most.
     pub fn give_up(&mut self, count: usize) {
-        let lost = self.awaited.drain(..count.min(self.awaited.len()));
+        for _ in 0..count {
+            let Some(index) = self.awaited.iter().position(|frame| !frame.is_held) else { return };
+            self.lose(index);
+        }
+    }
+
+    fn lose(&mut self, index: usize) {
+        let lost = self.awaited.remove(index);
         self.fates.extend(lost.map(|Awaited { number, token, .. }| Fate { number, delivered: false, token }));
+    }
+
+    pub fn hold_last(&mut self) -> Option<u64> {
+        let last = self.awaited.back_mut().filter(|frame| frame.number + 1 == self.next_number)?;
+        last.is_held = true;
+        Some(last.number)
+    }
+
+    pub fn held(&self, number: u64) -> Option<usize> {
+        self.awaited.iter().position(|frame| frame.is_held && frame.number == number)
+    }
+
+    pub fn give_up_held(&mut self, number: u64) {
+        self.held(number).into_iter().for_each(|index| self.lose(index));
     }
 
     pub fn awaited(&self) -> usize {

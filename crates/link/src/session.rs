@@ -33,6 +33,13 @@ pub struct Frame {
     pub payload: Vec<u8>,
 }
 
+impl Frame {
+    /// For one that came in parts, of which the first came at this time.
+    pub fn note_begun(&mut self, at: Time) {
+        self.sharp |= (0..=SHARP_WITHIN).contains(&(at - self.built_at));
+    }
+}
+
 /// What the radio allows the next frame to one peer.
 #[derive(Debug, Clone, Copy)]
 pub struct Grant {
@@ -305,6 +312,20 @@ impl<T> Session<T> {
     /// Takes them all for lost, as the peer has had its turn to acknowledge them.
     pub fn give_up(&mut self) {
         self.outgoing.give_up(usize::MAX);
+    }
+
+    /// For a broadcast that goes on over many rounds. Its frame waits until it is acknowledged, or until [`Self::give_up_held`]. Returns
+    /// its number, unless it asked for no acknowledgment.
+    pub fn hold_last_frame(&mut self) -> Option<u64> {
+        self.outgoing.hold_last()
+    }
+
+    pub fn is_holding(&self, number: u64) -> bool {
+        self.outgoing.held(number).is_some()
+    }
+
+    pub fn give_up_held(&mut self, number: u64) {
+        self.outgoing.give_up_held(number);
     }
 
     /// Treats the frame that has just come as lost after all.

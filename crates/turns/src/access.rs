@@ -4,6 +4,7 @@ mod alarm;
 mod caller;
 mod roll_call;
 mod station;
+mod transfers;
 
 use echelon_incident::{NetSettings, NodeId, Role};
 use rand::{Rng, SeedableRng};
@@ -22,6 +23,7 @@ use crate::load::Load;
 use crate::parts::Parts;
 use crate::roll::{Reply, Roll};
 use crate::timing::{RADIO_HEADER_BYTES, Size, Timing};
+use crate::transfers::Transfers;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
 /// The standby calls once it has heard nothing of the head's rounds for this long.
@@ -187,6 +189,7 @@ pub struct Access {
     heard_at: Time,
     unheard_turns: usize,
     burst: Burst,
+    transfers: Transfers,
     asking: Option<Asking>,
     /// When a standby was last known to call in its head's place, and whether this one is calling the roll for a head that is back.
     stood_in_at: Time,
@@ -254,6 +257,7 @@ impl Access {
             heard_at: now,
             unheard_turns: 0,
             burst: Burst::default(),
+            transfers: Transfers::default(),
             asking: None,
             // Its standby may have called until just before this start.
             stood_in_at: if role == Role::Head { now } else { LONG_AGO },
@@ -401,11 +405,6 @@ impl Access {
     /// For a station that is known to have left. It counts as absent until it is heard.
     pub fn dismiss(&mut self, station: NodeId) {
         self.roll.dismiss(station);
-    }
-
-    /// Those that this caller has heard in their last few turns.
-    pub fn stations(&self) -> impl Iterator<Item = NodeId> {
-        self.roll.lately_heard()
     }
 
     /// How many turns in a row a station has missed. `None` unless we call it, and it seems to be there.
@@ -556,11 +555,14 @@ impl Access {
             _ if frame.role == Role::Child && is_heeded => self.roll.remove(frame.from),
             _ => {}
         }
+        if is_ours && frame.call.is_none() {
+            self.hear_listener(&frame);
+        }
         // A relay that seems replaced may bring the proof that it is not.
         let is_for_us =
             |to: Option<NodeId>| is_on_our_net && frame.role != self.role && to.is_none_or(|to| to == self.me);
         let letters: Vec<_> = frame.letters.iter().filter(|(letter, _)| is_for_us(letter.to)).cloned().collect();
-        let letters = letters.into_iter().filter_map(|(letter, part)| self.parts.add(frame.from, letter, part));
+        let letters = letters.into_iter().filter_map(|(letter, part)| self.parts.add(now, frame.from, letter, part));
         let is_from_child = frame.role == Role::Child;
         is_of_incident.then_some(Heard { from: frame.from, letters: letters.collect(), is_from_child, has_restarted })
     }
@@ -603,8 +605,11 @@ impl Access {
             1 if goes_twice => (1, (bytes - RADIO_HEADER_BYTES) / 2),
             _ => (frames >> u8::from(goes_twice), bytes),
         };
-        let load = Load::new(frames, bytes, self.frame().length()).with_gaps(self.timing.between_bytes());
+        let mut load = Load::new(frames, bytes, self.frame().length()).with_gaps(self.timing.between_bytes());
         let (caller, is_blind) = (caller.unwrap_or(self.net), caller.is_none());
+        if slot == Slot::Turn && self.is_roomy(length) {
+            self.tell_lacks(&mut load, caller);
+        }
         Some(Grant {
             load,
             caller,

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use crate::frame::Part;
 use crate::load::Packed;
 use crate::timing::{RADIO_HEADER_BYTES, Timing};
 
@@ -38,6 +39,11 @@ impl Burst {
 
     pub fn may_be_cut(&self) -> bool {
         !(self.is_under_way() && self.was_cut)
+    }
+
+    /// The parts of long letters that have yet to go.
+    pub fn parts(&self) -> impl Iterator<Item = Part> {
+        self.frames.iter().flatten().filter_map(|&(_, part)| part)
     }
 
     pub fn cut(&mut self) {

@@ -17,6 +17,7 @@ mod load;
 mod parts;
 mod roll;
 mod timing;
+mod transfers;
 
 pub use access::{Access, Grant, Heard, Need, Seat, Slot};
 pub use frame::{Initial, Letter};

@@ -100,8 +100,17 @@ impl Load {
     fn spread(&mut self, letter: Letter, frames: usize) {
         let copies = match self.frames_for(&letter) {
             1 => vec![vec![(letter, None)]; frames],
-            _ => cut(&letter, self.part_bytes(), frames),
+            count => cut(&letter, self.part_bytes(), 0..frames).chunks(count).map(<[_]>::to_vec).collect(),
         };
+        self.pack(copies);
+    }
+
+    /// The last of them follow every copy of the letters that are already here, as one of those may bring their key.
+    pub(crate) fn add_parts(&mut self, parts: Packed) {
+        self.pack(parts.chunks(parts.len().div_ceil(self.passes.len()).max(1)).map(<[_]>::to_vec).collect());
+    }
+
+    fn pack(&mut self, copies: Vec<Packed>) {
         self.passes.resize(self.passes.len().max(copies.len()), Vec::new());
         for (frames, parts) in self.passes.iter_mut().zip(copies) {
             for (letter, part) in parts {

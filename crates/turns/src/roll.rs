@@ -269,11 +269,6 @@ impl Roll {
         self.stations.get(&id).filter(|station| station.is_present()).map(|station| station.misses)
     }
 
-    pub fn lately_heard(&self) -> impl Iterator<Item = NodeId> {
-        let is_heard = |it: &Station| it.heard_at > LONG_AGO && it.misses <= ABSENT_AFTER_MISSES / 2;
-        self.stations.iter().filter(move |(_, station)| is_heard(station)).map(|(&id, _)| id)
-    }
-
     pub fn present(&self) -> usize {
         self.stations.values().filter(|station| station.is_present()).count()
     }

@@ -69,6 +69,36 @@ fn a_broadcast_is_read_once_by_each_addressee_and_acknowledged_in_its_session() 
     }
 }
 
+#[test]
+fn a_held_frame_waits_through_later_letters_and_timeouts_until_it_is_read_or_given_up() {
+    let mut net = Net::new();
+    let (bytes, later) = (net.broadcast(SECOND, &DEVICES), 600 * SECOND);
+    for (index, id) in DEVICES.into_iter().enumerate() {
+        let number = net.head.session_mut(id).unwrap().hold_last_frame().unwrap();
+        for _ in 0..20 {
+            let letter = net.head.seal_letter(SECOND, id, (&[], Ask::Never, 0), 0).unwrap();
+            net.devices[index].receive_letter(SECOND, at(HEAD), &letter);
+            net.answer(SECOND, index);
+        }
+        let session = net.head.session_mut(id).unwrap();
+        session.give_up();
+        assert_eq!((session.poll_fate(later), session.is_holding(number)), (None, true));
+
+        let delivered = index == 0;
+        if delivered {
+            let mut frame = net.read(later, index, &bytes).unwrap();
+            frame.note_begun(later);
+            assert!(!frame.sharp);
+            frame.note_begun(2 * SECOND);
+            assert!(frame.sharp);
+            net.answer(later, index);
+        }
+        let session = net.head.session_mut(id).unwrap();
+        session.give_up_held(number);
+        assert_eq!([(); 2].map(|()| session.poll_fate(later)), [Some(Fate { number, delivered, token: 7 }), None]);
+    }
+}
+
 /// The net key lets its holder turn the payload into any other, which is to flip its bits.
 #[test]
 fn a_device_that_has_the_net_key_can_change_neither_a_broadcast_nor_its_age() {

@@ -9,8 +9,9 @@ mod bulletin;
 mod bursts;
 mod letters;
 mod needs;
+mod newcomers;
 mod roll_calls;
-mod stragglers;
+mod transfers;
 mod turns;
 
 use echelon_crdt::{SECOND, Time};
@@ -110,6 +111,7 @@ impl Framing<'_> {
     }
 
     fn review_net(&mut self, net: &mut Net) {
+        self.review_transfers(net);
         if net.role == Role::Standby {
             let has_order = |id: NodeId| self.peers[&id].exchange.as_ref()?.fresh_orders(self.replica, self.now).next();
             net.access

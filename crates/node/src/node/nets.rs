@@ -86,6 +86,8 @@ impl Node {
             };
             if let (None, Incoming::Frame { frame, .. }) = (to, &mut incoming) {
                 frame.payload = self.framer().share_of_broadcast(&frame.payload);
+                let began_at = self.peers.net_mut(role).and_then(|net| net.access.began_at(from, &bytes));
+                began_at.into_iter().for_each(|at| frame.note_begun(at));
             }
             let peer =
                 if let Incoming::Frame { peer, .. } | Incoming::Opened(peer) = incoming { Some(peer) } else { None };

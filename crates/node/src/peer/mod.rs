@@ -17,7 +17,7 @@ mod unplaced;
 pub use cue::Cue;
 pub use held_back::{digest_of_open_maydays, says_held_back};
 pub use key::{Class, Key, Part};
-pub use nets::{Net, Nets, share_net};
+pub use nets::{Net, Nets, OnNet, share_net};
 pub use outbox::Outbox;
 pub use pieces::Pieces;
 pub use roll_call::{Awaited, Order, Round};

@@ -1,5 +1,7 @@
 //! A node's radios on shared nets, and which neighbours each one reaches.
 
+mod courier;
+
 use std::collections::VecDeque;
 
 use echelon_crdt::{CommandId, LONG_AGO, SECOND, Time};
@@ -7,10 +9,12 @@ use echelon_incident::{Incident, NodeId, Role};
 use echelon_link::{Question, RadioId};
 use echelon_turns::{Access, Letter};
 
+use self::courier::Courier;
 use super::roll_call::RollCall;
 use super::unplaced::Knocking;
 use super::{Exchange, Key, Peers, Sessions};
 use crate::replica::Replica;
+
 use crate::wire::Item;
 
 /// A child turns to the standby once its head has given it no letter for this long, and four periods more.
@@ -37,9 +41,6 @@ pub struct Net {
     /// When a broadcast may next take summaries, and when one last did.
     pub news_at: Time,
     pub news_sent_at: Time,
-    pub stragglers_awaited_since: Option<Time>,
-    /// Since when a caller has heard children that have no session with it.
-    pub joining_since: Option<Time>,
     /// When a head next looks for children that have dropped out.
     pub seeks_at: Time,
     /// Whether this standby has begun to call its head's children.
@@ -62,8 +63,6 @@ impl Net {
             usual_bytes: 0,
             news_at: LONG_AGO,
             news_sent_at: LONG_AGO,
-            stragglers_awaited_since: None,
-            joining_since: None,
             seeks_at: LONG_AGO,
             stands_in: false,
             knocking: Knocking::default(),
@@ -174,6 +173,7 @@ pub struct OnNet {
     /// The commands and maydays that the peer has just acknowledged, each with when, and the units that its side then stood for.
     given: VecDeque<(Time, Key)>,
     given_for: Vec<NodeId>,
+    pub courier: Courier,
 }
 
 impl Exchange {
@@ -186,7 +186,7 @@ impl Exchange {
     pub fn note_given(&mut self, now: Time, key: Key) {
         let Some(on_net) = &mut self.on_net else { return };
         on_net.given.retain(|&(at, _)| now - at < OnNet::CROSSES_FOR && on_net.given_for == self.interest.tops());
-        if on_net.is_crowded && matches!(key, Key::Command(..) | Key::Mayday(_)) {
+        if matches!(key, Key::Command(..) | Key::Mayday(_)) {
             on_net.given.push_back((now, key));
             on_net.given_for = self.interest.tops().to_vec();
         } else {
@@ -203,15 +203,15 @@ impl Exchange {
         }
     }
 
-    /// On a crowded net a question waits so long for its turn that what it asks for may have come meanwhile.
+    /// On a net a question waits so long for its turn that what it asks for may have come meanwhile.
     pub fn was_just_given(&self, now: Time, key: Key) -> bool {
         let on_net = self.on_net.iter().filter(|on_net| on_net.given_for == self.interest.tops());
         on_net.flat_map(|on_net| &on_net.given).any(|&(at, given)| given == key && now - at < OnNet::CROSSES_FOR)
     }
 
-    /// Whether a command that the peer asks for is to be queued behind others. A crowded net may never be without those.
-    pub fn must_queue_too(&self, now: Time, key: Key) -> bool {
-        self.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded) && !self.was_just_given(now, key)
+    /// A command that the peer asks for is then queued behind others, as such a net may never be without those.
+    pub fn is_on_crowded_net(&self) -> bool {
+        self.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded)
     }
 }
 
@@ -220,6 +220,7 @@ impl OnNet {
     const CROSSES_FOR: Time = 25 * SECOND;
 
     pub fn note_item(&mut self, now: Time, item: &Item) {
+        self.courier.note_item(now, item);
         if matches!(item, Item::Card { .. }) && self.cards_at[0] != Some(now) {
             self.cards_at.rotate_right(1);
             self.cards_at[0] = Some(now);

@@ -279,7 +279,7 @@ impl Replicating<'_> {
             }
             Message::HeardAt { to, radio, address } => self.receive_heard_at(to, radio, address, origin.peer),
             Message::AskWords(id) => self.tell_words(id, origin.peer),
-            Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
+            Message::AskStock(stream) => self.receive_ask_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::EnrolledAgo(radio, age) => self.date_enrolment(radio, origin.built_by - age.span(), origin.peer),
             Message::AskStartOrder(starts) => self.tell_start_order(starts, origin.peer),

@@ -35,6 +35,7 @@ const ROUTINE_PERIODS: Time = 3;
 const OWED_MAX: Time = 2 * SECOND;
 /// A burst has so many frames of letters, unless its owner makes room for more.
 const BURST_FRAMES: usize = 4;
+const SPOILT_IN_GAPS: usize = 2;
 
 impl Access {
     /// When we next begin a round, or go on with our burst.
@@ -70,6 +71,7 @@ impl Access {
             || self.roll.is_pressing()
             || self.is_calling_roll()
             || self.roll.has_waiting()
+            || self.transfers.has_parts_due()
             || self.floor.callers() > 1
     }
 
@@ -93,6 +95,7 @@ impl Access {
         let is_order = self.need == Need::Order && self.burst.may_be_cut();
         let has_cut_burst = is_order && self.burst.is_under_way();
         if is_order {
+            self.transfers.take_back(self.burst.parts());
             self.burst.cut();
         }
         if now < self.round_until {
@@ -132,7 +135,11 @@ impl Access {
     fn spoilt_frames(&self, now: Time) -> usize {
         let is_overrun = now < self.round_until && self.timing.key_up > self.roll.gap(self.roll.is_roll_call);
         let turn = if is_overrun { self.roll.longest_turn_after(now + self.timing.delay) } else { 0 };
-        ((turn - self.timing.key_up).max(0) as u64).div_ceil(self.timing.air(self.timing.frame_bytes) as u64) as usize
+        // Stations that have yet to hear us also start their turns between our frames, if our modem keys up for each.
+        let in_gaps = if now < self.round_until && self.timing.between > 0 { SPOILT_IN_GAPS } else { 0 };
+        in_gaps
+            + ((turn - self.timing.key_up).max(0) as u64).div_ceil(self.timing.air(self.timing.frame_bytes) as u64)
+                as usize
     }
 
     /// If our burst ends with this grant, settles who has a turn after it, other than a slot for an answer. Those stations take all

@@ -120,7 +120,10 @@ impl Access {
     }
 
     pub(super) fn send_turn(&mut self, now: Time, grant: Grant, has_rest: bool) -> Vec<Vec<u8>> {
-        let Grant { load, caller, slot, length, goes_twice, was_urgent, is_blind, .. } = grant;
+        let Grant { mut load, caller, slot, length, goes_twice, was_urgent, is_blind, .. } = grant;
+        if slot == Slot::Turn && !self.is_roomy(length) {
+            self.tell_lacks(&mut load, caller);
+        }
         self.put_off_blind_knock(now);
         let is_knock = matches!(slot, Slot::Knock | Slot::Alarm);
         // The caller gives a turn again if it hears none of it. Of a long one it hears some, and about a third must go again.

@@ -4,7 +4,7 @@
 //! given a record, or a form of one, that a private link would not have given it.
 //!
 //! Sending a lost record again costs a turn to learn of the loss, and a letter for each station. So all that is shared goes in one
-//! broadcast, with enough parts of a fountain code that few stations miss it.
+//! broadcast. A short one has so many copies or spare parts that few stations miss it, and a long one is a transfer.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +24,13 @@ use crate::peer::{Class, Exchange, Key, Outbox, Part};
 /// The share of stations that may miss a broadcast of evacuations. Any other may be missed by so many stations, on average.
 const RISK_OF_EVACUATION: f64 = 0.0035;
 const MISSES: f64 = 0.35;
+/// A broadcast of more parts than this is a transfer. A shorter one is done with once it has gone.
+const SHORT_PARTS_MAX: usize = 3;
+/// The share of listeners that a transfer's first parts may leave short, and the same if an evacuation waits for it.
+const RISK_OF_TRANSFER: f64 = 0.5;
+const RISK_OF_EVACUATING_TRANSFER: f64 = 0.1;
+/// More records than this for one station are a backlog.
+const LETTER_RECORDS_MAX: usize = 4;
 /// So many cards don't wait for more news.
 const BULK_CARDS_MIN: usize = 30;
 /// More than one broadcast takes.
@@ -95,6 +102,15 @@ pub(super) fn owes_many_cards(outbox: &Outbox) -> bool {
     outbox.queued(Class::Roster).filter(is_card).nth(BULK_CARDS_MIN).is_some()
 }
 
+/// By letters, a backlog needs a turn for every few frames, and leaves much of each empty. So it is a transfer even for one station.
+fn is_of_backlog(outbox: &Outbox, class: Class, key: Key) -> bool {
+    let is_record = |&key: &Key| is_shareable(key) && !is_news(key);
+    match key {
+        Key::Card(_) => owes_many_cards(outbox),
+        _ => is_record(&key) && outbox.waiting(class).filter(is_record).nth(LETTER_RECORDS_MAX).is_some(),
+    }
+}
+
 impl Framing<'_> {
     /// Each station's summaries fall due at times of its own. When one's do, the others get theirs early.
     fn align_summaries(&mut self, sending: &Sending) {
@@ -142,11 +158,8 @@ impl Framing<'_> {
         };
         let all = Vec::from_iter(listeners.iter().copied().filter(waits));
         let fits = || is_news(key) || self.item_bytes(all[0], key) <= RECORD_FRAMES_MAX * sending.net.item_bytes();
-        // By letters, a roster needs a turn for every few frames, and more for those that are lost.
-        let is_roster = |&id: &NodeId| {
-            is_card(&key) && sending.net.access.is_crowded() && self.outbox(id).is_some_and(owes_many_cards)
-        };
-        if (all.len() > 1 || all.iter().any(is_roster)) && fits() { all } else { Vec::new() }
+        let is_of_backlog = |&id: &NodeId| self.outbox(id).is_some_and(|it| is_of_backlog(it, class, key));
+        if (all.len() > 1 || all.iter().any(is_of_backlog)) && fits() { all } else { Vec::new() }
     }
 
     /// Each outbox makes keys of its maydays one at a time, and in an order of its own. This gives each at least so many.
@@ -209,7 +222,7 @@ impl Framing<'_> {
         self.align_summaries(sending);
         let is_behind = |id: &NodeId| self.peers[id].exchange.as_ref().is_some_and(|with| with.resync.is_answering());
         let has_lull = self.now - sending.net.news_sent_at >= NEWS_GATHERS_IN_LULL
-            && sending.net.joining_since.is_none()
+            && sending.net.access.openings().next().is_none()
             && !(sending.net.access.has_waiting() || listeners.iter().any(is_behind));
         sending.has_news = self.now >= sending.net.news_at || has_lull;
         let scope = if sending.has_news { Scope::News } else { Scope::Records };
@@ -220,32 +233,39 @@ impl Framing<'_> {
         let mut listeners = self.listeners(sending);
         let awaited = |id| self.endpoint.session(id).map_or(0, |session| session.awaited());
         listeners.retain(|&id| awaited(id) < AWAITED_MAX);
-        let mut runs = self.shared_runs(sending, &listeners, scope);
-        let has_many_cards = runs.iter().any(|run| is_card(&run.keys[0].1) && run.keys.len() > BULK_CARDS_MIN);
-        if has_many_cards && self.awaits_stragglers(sending, &listeners) {
-            runs.retain(|run| !matches!(run.keys[0], (Class::Roster, Key::Card(_))));
-        }
+        let runs = self.shared_runs(sending, &listeners, scope);
         let can_wait = |run: &Run| is_card(&run.keys[0].1) && run.keys.len() <= BULK_CARDS_MIN;
         let is_awaited = |id: &NodeId| self.peers[id].exchange.as_ref().is_some_and(|it| it.resync.is_answering());
         if scope == Scope::Records && runs.iter().all(|run| can_wait(run) && !run.audience.iter().any(is_awaited)) {
             return;
         }
         let has_orders = runs.first().is_some_and(|run| run.keys[0].0 == Class::Orders);
-        let Some((payload, frames)) = self.compose_runs(sending, &listeners, runs).finish() else { return };
+        let mut bulletin = self.compose_runs(sending, &listeners, runs);
+        let is_transfer = bulletin.bytes() > SHORT_PARTS_MAX * sending.grant.load.part_bytes()
+            && sending.net.access.may_begin_transfer();
+        if is_transfer && scope != Scope::Evacuations {
+            self.add_own_shares(sending, &mut bulletin);
+        }
+        let Some((payload, frames)) = bulletin.finish() else { return };
         for (id, _, token) in &frames {
             let reply = self.reply_to(*id, token, true);
             sending.net.access.expect(*id, reply.min(Reply::Acknowledgment));
         }
 
-        let (stations, is_evacuating) = (frames.len() as f64, self.owes_evacuation(&listeners));
+        let stations = Vec::from_iter(frames.iter().map(|&(id, ..)| id));
         let letter = Letter { to: None, bytes: self.endpoint.seal_broadcast(self.now, &payload, frames) };
+        let (is_evacuating, before) = (has_orders && self.owes_evacuation(&listeners), sending.grant.load.air_bytes());
+        let parts = sending.grant.load.frames_for(&letter);
+        if is_transfer && parts > 1 {
+            let risk = if is_evacuating { RISK_OF_EVACUATING_TRANSFER } else { RISK_OF_TRANSFER };
+            self.begin_transfer(sending, letter, &stations, risk);
+        } else {
+            // A miss costs a letter for each part, and that of an order holds up the next.
+            let risk = MISSES.min(1.0 / parts as f64) / stations.len() as f64 / if has_orders { 3.0 } else { 1.0 };
+            let risk = if is_evacuating { risk.min(RISK_OF_EVACUATION) } else { risk };
+            sending.grant.load.add_surely(letter, sending.net.access.loss(), risk);
+        }
         let Sending { net, grant, .. } = sending;
-        // Each miss of a long one costs many letters, and that of an order holds up the next.
-        let risk =
-            MISSES.min(1.0 / grant.load.frames_for(&letter) as f64) / stations / if has_orders { 3.0 } else { 1.0 };
-        let risk = if has_orders && is_evacuating { risk.min(RISK_OF_EVACUATION) } else { risk };
-        let before = grant.load.air_bytes();
-        grant.load.add_surely(letter, net.access.loss(), risk);
         let took = net.access.air_time(grant.load.air_bytes() - before);
         if scope == Scope::News {
             net.news_sent_at = self.now;
@@ -262,8 +282,9 @@ impl Framing<'_> {
         let is_behind = |with: &&mut Exchange| is_new || with.resync.is_answering() || with.asked_until > now;
         let with = self.peers.exchange_mut(id).filter(|it| is_ours && is_behind(it))?;
         let is_wanted = |&(_, key): &(Class, Key)| {
-            matches!(key, Key::Command(id, part @ (Part::Body | Part::Cancel))
-                if replica.commands().get(&id).is_some_and(|entry| with.interest.wants_part(replica, id, entry, part)))
+            let Key::Command(id, part @ (Part::Body | Part::Cancel)) = key else { return false };
+            replica.commands().get(&id).is_some_and(|entry| with.interest.wants_part(replica, id, entry, part))
+                || (part == Part::Body && with.interest.wants_ended_body(replica, id))
         };
         let may_lack = |&(_, key): &(Class, Key)| !(with.was_just_given(now, key) || with.is_pending(key));
         (keys.iter().all(is_wanted) && keys.iter().any(may_lack)).then_some(())?;
@@ -301,7 +322,7 @@ impl Framing<'_> {
                 };
                 keys.truncate(keys.iter().take_while(&mut fits).count().max(1));
             }
-            let others = listeners.iter().copied().filter(|id| class == Class::Orders && !audience.contains(id));
+            let others = listeners.iter().copied().filter(|id| !audience.contains(id));
             let offers = Vec::from_iter(others.filter_map(|id| Some((id, self.offer_orders(id, &keys)?))));
             audience.extend(offers.iter().map(|&(id, _)| id));
             let compose = |&id: &NodeId| {

@@ -81,6 +81,11 @@ impl Bulletin {
         }
     }
 
+    /// Each station that has a frame, with what that carries.
+    pub fn carried(&self) -> impl Iterator<Item = (NodeId, &[Sent])> {
+        self.frames.iter().map(|(&id, (_, sent))| (id, &sent[..]))
+    }
+
     /// The payload, and each station's frame.
     pub fn finish(self) -> Option<(Vec<u8>, Frames)> {
         let all = Some(self.frames.keys().map(|id| id.0).collect::<IdSet>()).filter(|all| !all.is_empty())?;

@@ -49,6 +49,7 @@ impl Framing<'_> {
             sending.grant.is_tight |= sending.grant.load.air_bytes() > before;
         }
         self.add_handshakes(sending);
+        sending.net.access.resume_transfers(&mut sending.grant);
         let is_tight = sending.grant.is_tight;
         if !is_tight {
             self.add_due_broadcast(sending);

@@ -85,6 +85,7 @@ impl Replicating<'_> {
         self.withdraw_standby_copies(id);
         self.answer_probes(id);
         self.send_marks(id);
+        self.tell_due_stocks(id);
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         for answer in exchange.with_resync(|resync, rest| resync.release_answers(|owed| rest.drop_delivered(owed))) {
             exchange.outbox.post(self.now, Class::Roster, answer);

@@ -124,7 +124,8 @@ impl Replicating<'_> {
             let part = signed_part(entry).or(entry.is_dead().then_some(Part::Header));
             if let Some(part) = part.filter(|_| lacked.contains(id.number) && !replica.is_only_said_expired(id)) {
                 lacked.remove(id.number);
-                if !is_being_served || exchange.must_queue_too(self.now, Key::Command(id, part)) {
+                let may_queue = !is_being_served || exchange.is_on_crowded_net();
+                if may_queue && !exchange.was_just_given(self.now, Key::Command(id, part)) {
                     exchange.queue_command(peer.is_upstream, id, part);
                 }
             }

@@ -1,6 +1,7 @@
 //! Gets each command and its end to all that need them, and takes them out of memory afterwards.
 
 mod arrival;
+mod couriers;
 pub(super) mod dates;
 mod gaps;
 mod hearsay;

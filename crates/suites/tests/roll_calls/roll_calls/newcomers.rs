@@ -136,11 +136,8 @@ fn radios_that_move_to_another_division_on_nets_are_current_in_a_minute() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "bug 3360")]
-fn open_radios_that_move_to_a_division_with_many_orders_on_nets_are_current_in_a_minute() {
-    let late = seeds_with_a_late_mover("2x2x3x5", 0.3, 200);
-    assert!(late.len() <= 5, "bug 1703 is back, in seeds {late:?}");
-    assert!(late.is_empty(), "bug 3360, in seeds {late:?}");
+fn radios_that_move_to_a_division_with_many_orders_on_nets_are_current_in_a_minute() {
+    assert_eq!(seeds_with_a_late_mover("2x2x3x5", 0.3, 200), [0; 0], "bug 3360");
 }
 
 #[test]

@@ -1,0 +1,36 @@
+//! On a net, a radio's question about our stock of a stream waits while another radio hands in its strays of that stream.
+
+use echelon_crdt::StreamId;
+use echelon_incident::NodeId;
+
+use crate::peer::{Exchange, OnNet};
+use crate::sync::Replicating;
+
+impl Replicating<'_> {
+    fn on_net(&mut self, id: NodeId) -> Option<&mut OnNet> {
+        self.peers.exchange_mut(id)?.on_net.as_deref_mut()
+    }
+
+    pub(in crate::sync) fn receive_ask_stock(&mut self, id: NodeId, stream: StreamId) {
+        if self.incident.tree.is_device(id) && self.on_net(id).is_some_and(|it| it.courier.wait_for(stream)) {
+            self.tell_due_stocks(id);
+        } else {
+            self.tell_stock(id, stream);
+        }
+    }
+
+    pub(in crate::sync) fn tell_due_stocks(&mut self, id: NodeId) {
+        let now = self.now;
+        for stream in self.on_net(id).map(|it| it.courier.take_questions(now)).unwrap_or_default() {
+            let is_busy = |with: &mut Exchange| with.on_net.as_ref()?.courier.is_busy_with(now, with.period, stream);
+            let is_courier_busy = self.peers.exchanges_mut().find_map(is_busy);
+            let Some(OnNet { courier, .. }) = self.on_net(id) else { return };
+            if is_courier_busy.is_none() {
+                courier.appoint(now, stream);
+            }
+            if !(is_courier_busy == Some(true) && courier.wait_for(stream)) {
+                self.tell_stock(id, stream);
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+# One transfer for all who are behind
+
+## The problem
+
+A long broadcast went once, with spare parts, and was then forgotten. [3360](bugs/3360-last-mover-on-a-net-is-late.md) was one result. A trace of every transmission on its seed 19 showed these causes.
+
+| cause | evidence |
+| --- | --- |
+| A station that was one part short lost the whole broadcast. | One mover missed two broadcasts of 22 orders, and then had them by letters, two at a time, for 35 s. |
+| To make that rare, a broadcast had many spares. | 14 parts went as 35 frames. The losses alone call for 20. |
+| An order that cut in destroyed it. | All of it went again. |
+| A backlog for one station went by letters. | A cancelled order with its words fills most of a frame, so letters were half empty, and only seven may be under way. |
+| Each mover handed in the same orders of its old division. | Three movers sent the same 5 kB, which took most of the air from 35 s after the move until after 60 s. |
+
+The journal had blamed late probes for the letters. They were the lesser cause.
+
+## The design
+
+- **Stations say what they lack,** in six bytes of their turn. That is not authenticated, so it can only waste air, and 200 parts end a transfer.
+- **Delivery still rests on the session.** A transfer is one frame of each listener's session, which is held until it is acknowledged. So nothing that `ready` rests on has changed.
+- **Three can be under way,** so that the next begins while a straggler finishes the last.
+- **A latecomer does not join one.** Each station's share is composed from its own outbox, and its stub is inside the block. To join, it would need a stub afterwards and a share that is the same for all. With blocks of 3 kB it loses only a few seconds.
+- **A frame's age is judged from its first part.** Otherwise every order of a transfer that had waited for a roll call came with a loose age, and cost a question and an answer.
+
+## What each part gains
+
+These are in the simulator, with the roll call already in. Each figure is the seconds until the last of three movers is level, as the mean of the seeds of 3360's scenario. The run ends at 70.
+
+| | seeds | last is level | worst | seeds that broke a promise |
+| --- | --- | ---: | ---: | ---: |
+| spare parts, as before | 13 to 20 | 51 | 70 | 3 |
+| transfers | 13 to 20 | 47 | 70 | 3 |
+| and a lone station's backlog goes as one | 13 to 20 | 42 | 56 | 1 |
+| and cancelled orders' words are offered to all who are behind, and not sent twice | 13 to 20 | 40 | 50 | 1 |
+| and one courier, and verdicts ride in the transfer | 15 to 20 | 38 | 43 | 0 |
+| and no waits for a group or for stragglers | 15 to 20 | 36 | 43 | 0 |
+
+The transfer alone gains little, as the air that it saves went to the other causes. Alone, with 30% loss, it takes under 1.65 frames for each part with one listener, and under 1.95 with ten.
+
+Without the waits, a division of 300 started in 29 s against 30, and a reassigned crew was level as soon. So they are gone.
+
+## What failed
+
+- First parts for a loss a fifth lower than the estimate: the last mover was level in 40 s, against 36.
+- Broadcasts while one or two stations are still opening their sessions: no gain on four seeds of a reassigned crew.
+- Saying what is lacking only in what a turn leaves over. Those who are behind fill their turns, so they seemed silent. A turn of 100 bytes or more now says it first.
+- Taking a repeated question for missing orders at its word. It arrived with the acknowledgment of the 21 orders that it asked for, and they all went again.
+
+## What is left
+
+A reassigned crew of ten is not level in 25 s. Its orders, maydays and cards are one transfer of 3.5 s. The rest is steps, each of which needs two or three rounds for ten stations at this loss. In one trace:
+
+| step | seconds |
+| --- | ---: |
+| until a knock is heard | 7 |
+| hellos, welcomes, first letters and the net key | 10 |
+| an evacuation's roll call | 5 |
+| the transfer | 4 |
+| verdicts, the receipts that they call for, and their acknowledgments, with another roll call | 10 |
+
+Two planned parts were not built. A newcomer's stock in its first letter would save the probes' second round, but the first probes and its word of arrival already bring most orders.
+Turns for expected movers would save the knocks, but the reassignment must then reach a crew that is not its target, often in another division.
