@@ -191,8 +191,9 @@ pub struct Access {
     burst: Burst,
     transfers: Transfers,
     asking: Option<Asking>,
-    /// When a standby was last known to call in its head's place, and whether this one is calling the roll for a head that is back.
-    stood_in_at: Time,
+    /// When the net's head last started, if this is that head or a standby that knew an earlier start, and whether this standby is
+    /// calling the roll for it.
+    head_started_at: Time,
     is_covering: bool,
 }
 
@@ -259,8 +260,7 @@ impl Access {
             burst: Burst::default(),
             transfers: Transfers::default(),
             asking: None,
-            // Its standby may have called until just before this start.
-            stood_in_at: if role == Role::Head { now } else { LONG_AGO },
+            head_started_at: if role == Role::Head { now } else { LONG_AGO },
             is_covering: false,
             random,
         }
@@ -480,6 +480,7 @@ impl Access {
             self.burst_until = self.burst_until.max(until);
         }
         let is_in_our_round = is_ours && frame.call.is_none() && frame.role != Role::Head && now <= self.round_until;
+        let is_of_unknown_round = until > self.floor.taken_until.max(self.round_until) + self.timing.door();
         // A caller may cut its own round short.
         if frame.call.is_some() && self.floor.has_floor(caller_name(&frame)) {
             self.floor.taken_until = until;
@@ -493,17 +494,14 @@ impl Access {
         if is_ours && frame.role == Role::Head && frame.call.is_none() && now > self.turns_at + self.timing.door() {
             self.turn = None;
         }
-        // A standby's call that names no other caller shows that it stands in.
-        if is_ours && self.role == Role::Head && frame.call.as_ref().is_some_and(|call| call.next.is_none()) {
-            self.stood_in_at = now;
-        }
         if is_ours && (frame.role == Role::Head || (frame.taken > 0 && now > self.round_until + self.period)) {
             self.head_heard_at = now;
         }
         let mut has_restarted = false;
         if is_ours && frame.role == Role::Head && self.role != Role::Head {
-            has_restarted =
-                self.role == Role::Child && self.head_start.replace(frame.wish).is_some_and(|it| it != frame.wish);
+            let is_new_start = self.head_start.replace(frame.wish).is_some_and(|it| it != frame.wish);
+            has_restarted = is_new_start && self.role == Role::Child;
+            self.head_started_at = if is_new_start { now } else { self.head_started_at };
             self.head_back_at = if self.is_head_gone() { now } else { self.head_back_at };
             self.order_in_reserve.iter_mut().for_each(|(_, has_heard)| *has_heard = true);
             (self.rounds_without_head, self.net_initial) = (0, frame.initial);
@@ -524,6 +522,9 @@ impl Access {
             self.floor.hear_caller(now, caller_name(&frame));
         } else if frame.role == Role::Child && frame.is_first && !is_on_our_net {
             self.floor.hear_turn(now, frame.net, frame.net_initial);
+            if is_of_unknown_round {
+                self.floor.presume_call(frame.net, frame.net_initial, self.name());
+            }
         }
         if let Some(call) = &frame.call {
             self.floor.note_roll_call(now, caller_name(&frame), call.question.is_some() && !is_on_our_net);

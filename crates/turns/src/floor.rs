@@ -130,6 +130,14 @@ impl Floor {
         }
     }
 
+    /// For a round of that net's whose call was missed. Callers go in a fixed order, so it is known whom that named.
+    pub fn presume_call(&mut self, net: NodeId, initial: Initial, me: NodeId) {
+        let head = heads_name(net, initial);
+        if self.named.is_some_and(|(named, by)| named == head && by != head) && self.is_first_after(head, me) {
+            (self.named, self.is_ours_next, self.is_named) = (Some((me, head)), true, true);
+        }
+    }
+
     /// Whether we know of no caller that comes between these two.
     pub fn is_first_after(&self, from: NodeId, me: NodeId) -> bool {
         !self.rivals.keys().any(|&other| other != from && skips(from, Some(me), other))

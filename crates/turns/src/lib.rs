@@ -2,7 +2,7 @@
 //!
 //! A *caller*, which is usually the net's head, runs *rounds*. Each is a burst of its own frames, whose *call* lists the turns
 //! that follow, and ends with a *door*: a short turn in which anyone may *knock* to ask for a real one. An order does not wait for
-//! the round to end. Callers that share a channel hand it to each other by name.
+//! the round to end, and its *roll call* has rounds of its own. Callers that share a channel hand it to each other by name.
 //!
 //! Nothing is queued here but the rest of a long burst. [`Access`] gives a [`Grant`] of air, and its owner fills that with *letters* at once. Nothing here is
 //! authenticated either, so a forged frame can waste air as a jammer can, and nothing more may rest on it.

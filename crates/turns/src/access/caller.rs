@@ -49,7 +49,12 @@ impl Access {
         };
         if self.need == Need::Order && self.may_cut_in() {
             let is_free_at = match self.role {
-                Role::Standby if !self.is_covering => self.floor.taken_until.min(self.stands_in_at()),
+                Role::Standby if !self.is_covering => {
+                    // Its head has the order too, and must be heard to cut in first.
+                    let heard_by =
+                        self.order_in_reserve.map_or(LONG_AGO, |(since, _)| since + self.timing.scaled(REST));
+                    self.floor.taken_until.max(heard_by).min(self.stands_in_at())
+                }
                 _ => LONG_AGO,
             };
             return Some(from.max(self.burst_until).max(is_free_at));
@@ -102,7 +107,6 @@ impl Access {
             self.unheard_turns = 0;
         }
         if self.stands_in(now) {
-            self.stood_in_at = now;
             self.floor.forget_head(self.net, self.net_initial);
         }
         // Voice silences a head too.

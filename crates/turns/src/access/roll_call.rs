@@ -20,9 +20,9 @@ pub(super) const COPIES_MAX: usize = 3;
 /// A flood of maydays must not hide who has an order.
 const URGENT_TURNS_MAX: usize = 2;
 
-/// A head that is back needs about this long to open its sessions. It allows a little longer than its standby does.
+/// A head needs about this long after its start to open its sessions. It allows a little longer than its standby does.
 const COVERED_FOR: Time = 10 * SECOND;
-const AWAITS_COVER_FOR: Time = 12 * SECOND;
+const AWAITS_COVER_FOR: Time = 13 * SECOND;
 
 /// What a station is given in a roll call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -70,13 +70,13 @@ impl Access {
     pub(super) fn may_cut_in(&self) -> bool {
         let now = self.polled_at;
         let is_our_round = now + self.timing.door() < self.round_until;
-        let is_covered = self.role == Role::Head && now - self.stood_in_at < self.timing.scaled(AWAITS_COVER_FOR);
+        let is_covered = self.role == Role::Head && now - self.head_started_at < self.timing.scaled(AWAITS_COVER_FOR);
         !is_covered && (is_our_round || !self.shares_channel())
     }
 
-    /// Whether this standby has stood in so lately that its head may lack sessions which it has itself.
+    /// Whether this standby's head has started so lately that it may lack sessions which the standby has.
     pub fn may_cover(&self, now: Time) -> bool {
-        self.role == Role::Standby && now - self.stood_in_at < self.timing.scaled(COVERED_FOR)
+        self.role == Role::Standby && now - self.head_started_at < self.timing.scaled(COVERED_FOR)
     }
 
     /// Has such a standby call these stations too, until its next roll call is over.

@@ -20,6 +20,8 @@ use crate::peer::{Awaited, Class, Exchange, Key, Net, Order, Round};
 /// The share of stations that may miss a fresh order, and one that goes again.
 const FIRST_RISK: f64 = 0.007;
 const LATER_RISK: f64 = 0.05;
+/// The measured loss is pulled halfway to this, as its noise would otherwise often cost a copy, or add one.
+const USUAL_LOSS: f64 = 0.33;
 /// The copies of an order that is for one station, likewise.
 const FIRST_COPIES: usize = 4;
 const LATER_COPIES: usize = 3;
@@ -87,7 +89,7 @@ impl Framing<'_> {
         true
     }
 
-    /// A head that is back has yet to open its sessions. So its standby, which has its own, calls the roll of a fresh evacuation.
+    /// A head that has just started has yet to open its sessions. So its standby, which has its own, calls the roll of a fresh evacuation.
     pub(super) fn cover_for_head(&self, net: &mut Net) {
         let is_fresh = |order: Order| order.is_evacuation && net.roll_call.cuts_in(order);
         let is_waiting = |id: &NodeId| {
@@ -190,12 +192,7 @@ impl Framing<'_> {
             _ => (key, self.audience(sending, listeners, Class::Orders, key)),
         };
         let shared = Vec::from_iter(wanted.iter().map(audience).filter(|(_, audience)| audience.len() > 1));
-        let risk = if round.is_first { FIRST_RISK } else { LATER_RISK };
-        self.add_shared_orders(
-            sending,
-            &shared,
-            risk * sending.net.access.loss().powi(sending.grant.spoilt_frames as i32),
-        );
+        self.add_shared_orders(sending, &shared, if round.is_first { FIRST_RISK } else { LATER_RISK });
         let is_left = |&id: &NodeId| {
             let outbox = self.peers[&id].exchange.as_ref().map(|with| &with.outbox);
             sending.peers.contains(&id)
@@ -233,7 +230,8 @@ impl Framing<'_> {
         let Some((payload, frames)) = bulletin.finish() else { return };
         frames.iter().for_each(|&(id, ..)| sending.net.access.expect(id, Reply::InTime));
         let letter = Letter { to: None, bytes: self.endpoint.seal_broadcast(self.now, &payload, frames) };
-        sending.grant.load.add_surely(letter, sending.net.access.loss(), risk);
+        let loss = (sending.net.access.loss() + USUAL_LOSS) / 2.0;
+        sending.grant.load.add_surely(letter, loss, risk * loss.powi(sending.grant.spoilt_frames as i32));
     }
 
     /// For a station's answer, once its acknowledgment has been taken. What is still on its way of these orders was lost.
