@@ -17,7 +17,7 @@ const DOORS_DRAWN: u8 = 2;
 pub(super) struct Alarms {
     /// The first and the last moment at which one may begin in this round.
     doors: (Time, Time),
-    /// How many have gone since the station last had nothing urgent, or a turn that took it all.
+    /// How many have gone since the station last had nothing urgent.
     raised: u8,
     /// Whether what is urgent has gone, and no call has come since to show that it was lost.
     has_gone: bool,
@@ -30,9 +30,9 @@ impl Default for Alarms {
 }
 
 impl Alarms {
-    /// One copy is lost too often to wait for the next call.
-    pub fn note_turn(&mut self, took_all: bool, went_twice: bool) {
-        (self.has_gone, self.raised) = (took_all && went_twice, if took_all { 0 } else { self.raised });
+    /// For a turn that began with something urgent. If some is left, the caller knows, and gives more turns.
+    pub fn note_turn(&mut self, took_all: bool) {
+        (self.has_gone, self.raised) = (true, if took_all { self.raised } else { ALARMS_MAX });
     }
 
     pub fn note_alarm(&mut self) {

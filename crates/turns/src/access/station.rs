@@ -156,8 +156,9 @@ impl Access {
         self.turn = next_door.filter(|&at| at > now).map(|at| (at, None, caller));
         match slot {
             Slot::Alarm => self.alarms.note_alarm(),
-            Slot::Turn => {
-                self.alarms.note_turn(was_urgent && self.need < Need::Urgent, goes_twice || load.fits_twice())
+            // One that was too short for a mayday does not spare it the alarm.
+            Slot::Turn if was_urgent && (self.need < Need::Urgent || length >= self.timing.turn(Size::FRAME)) => {
+                self.alarms.note_turn(self.need < Need::Urgent)
             }
             _ => {}
         }

@@ -23,15 +23,15 @@ const ADDRESS_BYTES: usize = 4;
 const BACKLOG_BYTES_MAX: usize = 1_500;
 
 impl Framing<'_> {
-    /// What is urgent goes again if it has gone before, as no acknowledgment has come.
+    /// If nothing urgent is waiting, what has gone was lost, as a call has come since with no acknowledgment.
     pub(super) fn add_alarm(&mut self, sending: &mut Sending) {
         let caller = sending.grant.caller;
-        let Some(with) = self.peers.exchange_mut(caller).filter(|_| sending.peers.contains(&caller)) else { return };
-        for class in [Class::Maydays, Class::Urgent] {
-            let events = with.outbox.in_flight(class).into_iter().filter(|key| !matches!(key, Key::Receipts(..)));
-            events.for_each(|key| with.outbox.mark(class, key));
+        if sending.peers.contains(&caller) {
+            if self.need_of_peer(sending.net, caller, false) < Need::Urgent {
+                self.give_up(caller);
+            }
+            self.add_letter(sending, caller, Takes::Urgent, false);
         }
-        self.add_letter(sending, caller, Takes::Urgent, false);
     }
 
     /// Returns whether anything found no room.
