@@ -27,12 +27,13 @@ export class Health {
   #feed = new Feed(
     async () => {
       const { tab, unit } = this.desk;
+      this.#asked = tab === "health" ? unit : "";
       if (tab !== "health" || document.hidden || this.desk.lacks(unit)) return undefined;
       /** @type {Faults} */
       const health = await get("/v1/health", { unit, stale: "ok" });
       return { ...health, asked: unit };
     },
-    (health) => (health ? 2000 + health.devices / 8 : 300),
+    (health) => 2000 + (health?.devices ?? 0) / 8,
   );
 
   /** @param {Desk} desk */
@@ -45,7 +46,6 @@ export class Health {
     const health = this.#feed.value;
     if (desk.lacks(desk.unit)) return [h("p.empty", { key: "none" }, desk.absence(desk.unit))];
     if (desk.unit !== this.#asked) this.#feed.refresh();
-    this.#asked = desk.unit;
     if (health?.asked !== desk.unit) return [h("p.empty", { key: "none" }, "Checking…")];
     const { faults, devices } = health;
     const among = [` among the ${count(devices, "device")} of `, quoted(desk.unit), " and their relays."];

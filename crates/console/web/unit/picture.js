@@ -79,6 +79,11 @@ export class Picture {
     });
   }
 
+  /** Few incidents have any, and looking for each of 40,000 names takes a frame. */
+  get #hasSharedNames() {
+    return this.devicePlaces.size > this.size || this.unitPlaces.size > this.units.length;
+  }
+
   get size() {
     return this.devices.name.length;
   }
@@ -95,6 +100,7 @@ export class Picture {
 
   /** @param {string} name */
   isShared(name) {
+    if (!this.#hasSharedNames) return false;
     return [this.unitPlaces, this.devicePlaces].some((places) => places.has(keyOf(name, 1)));
   }
 
@@ -104,7 +110,8 @@ export class Picture {
    */
   namesakes(name) {
     const keys = [];
-    while (this.devicePlaces.has(keyOf(name, keys.length + 1))) keys.push(keyOf(name, keys.length + 1));
+    while (this.#hasSharedNames && this.devicePlaces.has(keyOf(name, keys.length + 1)))
+      keys.push(keyOf(name, keys.length + 1));
     return keys;
   }
 

@@ -204,15 +204,18 @@ const unread = (order) => [
   ),
 ];
 
+const reasonsOf = remembered((/** @type {RollCall} */ call, /** @type {string[] | undefined} */ names) => {
+  const listed = new Set(names);
+  return Object.entries(call.reasons ?? {}).filter(([name]) => listed.has(name));
+});
+
 /**
  * In full, as a row of the list has no room for them.
  * @param {RollCall} call
  * @param {string[] | undefined} names
  */
-function reasons(call, names = []) {
-  if (!call.reasons) return null;
-  const listed = new Set(names);
-  const given = Object.entries(call.reasons).filter(([name]) => listed.has(name));
+function reasons(call, names) {
+  const given = reasonsOf(call, names);
   const rows = given
     .slice(0, REASONS_MAX)
     .map(([name, text]) => h("li", { key: name }, h("b", {}, quoted(name)), ": ", quoted(text)));

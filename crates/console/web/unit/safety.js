@@ -43,11 +43,10 @@ export const countSafe = ({ safe = 0, accounted = [] }) => safe + accounted.leng
  * @param {Picture} picture
  */
 function keyed(rows, picture) {
-  const isShared = picture.devicePlaces.size > picture.size;
   /** @type {Map<string, Row>} */
   const byKey = new Map();
   rows.forEach((row, place) => {
-    const isAmbiguous = byKey.has(row.device) || (isShared && picture.isShared(row.device));
+    const isAmbiguous = byKey.has(row.device) || picture.isShared(row.device);
     byKey.set(isAmbiguous ? keyOf(row.device, `row ${place}`) : row.device, row);
   });
   return { names: [...byKey.keys()], byKey };
