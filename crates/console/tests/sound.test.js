@@ -109,7 +109,7 @@ test("an evacuation repeats through taps and a reload until it is answered, even
   await button(page, /Sound is off/).tap();
   await hears(EVACUATION_HZ);
   await page.route("**/reply", (route) => route.abort());
-  await button(page, "Accepted").tap();
+  await button(page.locator("article.evacuate"), "Accepted").tap();
   await until(() => isSilentFor(3000));
 });
 
@@ -138,7 +138,7 @@ test("an evacuation whose entry must wait is shown and sounded at once, and agai
   alert = { id: "later", type: "alert", kind: "evacuate", issuer: "ic", text: "Go before the notices" };
   await hears(EVACUATION_HZ);
   await see(page.locator("article.evacuate", { hasText: "Go before the notices" }), "Act on it now");
-  assert.equal(await button(page, "Accepted").count(), 0);
+  assert.equal(await button(page.locator("article.evacuate"), "Accepted").count(), 0);
   alert = { ...alert, id: json("order", "evacuate", "Ortiz", "Go before the notices", "--wait").id, text: "Go now" };
   await page.getByText("Go now").tap();
   await until(() => isSilentFor(3000));
@@ -178,6 +178,7 @@ test("losing the radio sounds until someone looks, and the mayday that they send
   await button(page, /MAYDAY/).tap();
   await button(page, "Send mayday").tap();
   await seeInView(page, /mayday may not be sent/);
+  await assertAccessible(page);
   assert.ok(await isSilentFor(11_000));
   await page.context().setOffline(false);
   await until(() => json("maydays").maydays[0]?.device === "Ortiz");
@@ -186,7 +187,7 @@ test("losing the radio sounds until someone looks, and the mayday that they send
 test("no scrolling hides that an evacuation stands", async () => {
   const { page } = await phone();
   const { id } = json("order", "evacuate", "Ortiz", LONG, "--wait");
-  await button(page, "Accepted").tap();
+  await button(page.locator("article.evacuate"), "Accepted").tap();
   for (const { viewport } of PHONES) {
     await page.setViewportSize(viewport);
     await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
