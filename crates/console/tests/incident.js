@@ -74,7 +74,7 @@ export function useIncident(roster = ROSTER, beforeItStarts = () => {}, hasDeput
     writeFileSync(join(rig.dir, "roster.csv"), roster);
     rig.run("init", "--roster", "roster.csv", ...(hasDeputy ? ["--deputy"] : []));
     beforeItStarts();
-    fieldLink = (await rig.start(["up", "--no-traffic"], /Ctrl-C/)).match(/http\S+/g)?.[1] ?? "";
+    fieldLink = (await rig.start(["up", "--no-traffic"], /Ctrl-C/)).match(/http\S+/g)?.[hasDeputy ? 2 : 1] ?? "";
     await see(await open("ic"), /\b([1-9]\d*) of \1 present/);
   });
   afterEach(async () => {

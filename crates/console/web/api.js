@@ -65,6 +65,13 @@ const call = async (...request) => (await send(...request)).json();
 export const get = (path, query = {}) => call(`${path}?${new URLSearchParams(query)}`, { priority: "low" });
 
 /**
+ * For a read that a leader's radio passes to its relay, and answers itself if that takes 19 s.
+ * @type {typeof get}
+ */
+export const getByAir = (path, query = {}) =>
+  call(`${path}?${new URLSearchParams(query)}`, { priority: "low", signal: AbortSignal.timeout(3 * PATIENCE_MS) });
+
+/**
  * @param {string} path
  * @param {Record<string, string>} query
  * @returns {Promise<ImageBitmap | undefined>} Nothing if the node has no such image.

@@ -22,6 +22,8 @@ export class Contact {
   #siren = new Siren("lost");
   /** Whether the page has been touched since it lost its node. */
   #isLossNoticed = false;
+  /** It needs no drawing, so it works in a hidden tab. */
+  afterEachRead = () => {};
 
   /** @param {Status} status */
   constructor(status) {
@@ -45,6 +47,7 @@ export class Contact {
     this.#siren.sound(false);
     this.#lostCommand = this.isCutOff ? (this.#lostCommand ?? new Moment()) : undefined;
     this.#alarm.check(this.doubtedEvacuations.map(doubtKey));
+    this.afterEachRead();
     return this.status;
   }
 

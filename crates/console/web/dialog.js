@@ -1,6 +1,6 @@
 // Asks before a write, and stays open until the write is saved or given up.
 
-import { explain, Writer } from "./api.js";
+import { explain, Refusal, Writer } from "./api.js";
 import { button, h, redraw, showModal, warning } from "./dom.js";
 import { Feed } from "./feed.js";
 import { uncovered } from "./taps.js";
@@ -13,6 +13,7 @@ import { uncovered } from "./taps.js";
  * @property {() => string} yes
  * @property {boolean} [isGrave]
  * @property {boolean} [isUrgent] Whether even the second half of a double tap may send it, and it waits for no other question.
+ * @property {() => boolean} [isRelayed] Whether the node holds a write that it could not answer, and goes on trying it.
  * @property {(writer: Writer, field: (name: string) => string) => Promise<unknown>} act
  */
 
@@ -71,6 +72,7 @@ async function submit(asked, event) {
     close(asked);
   } catch (error) {
     Object.assign(asked, { isBusy: false, problem: explain(error) });
+    if (!(error instanceof Refusal) && asked.question.isRelayed?.()) close(asked);
   }
   Feed.refreshAll();
   redraw();

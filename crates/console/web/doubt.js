@@ -28,6 +28,13 @@ export const whyStale = ({ unheard }) =>
 export const isWhole = ({ stale, partial, doubts }) => !stale && !partial && !doubts?.length;
 
 /**
+ * Whether a leader's radio has answered a read of this unit by itself, as its relay is out of reach.
+ * @param {Caveats} reply
+ * @param {string} unit
+ */
+export const lacksRelay = ({ partial }, unit) => partial?.out_of_reach?.includes(unit) === true;
+
+/**
  * The node's own words, whatever the code is, and then any names that those leave out.
  * @param {Doubt} doubt
  */

@@ -5,6 +5,8 @@ import { redraw } from "./dom.js";
 
 /** A read may be held this many seconds. Browsers allow six connections to a host, and an order must get one soon. */
 export const HOLD_S = "2";
+/** Each of a leader's reads of the unit takes air, so those are held for longer. */
+export const HOLD_BY_AIR_S = "10";
 export const LOST_AFTER_MS = 4000;
 const RETRY_MS = 1000;
 

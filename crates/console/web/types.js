@@ -10,7 +10,7 @@
  * @typedef {{code: string, text: string, names?: string[]}} Doubt
  * @typedef {{stale?: boolean, unheard?: string[], partial?: Sight, doubts?: Doubt[]}} Caveats
  * @typedef {"before_start" | "order_unknown" | "age_unknown" | "unconfirmed"} RepeatReason
- * @typedef {Pick<Command, "id" | "issuer" | "kind" | "text" | "area" | "zone" | "replaces" | "doubts"> & {type: string, reason?: RepeatReason}} Entry
+ * @typedef {Pick<Command, "id" | "issuer" | "by" | "kind" | "text" | "area" | "zone" | "replaces" | "doubts"> & {type: string, reason?: RepeatReason}} Entry
  * @typedef {{entries: Entry[], alerts?: Entry[], next: string}} Inbox
  *
  * @typedef {object} Link
@@ -33,7 +33,19 @@
  * @property {boolean} connected
  * @property {number} busy
  *
+ * @typedef {object} Request A leader's.
+ * @property {string} id
+ * @property {string} unit
+ * @property {"evacuate" | "notice" | "cancel" | "account"} kind
+ * @property {string} text
+ * @property {"given" | "not_sent" | "unknown"} state
+ * @property {boolean} trying
+ * @property {string} [error]
+ * @property {number} age_ms
+ *
  * @typedef {object} Status
+ * @property {string[]} [leads]
+ * @property {Request[]} [requests]
  * @property {string} node
  * @property {string} tier
  * @property {string} fingerprint
@@ -92,6 +104,7 @@
  * @property {string} text
  * @property {string | null} to
  * @property {"standing" | "cancelled" | "expired" | "replaced"} state
+ * @property {string} [by] The leader who gave it.
  * @property {Position} [zone]
  * @property {string[]} [replaces]
  * @property {string[]} [replaced_by]
@@ -147,7 +160,7 @@
  * @property {boolean} [revoked]
  * @property {Doubt[]} [doubts]
  * @typedef {{id: string, by: string, text: string, learned_ms: number}} Cleared
- * @typedef {{maydays: Mayday[], total: number, next: string, rest?: string, cleared?: Cleared[], is_cleared?: boolean} & Caveats} Maydays
+ * @typedef {{unit: string, maydays: Mayday[], total: number, next: string, rest?: string, cleared?: Cleared[], is_cleared?: boolean} & Caveats} Maydays
  *
  * @typedef {{id: string, from: string, to: string, text: string, age_ms: number | null, received?: boolean, pending?: string[], direct_only?: boolean} & Caveats} Message
  *

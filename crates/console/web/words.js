@@ -148,3 +148,9 @@ export function addressee({ target, target_names: names, area }) {
     names.slice(0, LISTED_MAX).join(", ") + (names.length > LISTED_MAX ? ` and ${names.length - LISTED_MAX} more` : "")
   );
 }
+
+/**
+ * Who gave an order.
+ * @param {{issuer: string, by?: string}} order
+ */
+export const giver = ({ issuer, by }) => (by ? `${by} (leader of ${issuer})` : issuer);

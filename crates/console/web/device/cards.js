@@ -6,7 +6,7 @@ import { button, h, quoted, warning } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { endBesideLive, headline } from "../news.js";
 import { wasAimed } from "../taps.js";
-import { addressee, ago, people, place, reasonForClearing } from "../words.js";
+import { addressee, ago, giver, people, place, reasonForClearing } from "../words.js";
 import { outsideNote } from "./area.js";
 import { CLEARED } from "./maydays.js";
 
@@ -45,7 +45,7 @@ export const version = ({ id, state, unmoved, withdrawn }) => `${id} ${state} ${
  * @param {{status: Status, at: Moment, answers: Answers, fix: import("./own-fix.js").OwnFix, isEvacuating: boolean}} setting
  */
 export function orderCard(order, reason, { status, at, answers, fix, isEvacuating }) {
-  const { id, kind, state, issuer, target, clears, note, unmoved, said, replaces, zone, withdrawn, awaits } = order;
+  const { id, kind, state, target, clears, note, unmoved, said, replaces, zone, withdrawn, awaits } = order;
   const title = clears
     ? CLEARED
     : {
@@ -112,7 +112,7 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
     h(
       "p.note",
       {},
-      ["From ", quoted(issuer)],
+      ["From ", quoted(giver(order))],
       target !== "" && [" to ", target === status.node ? "you" : quoted(addressee(order))],
       // On an order that has ended, a bare age would read as that of its end.
       target !== "" && ` · issued ${ago(at.aged(order.age_ms))}`,

@@ -4,7 +4,7 @@ import { Alarm } from "../alarm.js";
 import { explain, isConflict } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote, doubtsOf } from "../doubt.js";
+import { doubtNote, doubtsOf, lacksRelay } from "../doubt.js";
 import { EndedMaydays, endingLines, storyOfEnding } from "../ended-maydays.js";
 import { Feed } from "../feed.js";
 import {
@@ -27,6 +27,8 @@ import { Unsent } from "./unsent.js";
 
 export const CLEARED = "A mayday of yours was cleared";
 
+/** More would take the air that the calls themselves need. */
+const LEADERS_MAYDAYS = 50;
 const LATE_MS = 30_000;
 /** A longer text has no room for more words. */
 const SHORT_TEXT_BYTES = 900;
@@ -51,6 +53,13 @@ export class TeamMaydays {
   #feed = new Feed(
     (last) => this.#read(last),
     () => 0,
+  );
+  #unitAlarm = new Alarm();
+  #isRelayLost = false;
+  /** @type {Feed<Maydays>} On a leader's radio, those of the unit, which may reach beyond the strike team. */
+  #ofUnit = new Feed(
+    (last) => this.#readUnit(last),
+    (list) => (list && !this.#isRelayLost ? 0 : 3000),
   );
 
   /**
@@ -111,6 +120,24 @@ export class TeamMaydays {
     return list;
   }
 
+  /** @param {Maydays | undefined} last */
+  async #readUnit(last) {
+    const [unit] = this.contact.status.leads ?? [];
+    if (!unit) return undefined;
+    const list = await readMaydays(last, LEADERS_MAYDAYS, unit);
+    this.#isRelayLost = lacksRelay(list, unit);
+    // No call may leave the page just because the relay has.
+    if (this.#isRelayLost) return last;
+    this.#unitAlarm.check(this.#beyondTeam(list).map(({ id }) => id));
+    return list;
+  }
+
+  /** @param {Maydays | undefined} list */
+  #beyondTeam(list) {
+    const known = new Set(this.#feed.value?.maydays.map(({ id }) => id));
+    return list?.maydays.filter((call) => !known.has(call.id) && !this.#isOwn(call)) ?? [];
+  }
+
   /**
    * The radio that this one replaced had the same name and the same holder, and this one can clear its maydays.
    * @param {Mayday} call
@@ -123,10 +150,18 @@ export class TeamMaydays {
   view(hasNotice) {
     const { value: list, at } = this.#feed;
     const own = list?.maydays.filter((call) => this.#isOwn(call)) ?? [];
-    const others = list?.maydays.filter((call) => !this.#isOwn(call)) ?? [];
+    // Ages are shown as of the team's list, which is read far more often.
+    const lag = Math.max(0, this.#ofUnit.at.elapsed - at.elapsed);
+    const aged = (/** @type {number | null} */ age) => (age === null ? null : age + lag);
+    const beyond = this.#beyondTeam(this.#ofUnit.value).map((it) => ({
+      ...it,
+      age_ms: aged(it.age_ms),
+      last_position_age_ms: aged(it.last_position_age_ms),
+    }));
+    const others = [...(list?.maydays.filter((call) => !this.#isOwn(call)) ?? []), ...beyond];
     const cleared = list?.cleared?.find(({ id, learned_ms }) => learned_ms < HOUR_MS && !hasNotice(id));
     return [
-      others.length > 0 && this.#others(others),
+      others.length > 0 && this.#others(others, beyond.length > 0 ? this.#ofUnit.value?.unit : undefined),
       this.#waiting(),
       own.length > 0 && this.#own(byCaller(own)),
       own.length === 0 &&
@@ -155,8 +190,11 @@ export class TeamMaydays {
     });
   }
 
-  /** @param {Mayday[]} open */
-  #others(open) {
+  /**
+   * @param {Mayday[]} open
+   * @param {string} [unit] The leader's, if some are not team-mates.
+   */
+  #others(open, unit) {
     const { value, at } = this.#feed;
     const [callers, radios] = [byCaller(open), countRadios(open)];
     const places = countPlaces(open) > radios && ` from ${countPlaces(open)} places`;
@@ -182,8 +220,19 @@ export class TeamMaydays {
     return h(
       "section.team-maydays",
       { key: "team", "aria-label": "Maydays of your team-mates" },
-      h("h2", { role: "alert" }, `▲ ${count(radios, "team-mate")} calling mayday`, places),
-      h("div", { tabindex: 0 }, callers.map(card), doubtNote(value, "There may be more.")),
+      h(
+        "h2",
+        { role: "alert" },
+        `▲ ${unit ? `${radios} in ${unit}` : count(radios, "team-mate")} calling mayday`,
+        places,
+      ),
+      h(
+        "div",
+        { tabindex: 0 },
+        callers.map(card),
+        unit && this.#isRelayLost && h("p.doubt", {}, "⚠ The relay is out of reach, so these may have been cleared."),
+        doubtNote(value, "There may be more."),
+      ),
     );
   }
 

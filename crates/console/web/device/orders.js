@@ -163,10 +163,9 @@ export class Orders {
         });
       if (known.has(key)) reasons.set(key, known.get(key));
       else
-        await /** @type {Promise<RollCall>} */ (get(commandPath(order.id), { names: "true", stale: "ok" })).then(
-          keep,
-          () => {},
-        );
+        await /** @type {Promise<RollCall>} */ (
+          get(commandPath(order.id), { names: "true", own: "true", stale: "ok" })
+        ).then(keep, () => {});
     }
     this.#reasons = reasons;
   }

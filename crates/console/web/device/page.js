@@ -7,11 +7,13 @@ import { ask, dialogs, heading, mayInterrupt } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { News } from "../news.js";
 import { askToSignOut } from "../sign-in.js";
+import { Leader } from "./leader.js";
 import { Mates } from "./mates.js";
 import { TeamMaydays } from "./maydays.js";
 import { MessageCards } from "./messages.js";
 import { Orders } from "./orders.js";
 import { OwnFix } from "./own-fix.js";
+import { Requests } from "./requests.js";
 
 /** @param {import("../contact.js").Contact} contact */
 export function devicePage(contact) {
@@ -20,6 +22,8 @@ export function devicePage(contact) {
   const maydays = new TeamMaydays(contact, fix);
   const news = new News(contact.status);
   const [messages, mates] = [new MessageCards(contact), new Mates(contact.status.node)];
+  const [leader, requests] = [new Leader(contact, fix), new Requests()];
+  contact.afterEachRead = () => requests.note(contact.status);
   return () => {
     const { node, parent, revoked, off_shift, doubts } = contact.status;
     const isShiftUnsure = doubts?.some(({ code }) => code === "maybe_off_shift");
@@ -45,11 +49,15 @@ export function devicePage(contact) {
         banner("warn", "Check your capabilities", "Your radio can't tell which were set last. Set them again."),
     );
     const [{ live, past }, { send, latest, earlier }] = [orders.view(), messages.view()];
+    const asked = requests.view(contact.status);
     const over = [...past, ...maydays.endings(news)];
     const main = h(
       "main",
       {},
+      asked.open,
       live,
+      asked.ended,
+      leader.view(),
       // A warning from a crew-mate must not come in below orders that are over.
       messages.hasNewsSince(orders.newsAt) ? [...latest, send, ...over] : [...over, send, ...latest],
       mates.view(maydays.callers),

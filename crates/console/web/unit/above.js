@@ -7,7 +7,7 @@ import { button, h, quoted } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
 import { endBesideLive, headline } from "../news.js";
 import { inTab } from "../storage.js";
-import { addressee, count } from "../words.js";
+import { addressee, count, giver } from "../words.js";
 
 /** @import { Story } from "../news.js" */
 /** @import { Command, Doubt, Status, Tally } from "../types.js" */
@@ -24,7 +24,7 @@ const MISSES_MAX = 60;
  * @returns {Story | undefined}
  */
 export function storyOf(order, from) {
-  const { id, kind, state, issuer, to, text, clears, pending, left, replaces, rivals } = order;
+  const { id, kind, state, to, text, clears, pending, left, replaces, rivals } = order;
   const story = { key: `${id} ${state}`, words: text, isGrave: kind === "evacuate" };
   const name = {
     evacuate: `Evacuate ${addressee(order)}`,
@@ -35,12 +35,12 @@ export function storyOf(order, from) {
     return { ...story, title: `Expired with ${count(pending + left, "device")} missing it: ${name}` };
   }
   if (state === "standing" && rivals)
-    return { ...story, key: `${id} rivals ${rivals}`, title: `Two routes stand: ${name}, from ${issuer}` };
+    return { ...story, key: `${id} rivals ${rivals}`, title: `Two routes stand: ${name}, from ${giver(order)}` };
   if (clears || (from !== "above" && kind !== "evacuate")) return undefined;
   if (state === "standing")
     return from === "here"
       ? undefined
-      : { ...story, title: `${replaces ? "Route changed: " : ""}${name}, from ${issuer}` };
+      : { ...story, title: `${replaces ? "Route changed: " : ""}${name}, from ${giver(order)}` };
   if (state === "cancelled" && rivals) return { ...story, ...endBesideLive(order) };
   if (state === "cancelled") return { ...story, title: `Cancelled: ${name}` };
   return kind === "evacuate" && state === "expired" && from === "above"
@@ -60,7 +60,7 @@ export function evacuationsFromAbove(desk) {
       button("small", "Roll call", () => desk.showOrder(order.id)),
       more > 0 && place === BANNERS_MAX - 1 && h("b", {}, `${count(more, "more evacuation")} under Orders`),
       unorderedNote(order),
-      h("p.words", { tabindex: 0 }, "From ", quoted(order.issuer), order.text && [": ", quoted(order.text)]),
+      h("p.words", { tabindex: 0 }, "From ", quoted(giver(order)), order.text && [": ", quoted(order.text)]),
       doubtsOf(order),
     );
   };

@@ -17,15 +17,15 @@ const accountPath = ({ id }) => `${commandPath(id)}/accounted`;
 
 /**
  * Among several, no one is ticked at first, so that each is a person's own choice.
- * @param {Desk} desk
  * @param {RollCall} call
  * @param {string[]} names
+ * @param {{by: string, picture?: import("./picture.js").Picture, isRelayed?: () => boolean}} page
  */
-export function askToAccount(desk, call, names) {
+export function askToAccount(call, names, { by, picture, isRelayed }) {
   const calling = new Set(call.not_safe?.filter(({ why }) => why === "mayday").map(({ device }) => device));
   const offered = [...new Set(names)].filter((name) => !calling.has(name)).slice(0, NAMES_MAX);
   const ticked = new Set(names.length === 1 ? offered : []);
-  const { name = [], kind = [] } = desk.picture.value?.devices ?? {};
+  const { name = [], kind = [] } = picture?.devices ?? {};
   const sought = new Set(names);
   const kinds = names.length > 1 ? [...new Set(kind.filter((it, at) => it && sought.has(name[at] ?? "")))] : [];
   const box = (/** @type {string} */ name) => {
@@ -47,7 +47,7 @@ export function askToAccount(desk, call, names) {
     });
   };
   const isOfKind = (/** @type {string} */ wanted) => (/** @type {string} */ device) =>
-    kind[desk.picture.value?.devicePlaces.get(device) ?? -1] === wanted;
+    kind[picture?.devicePlaces.get(device) ?? -1] === wanted;
   const callers = names.filter((name) => calling.has(name)).length;
   ask({
     body: () => [
@@ -56,7 +56,7 @@ export function askToAccount(desk, call, names) {
         "p",
         {},
         "They leave the list of those who are not safe. The roll call and the record say that this is ",
-        quoted(desk.contact.status.node),
+        quoted(by),
         "'s word, and not their own.",
       ),
       h("div.ticks", { role: "group", "aria-label": "Those who are safe" }, offered.map(box)),
@@ -83,12 +83,17 @@ export function askToAccount(desk, call, names) {
     ],
     yes: () => `Account for ${number(ticked.size)}`,
     isGrave: true,
+    isRelayed,
     act: async (writer, field) => {
       if (ticked.size === 0) throw new Refusal({ code: "bad_request", message: "no one is ticked." });
       await writer.post(accountPath(call), { names: [...ticked], text: field("text") });
     },
   });
 }
+
+/** @type {(desk: Desk, call: RollCall, names: string[]) => void} */
+export const askOnDesk = ({ contact, picture }, call, names) =>
+  askToAccount(call, names, { by: contact.status.node, picture: picture.value });
 
 /**
  * For those of the chosen unit.
@@ -99,7 +104,7 @@ export function accountButton(desk, call) {
   const open = () => {
     const { unit, me, picture } = desk;
     const isInUnit = (/** @type {string} */ name) => picture.value?.lineage(name).some((it) => it.name === unit);
-    askToAccount(
+    askOnDesk(
       desk,
       call,
       (call.not_safe ?? []).map(({ device }) => device).filter((name) => unit === me || isInUnit(name)),
@@ -130,6 +135,6 @@ export function accountButtonOf(desk, name) {
   const isSought = call.not_safe?.some(({ device, why }) => device === name && why !== "mayday");
   return (
     isSought &&
-    button("small", ["Account for ", quoted(name), "…"], () => askToAccount(desk, call, [name]), { key: "account" })
+    button("small", ["Account for ", quoted(name), "…"], () => askOnDesk(desk, call, [name]), { key: "account" })
   );
 }

@@ -5,7 +5,7 @@ import { button, h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
 import { addressee, age, count, heard, number, whom } from "../words.js";
 import { audienceOf, audienceView, noOne, outOfContact } from "./audience.js";
-import { zoneField, zoneIn } from "./zone.js";
+import { zoneIn, zoneOnMap } from "./zone.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Kind } from "../types.js" */
@@ -129,7 +129,7 @@ export function composeForArea(desk, address, whenSent) {
       heading("Evacuate this area?"),
       audienceView(desk, address),
       textField("Instructions (optional)"),
-      zoneField(desk),
+      zoneOnMap(desk),
     ],
     yes: () => "Send evacuation to the area",
     isGrave: true,
@@ -189,7 +189,7 @@ export function compose(desk, target, first) {
         ),
       textField(kind === "notice" ? "Message" : "Instructions (optional)", { required: kind === "notice" }),
       kind === "notice" && choice("It ends", EXPIRIES, { name: "expiry" }),
-      kind === "evacuate" && zoneField(desk),
+      kind === "evacuate" && zoneOnMap(desk),
       takesList() && others.view(),
     ],
     yes: () => {
@@ -215,11 +215,11 @@ export function compose(desk, target, first) {
 
 /**
  * One order takes the place of this one, and of any other route that stands beside it.
- * @param {Desk} desk
  * @param {import("../types.js").RollCall} call
+ * @param {{zone: () => import("../dom.js").Child, whenSent: (id: string) => void, isRelayed?: () => boolean}} page
  */
-export function changeRoute(desk, call) {
-  const { id, text, zone, targets, rivals = [] } = call;
+export function changeRoute(call, { zone, whenSent, isRelayed }) {
+  const { id, text, targets, rivals = [] } = call;
   ask({
     body: () => [
       heading("Change the route?"),
@@ -231,7 +231,7 @@ export function changeRoute(desk, call) {
         rivals.length > 0 && h("p.bad", {}, `It also takes the place of ${count(rivals.length, "other route")}.`),
       ),
       textField("The new route", { required: true, autofocus: true }),
-      zoneField(desk, zone),
+      zone(),
       h(
         "p.note",
         {},
@@ -239,12 +239,13 @@ export function changeRoute(desk, call) {
       ),
     ],
     yes: () => "Send the new route",
+    isRelayed,
     isGrave: true,
     act: async (writer, field) => {
       const order = { kind: "evacuate", replaces: [id, ...rivals], text: field("text"), zone: zoneIn(field("zone")) };
       /** @type {{id: string}} */
       const issued = await writer.post("/v1/commands", order);
-      desk.showOrder(issued.id, "not_safe");
+      whenSent(issued.id);
     },
   });
 }

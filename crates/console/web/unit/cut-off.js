@@ -3,7 +3,7 @@
 import { button, h, quoted } from "../dom.js";
 import { course, roughly } from "../ground.js";
 import { ago, count, number, place } from "../words.js";
-import { askToAccount } from "./accounts.js";
+import { askOnDesk } from "./accounts.js";
 import { median } from "./map.js";
 import { remembered } from "./remembered.js";
 
@@ -100,7 +100,7 @@ export function cutOffUnits(desk, picture, call) {
         "footer",
         {},
         point && button("small", "Locate", () => desk.locate(names), { "aria-label": `Locate ${unit}` }),
-        button("small", "Account for…", () => askToAccount(desk, call, names), { "aria-label": `Account for ${unit}` }),
+        button("small", "Account for…", () => askOnDesk(desk, call, names), { "aria-label": `Account for ${unit}` }),
       ),
       h(
         "p",

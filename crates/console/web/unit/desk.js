@@ -357,7 +357,7 @@ export class Desk {
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
     this.#stories = all.tallies.flatMap((order) => {
       const { id, kind, state, issuer } = order;
-      const from = above.includes(issuer) ? "above" : issuer === own.node ? "here" : "elsewhere";
+      const from = above.includes(issuer) ? "above" : issuer === own.node && !order.by ? "here" : "elsewhere";
       const story = storyOf(order, from);
       const isBesideLive = kind === "evacuate" && state === "cancelled" && this.fromAbove.length > 0;
       return story ? { ...story, ...(isBesideLive && endBesideLive(order)), id } : [];

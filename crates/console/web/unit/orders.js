@@ -2,7 +2,7 @@
 
 import { button, h, quoted } from "../dom.js";
 import { doubtNote, doubtsOf, isWhole, unlistedNote, unorderedNote } from "../doubt.js";
-import { ago, count, number, reasonForClearing } from "../words.js";
+import { ago, count, giver, number, reasonForClearing } from "../words.js";
 import { meter, title } from "./progress.js";
 
 /** @import { Tally } from "../types.js" */
@@ -38,7 +38,7 @@ export function orderList(desk) {
  * @param {Tally} order
  */
 function card(desk, order) {
-  const { id, text, issuer, clears, pending, left, state, note } = order;
+  const { id, text, clears, pending, left, state, note } = order;
   const { value, at, error } = desk.orders;
   const lack =
     state === "cancelled"
@@ -47,7 +47,7 @@ function card(desk, order) {
   const label = [
     h("span", {}, title(order)),
     h("span.words", {}, quoted(clears ? `Mayday cleared. ${reasonForClearing(text)}` : text)),
-    h("small", {}, "From ", quoted(issuer), ` · issued ${ago(at.aged(order.age_ms))}`),
+    h("small", {}, "From ", quoted(giver(order)), ` · issued ${ago(at.aged(order.age_ms))}`),
     ...(state === "standing" ? progress(order, !value?.stale && !error) : []),
     endedBadly(order) && h("b.bad", {}, `✕ ${lack}`),
     order.released ? h("b.bad", {}, `${count(order.released, "radio")} retired or revoked`) : null,

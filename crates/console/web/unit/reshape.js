@@ -1,6 +1,6 @@
 // A command post's changes to the tree.
 
-import { put, Refusal, remove } from "../api.js";
+import { get, put, Refusal, remove } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { names } from "../doubt.js";
@@ -99,6 +99,23 @@ function askToMove(picture, unit) {
     ],
     yes: () => "Move the unit",
     act: (_, field) => put(unitPath(unit), { parent: field("parent") }),
+  });
+}
+
+/** @param {string} unit */
+async function askForLeaders(unit) {
+  /** @type {{units: {name: string, leaders?: string[]}[]}} */
+  const { units } = await get("/v1/units");
+  const present = units.find(({ name }) => name === unit)?.leaders ?? [];
+  const places = [0, 1, 2, 3];
+  ask({
+    body: () => [
+      heading("Who leads ", quoted(unit), "?"),
+      h("p", {}, "A leader can evacuate this unit from a phone, cancel its orders, and account for its people."),
+      ...places.map((at) => input(`Call sign ${at + 1}`, { name: `leader${at}`, value: present[at], required: false })),
+    ],
+    yes: () => "Save the leaders",
+    act: (_, field) => put(unitPath(unit), { leaders: places.map((at) => field(`leader${at}`)).filter(Boolean) }),
   });
 }
 
@@ -201,6 +218,8 @@ export function reshaping(desk, picture) {
     unit.tier !== "crew" && button("small", "Add a unit…", () => askToAdd(desk, unit.name)),
     button("small", "Enrol a device…", () => askToEnrol(desk, unit.name)),
     ["strike", "crew"].includes(unit.tier) && button("small", "Transfer it…", () => askToMove(picture, unit.name)),
+    // If the node does not answer, the page says so already.
+    unit.tier !== "ic" && button("small", "Leaders…", () => askForLeaders(unit.name).catch(() => {})),
     unit.tier !== "ic" && button("small", "Retire it…", () => askToRetire(desk, unit.name)),
     record,
   );

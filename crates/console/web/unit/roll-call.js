@@ -3,9 +3,9 @@
 import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote, doubtsOf, isWhole } from "../doubt.js";
+import { doubtNote, doubtsOf } from "../doubt.js";
 import { recordButton } from "../record.js";
-import { ago, count, number, place, reasonForClearing } from "../words.js";
+import { ago, count, giver, number, place, reasonForClearing } from "../words.js";
 import { accountButton } from "./accounts.js";
 import { changeRoute, MOVES_NO_ONE_BACK } from "./compose.js";
 import { cutOffUnits } from "./cut-off.js";
@@ -13,7 +13,8 @@ import { People } from "./people.js";
 import { meter, title } from "./progress.js";
 import { remembered } from "./remembered.js";
 import { retiredCrews } from "./retired.js";
-import { countSafe, isLiveEvacuation, notSafeList, safeList, safetyFigure } from "./safety.js";
+import { countSafe, isLiveEvacuation, isSurelyWhole, notSafeList, safeList, safetyFigure } from "./safety.js";
+import { zoneOnMap } from "./zone.js";
 
 /** @import { Command, Released, RollCall } from "../types.js" */
 /** @import { Desk } from "./desk.js" */
@@ -119,7 +120,7 @@ export function rollCall(desk, picture) {
   if (!call) return [h("div.roll-call", { key: "call" }, h("nav", {}, back), desk.isRollCallOld && unread(tally))];
   const text = tally?.clears ? `Mayday cleared. ${reasonForClearing(call.text)}` : call.text;
   const { lists, remarks, untold } = sorted(call);
-  const isSure = isWhole(call) && !call.maybe_left && !call.maybe_targets && !desk.isRollCallOld;
+  const isSure = isSurelyWhole(call) && !desk.isRollCallOld;
   const { whole_on, ...sight } = call.partial ?? { absent: 0 };
   const isBlind = sight.out_of_reach || sight.behind || sight.absent > 0;
   // Only its issuer, the units above that and the command posts may cancel an order.
@@ -147,15 +148,31 @@ export function rollCall(desk, picture) {
         back,
         recordButton(desk.contact.status, "this order", { id: call.id }),
         isLive && accountButton(desk, call),
-        mayCancel && isLive && button("small", "Change route…", () => changeRoute(desk, call), { key: "change" }),
         mayCancel &&
-          button("small", "Cancel order…", () => askToCancel(desk, call, text, tally?.clears), { key: "cancel" }),
+          isLive &&
+          button(
+            "small",
+            "Change route…",
+            () =>
+              changeRoute(call, {
+                zone: () => zoneOnMap(desk, call.zone),
+                whenSent: (id) => desk.showOrder(id, "not_safe"),
+              }),
+            { key: "change" },
+          ),
+        mayCancel &&
+          button(
+            "small",
+            "Cancel order…",
+            () => askToCancel(call, text, { clearedMayday: tally?.clears, news: desk.news }),
+            { key: "cancel" },
+          ),
       ),
       h(
         "header",
         {},
         h("h2", {}, title(call)),
-        h("p.note", {}, "From ", quoted(call.issuer), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
+        h("p.note", {}, "From ", quoted(giver(call)), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
       ),
       (text || call.zone) &&
         h(
@@ -313,12 +330,11 @@ function figure(call, untold, isSure) {
 }
 
 /**
- * @param {Desk} desk
  * @param {RollCall} call
  * @param {string} text
- * @param {string | null | undefined} clearedMayday
+ * @param {{clearedMayday?: string | null, news?: import("../news.js").News, isRelayed?: () => boolean}} page
  */
-function askToCancel(desk, call, text, clearedMayday) {
+export function askToCancel(call, text, { clearedMayday, news, isRelayed }) {
   ask({
     body: () => [
       heading("Cancel this order?"),
@@ -336,10 +352,11 @@ function askToCancel(desk, call, text, clearedMayday) {
       clearedMayday && h("p", {}, h("b", {}, "The mayday stays cleared.")),
     ],
     yes: () => "Cancel the order",
+    isRelayed,
     isGrave: true,
     act: async (writer) => {
       await writer.post(`${commandPath(call.id)}/cancel`);
-      desk.news.markRead([{ key: `${call.id} cancelled`, title: "" }]);
+      news?.markRead([{ key: `${call.id} cancelled`, title: "" }]);
     },
   });
 }

@@ -1,6 +1,7 @@
 // Who is not safe from an evacuation, and why, and who is. The roll call of a standing evacuation is built round the first.
 
 import { h, quoted } from "../dom.js";
+import { isWhole } from "../doubt.js";
 import { ago, atLeast, number, people } from "../words.js";
 import { LongList } from "./long-list.js";
 import { whereabouts } from "./people.js";
@@ -32,6 +33,9 @@ const lists = { not_safe: new LongList("not-safe", "listbox", 37), safe: new Lon
  * @param {{kind: string, state: string}} order
  */
 export const isLiveEvacuation = ({ kind, state }) => kind === "evacuate" && state === "standing";
+
+/** @param {RollCall} call */
+export const isSurelyWhole = (call) => isWhole(call) && !call.maybe_left && !call.maybe_targets;
 
 /** @param {RollCall} call */
 export const countSafe = ({ safe = 0, accounted = [] }) => safe + accounted.length;
@@ -66,6 +70,26 @@ const row = (key, state, below) => ({
 });
 
 /**
+ * @param {RollCall} call
+ * @param {NotSafe} row
+ * @param {import("../feed.js").Moment} at When it was read.
+ * @param {import("./picture.js").Device} [known]
+ */
+export function whyWords({ replaces, reasons }, { device, why, silent_ms }, at, known, isGone = false) {
+  const [words, tone] = WHY[why] ?? [why, "bad"];
+  const state = [
+    why === "lacks_order" && replaces ? "Lacks the new route" : words,
+    why === "unable" && reasons?.[device] && `“${reasons[device]}”`,
+    silent_ms !== null ? `no contact for ${atLeast(silent_ms + at.elapsed)}` : known?.present === false && "no contact",
+    known?.isOffShift && "off shift",
+    !known && isGone && "retired, or radio revoked",
+  ]
+    .filter(Boolean)
+    .join(" · ");
+  return h("b.why", { class: tone, title: state }, quoted(state));
+}
+
+/**
  * @param {Desk} desk
  * @param {Picture} picture
  * @param {RollCall} call
@@ -80,31 +104,10 @@ export function notSafeList(desk, picture, call) {
     desk.choose(key === device ? key : (likeliest(picture.namesakes(device), sighting, picture) ?? key));
   };
   const draw = (/** @type {string} */ key) => {
-    const {
-      device,
-      why,
-      silent_ms,
-      crew = "",
-      position = null,
-      position_age_ms,
-    } = /** @type {NotSafe} */ (byKey.get(key));
-    const [words, tone] = WHY[why] ?? [why, "bad"];
-    const known = picture.device(key);
-    const silence =
-      silent_ms !== null
-        ? `no contact for ${atLeast(silent_ms + at.elapsed)}`
-        : known?.present === false && "no contact";
-    const state = [
-      why === "lacks_order" && call.replaces ? "Lacks the new route" : words,
-      why === "unable" && call.reasons?.[device] && `“${call.reasons[device]}”`,
-      silence,
-      known?.isOffShift && "off shift",
-      !known && gone.has(device) && "retired, or radio revoked",
-    ]
-      .filter(Boolean)
-      .join(" · ");
+    const [it, known] = [/** @type {NotSafe} */ (byKey.get(key)), picture.device(key)];
+    const { crew = "", position = null, position_age_ms } = it;
     const sighting = known ?? { crew, present: false, position, age: at.aged(position_age_ms) };
-    return row(key, h("b.why", { class: tone, title: state }, quoted(state)), whereabouts(sighting));
+    return row(key, whyWords(call, it, at, known, gone.has(it.device)), whereabouts(sighting));
   };
   return lists.not_safe.view("Not safe", {
     names,

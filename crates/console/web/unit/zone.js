@@ -22,19 +22,32 @@ export function zoneIn(text) {
  * @param {Desk} desk
  * @param {Position} [first]
  */
-export function zoneField(desk, first) {
-  const pick = () => {
+export function zoneOnMap(desk, first) {
+  /** @type {Parameters<typeof zoneField>[1]} */
+  const pick = (take) => {
     const resume = setAside();
     desk.takePoint = (point) => {
       desk.takePoint = undefined;
-      const field = document.querySelector("dialog [name=zone]");
-      if (point && field instanceof HTMLInputElement) field.value = place(point);
+      take(point);
       resume();
       redraw();
     };
     requestAnimationFrame(() =>
       /** @type {HTMLElement | null} */ (document.querySelector(".ground > canvas"))?.focus(),
     );
+  };
+  return zoneField("Choose on the map", pick, first);
+}
+
+/**
+ * @param {string} label Of the button that spares typing it.
+ * @param {(take: (point: Position | undefined) => void) => void} pick
+ * @param {Position} [first]
+ */
+export function zoneField(label, pick, first) {
+  const take = (/** @type {Position | undefined} */ point) => {
+    const field = document.querySelector("dialog [name=zone]");
+    if (point && field instanceof HTMLInputElement) field.value = place(point);
   };
   const input = h("input", {
     name: "zone",
@@ -49,7 +62,12 @@ export function zoneField(desk, first) {
     "details.others",
     { key: "zone", open: first !== undefined },
     h("summary", {}, "Give a zone to make for"),
-    h("div", {}, input, button("small", "Choose on the map", pick)),
+    h(
+      "div",
+      {},
+      input,
+      button("small", label, () => pick(take)),
+    ),
   );
 }
 

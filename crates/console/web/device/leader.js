@@ -1,0 +1,211 @@
+// A leader's part of the phone's page: evacuating the unit, and who in it is not safe. Each read of the unit takes air.
+
+import { commandPath, get, getByAir, isNotFound } from "../api.js";
+import { ask, heading, textField } from "../dialog.js";
+import { button, h, quoted } from "../dom.js";
+import { doubtNote, lacksRelay } from "../doubt.js";
+import { Feed, HOLD_BY_AIR_S } from "../feed.js";
+import { askToAccount } from "../unit/accounts.js";
+import { changeRoute } from "../unit/compose.js";
+import { title } from "../unit/progress.js";
+import { askToCancel } from "../unit/roll-call.js";
+import { isLiveEvacuation, isSurelyWhole, safetyFigure, whyWords } from "../unit/safety.js";
+import { zoneField, zoneIn } from "../unit/zone.js";
+import { ago, number } from "../words.js";
+
+/** @import { RollCall, Tallies, Tally } from "../types.js" */
+
+const LIST_LASTS_MS = 30_000;
+const ROWS_MAX = 100;
+
+export class Leader {
+  #isOpen = false;
+  #isRelayLost = false;
+  /** @type {string | undefined} The unit, and then the evacuation, that the leader has chosen. */
+  #unit;
+  /** @type {string | undefined} */
+  #order;
+  /** @type {{unit: string, list: Tallies, at: number} | undefined} */
+  #listed;
+  /** @type {Feed<RollCall>} */
+  #feed = new Feed(
+    (last) => this.#read(last),
+    () => (this.#isOpen ? 1000 : 10_000),
+  );
+
+  /**
+   * @param {import("../contact.js").Contact} contact
+   * @param {import("./own-fix.js").OwnFix} fix
+   */
+  constructor(contact, fix) {
+    this.contact = contact;
+    this.fix = fix;
+  }
+
+  get unit() {
+    const { leads = [] } = this.contact.status;
+    return leads.find((unit) => unit === this.#unit) ?? leads[0];
+  }
+
+  /** @returns {Tally[]} */
+  get #evacuations() {
+    return this.#listed?.unit === this.unit ? (this.#listed?.list.tallies.filter(isLiveEvacuation) ?? []) : [];
+  }
+
+  /** @param {RollCall | undefined} last */
+  async #read(last) {
+    const { unit } = this;
+    if (!unit || !this.#isOpen || document.hidden) return undefined;
+    const isListOld = this.#listed?.unit !== unit || performance.now() - this.#listed.at > LIST_LASTS_MS;
+    // The roll call of an order that has just been given does not wait for the list.
+    if (isListOld && (!this.#order || this.#order === last?.id)) {
+      /** @type {Tallies | undefined} With no relay in reach, the radio's own orders are all that it has. */
+      const list = await getByAir("/v1/tallies", { unit, stale: "ok" }).catch(() =>
+        get("/v1/tallies", { stale: "ok" }),
+      );
+      this.#listed = list && { unit, list, at: performance.now() };
+    }
+    const id = this.#order ?? this.#evacuations[0]?.id;
+    if (!id) return undefined;
+    const after = last?.id === id ? last.next : "";
+    /** @type {RollCall | undefined} */
+    const call = await getByAir(commandPath(id), {
+      after,
+      wait: after && HOLD_BY_AIR_S,
+      last_seen: "true",
+      stale: "ok",
+    }).catch((error) => (isNotFound(error) ? undefined : Promise.reject(error)));
+    this.#isRelayLost = call !== undefined && lacksRelay(call, unit);
+    // The radio's own part counts only its holder, and must not pass for the unit.
+    if (call && isLiveEvacuation(call)) return !this.#isRelayLost ? call : last?.id === id ? last : undefined;
+    this.#listed = undefined;
+    if (this.#order === id) this.#order = undefined;
+    return undefined;
+  }
+
+  /** @param {string} [id] */
+  #show(id) {
+    [this.#order, this.#listed, this.#isOpen] = [id, undefined, true];
+    this.#feed.refresh();
+  }
+
+  #zoneField(/** @type {RollCall["zone"]} */ first = undefined) {
+    return zoneField("Where I am", (take) => take(this.fix.now?.position), first);
+  }
+
+  /** @param {string} unit */
+  #evacuate(unit) {
+    ask({
+      body: () => [
+        heading("Evacuate ", quoted(unit), "?"),
+        h("p", {}, "It goes to everyone in ", quoted(unit), ", under your name."),
+        textField("Instructions (optional)"),
+        this.#zoneField(),
+      ],
+      yes: () => "Send evacuation",
+      isGrave: true,
+      isRelayed: this.#isHeld,
+      act: async (writer, field) => {
+        const order = { kind: "evacuate", target: unit, text: field("text"), zone: zoneIn(field("zone")) };
+        this.#show(/** @type {{id: string}} */ (await writer.post("/v1/commands", order)).id);
+      },
+    });
+  }
+
+  /** Whether the radio is still trying a request, whose card then says more than a question could. */
+  #isHeld = () => this.contact.status.requests?.[0]?.trying === true;
+
+  /** @param {RollCall} call */
+  #rollCall(call) {
+    const { at, error } = this.#feed;
+    const isOld = Boolean(error) || this.#isRelayLost;
+    const { not_safe = [], text } = call;
+    const isSure = isSurelyWhole(call) && !isOld && !this.contact.isLost;
+    const row = (/** @type {import("../types.js").NotSafe} */ it) => {
+      const way = this.fix.wayTo(it.position ?? null)?.[0];
+      const where = way ? [" · ", way, ` · seen there ${ago(at.aged(it.position_age_ms))}`] : [];
+      return h(
+        "li",
+        {},
+        h("p", {}, h("b", {}, quoted(it.device)), " ", whyWords(call, it, at)),
+        h("small", {}, quoted(it.crew ?? ""), where),
+      );
+    };
+    const [names, isRelayed] = [not_safe.map(({ device }) => device), this.#isHeld];
+    const whenSent = (/** @type {string} */ id) => this.#show(id);
+    return [
+      h("p", {}, title(call)),
+      text && h("p.words", { key: "words" }, quoted(text)),
+      safetyFigure(call, isSure),
+      isOld && h("p.doubt", { key: "old" }, `⚠ This is not updating. It was read ${ago(at.elapsed)}.`),
+      doubtNote(call, "Others may be missing from this list."),
+      h("ol.nearby", {}, not_safe.slice(0, ROWS_MAX).map(row)),
+      not_safe.length > ROWS_MAX && h("p", { key: "more" }, `${number(not_safe.length - ROWS_MAX)} more are not safe.`),
+      names.length > 0 &&
+        button("", "Account for…", () => askToAccount(call, names, { by: this.contact.status.node, isRelayed }), {
+          key: "account",
+        }),
+      this.#mayChange(call) &&
+        button(
+          "",
+          "Change route…",
+          () => changeRoute(call, { zone: () => this.#zoneField(call.zone), whenSent, isRelayed }),
+          { key: "change" },
+        ),
+      this.#mayChange(call) &&
+        button("", "Cancel order…", () => askToCancel(call, text, { isRelayed }), { key: "cancel" }),
+    ];
+  }
+
+  /**
+   * An order from above the unit is not the leader's to change.
+   * @param {RollCall} call
+   */
+  #mayChange({ issuer }) {
+    const { chain, posts = [] } = this.contact.status;
+    const above = [...chain.slice(chain.findIndex(({ unit }) => unit === this.unit) + 1), ...posts];
+    return !above.some(({ unit }) => unit === issuer);
+  }
+
+  #whyNone() {
+    const { chain } = this.contact.status;
+    if (chain.some(({ unit, in_reach }) => unit === this.unit && !in_reach))
+      return "Its relay is out of reach, so this radio can't tell. Count them by voice.";
+    return !this.#listed || this.#evacuations.length > 0 ? "Asking its relay…" : "No evacuation is known here.";
+  }
+
+  view() {
+    const { unit } = this;
+    const { leads = [], revoked } = this.contact.status;
+    if (!unit || revoked) return null;
+    const call = this.#feed.value;
+    const ontoggle = (/** @type {Event} */ event) => {
+      this.#isOpen = /** @type {HTMLDetailsElement} */ (event.target).open;
+      if (!this.#isOpen) this.#listed = undefined;
+      this.#feed.refresh();
+    };
+    const evacuate = (/** @type {string} */ led) => () => {
+      this.#unit = led;
+      this.#evacuate(led);
+    };
+    const others = this.#evacuations.filter(({ id }) => call && id !== call.id);
+    return h(
+      "section.card.leader",
+      { key: "leader", "aria-label": "Your unit" },
+      leads.map((led) => button("evacuates", ["Evacuate ", quoted(led), "…"], evacuate(led), { key: led })),
+      h(
+        "details",
+        { key: "roll call", open: this.#isOpen, ontoggle },
+        h("summary", {}, "Who in ", quoted(unit), " is not safe"),
+        h(
+          "div",
+          {},
+          call ? this.#rollCall(call) : h("p", {}, this.#whyNone()),
+          others.map((it) =>
+            button("", ["Also: ", ...title(it), quoted(it.text)], () => this.#show(it.id), { key: it.id }),
+          ),
+        ),
+      ),
+    );
+  }
+}

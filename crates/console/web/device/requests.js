@@ -1,0 +1,68 @@
+// What a leader has asked the unit's relay to do. A request is not an order until the relay has given it.
+
+import { Alarm } from "../alarm.js";
+import { h, quoted } from "../dom.js";
+import { headline } from "../news.js";
+import { watchingMoves } from "../taps.js";
+import { ago, HOUR_MS } from "../words.js";
+
+/** @import { Request, Status } from "../types.js" */
+
+/** A relay that is in reach has answered by then. */
+const SLOW_MS = 10_000;
+/** After this, one that was given is told by the order itself. */
+const GIVEN_SHOWN_MS = 60_000;
+/** The last request stays above the orders for this long if it has failed, which is twice as long as it is tried. */
+const FAILED_LEADS_MS = 600_000;
+const DEEDS = { evacuate: "evacuation", notice: "notice", cancel: "cancellation", account: "account" };
+
+/** @param {Request} request */
+const hasFailed = ({ state, trying, age_ms }) => state !== "given" && (!trying || age_ms > SLOW_MS);
+
+/** @param {Request} request */
+const version = ({ id, state, trying }) => `request ${id} ${state} ${trying}`;
+
+export class Requests {
+  #alarm = new Alarm();
+
+  /** @param {Status} status As it has just been read. */
+  note({ requests = [] }) {
+    const isNews = this.#alarm.check(requests.filter(hasFailed).map(version));
+    if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
+  }
+
+  /** @param {Status} status */
+  view({ requests = [], chain }) {
+    const card = (/** @type {Request} */ request) => {
+      const { id, unit, kind, text, state, trying, error, age_ms } = request;
+      const isBad = hasFailed(request);
+      // The strip of news may have room for the first words alone.
+      const outcome = { given: "Given", not_sent: "NOT SENT", unknown: "MAY NOT BE SENT" }[state];
+      const title = `${isBad || state === "given" ? outcome : "Sending"}: your ${DEEDS[kind]}`;
+      const story = headline({ key: version(request), title, words: text, isGrave: true });
+      return h(
+        "article.card.request",
+        { key: id, class: isBad && "failed" },
+        h("h2", isBad ? story : {}, h("span", { role: "alert" }, state === "given" ? "✓ " : isBad && "⚠ ", title)),
+        text && h("p.words", { key: "words" }, quoted(text)),
+        error && h("p", { key: "error" }, "Refused: ", quoted(error)),
+        isBad &&
+          h(
+            "p",
+            { key: "advice" },
+            h("b", {}, "Give it by voice, or send your crew a message. "),
+            chain[0]?.in_reach === false && "No relay is in range. ",
+            trying ? "Your radio keeps trying, for five minutes in all." : "Your radio has stopped trying.",
+          ),
+        h("p.note", {}, "For ", quoted(unit), ` · asked ${ago(age_ms)}`),
+      );
+    };
+    // One that was given must not pass for a later one that was not.
+    const shown = requests.filter(({ state, age_ms }, place) =>
+      state === "given" ? place === 0 && age_ms < GIVEN_SHOWN_MS : age_ms < HOUR_MS,
+    );
+    const isUrgent = (/** @type {Request} */ it) =>
+      it.state !== "given" && (it.trying || (it === requests[0] && it.age_ms < FAILED_LEADS_MS));
+    return { open: shown.filter(isUrgent).map(card), ended: shown.filter((it) => !isUrgent(it)).map(card) };
+  }
+}
