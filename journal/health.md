@@ -26,6 +26,8 @@ A report has 200 B of ids at most, and then its link rests for 2 s, and 0.3 s fo
 
 Anyone can claim another wire format, as such a node has no session. So the claim is shown only for a node that is absent.
 
+With 40,000 devices, all absent, the list took about 0.55 s to read, on a machine with four times as much work as cores. It is built a slice at a time, so no order waits for it.
+
 ## The version
 
 A build script in the command's own crate names the commit, so a commit rebuilds that crate and no other. It also watches the sources, and adds "with changes".

@@ -22,6 +22,16 @@ It led with how many had the order. A commander needs who is missing, where they
 - "EVACUATE: ROUTE CHANGED" took three lines of a small phone, and pushed the bearing out of view. The mark is now a strip below the heading.
 - Locate first moved every caller to one side of the map. It now does so only if the device's card would cover them.
 
+On a leader's phone, screenshots showed two faults that the first tests had passed:
+
+- An earlier request's "Your evacuation is given" was on the screen, while a later one that had failed was named in a strip as "Your evacuation is …". The outcome now comes first, and only the latest request can show as given.
+- When the relay was lost, the radio answered by itself. The unit's mayday left the page, and the list said "1 of 1 not safe here". Both now stay as they last were, and say so.
+
+## What it costs
+
+With a real `ic` of 40,000 devices, all lacking the order, and made-up positions, the page's main thread used 3.8 s of CPU in 20 s with the roll call open, against 3.9 s before.
+That is one run of each, under the profiler, on a machine with four times as much work as cores. Frame rates there were 39–59 a second, against 34–59, which shows only that it is not much worse.
+
 ## The tests that changed
 
 Ten tests opened an evacuation's roll call and expected the list of those who lack it, or an unfolded doubt. Each now presses that list or unfolds the doubt first, and checks what it did before.
