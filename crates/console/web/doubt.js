@@ -89,6 +89,13 @@ export function doubtNote(reply, meaning) {
 }
 
 /**
+ * Above a list of who is safe, a note takes one line, or it would leave no room for the people.
+ * @param {ReturnType<typeof doubtNote>} note
+ */
+export const folded = (note) =>
+  note && h("details.caveats", { key: "folded" }, h("summary", {}, "⚠ Others may be missing from these lists"), note);
+
+/**
  * What a list of orders had no room for.
  * @param {Tallies} list
  * @param {string} advice

@@ -3,7 +3,7 @@
 import { commandPath, get, getByAir, isNotFound } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote, lacksRelay } from "../doubt.js";
+import { doubtNote, folded, lacksRelay } from "../doubt.js";
 import { Feed, HOLD_BY_AIR_S } from "../feed.js";
 import { askToAccount } from "../unit/accounts.js";
 import { changeRoute } from "../unit/compose.js";
@@ -138,7 +138,7 @@ export class Leader {
       text && h("p.words", { key: "words" }, quoted(text)),
       safetyFigure(call, isSure),
       isOld && h("p.doubt", { key: "old" }, `⚠ This is not updating. It was read ${ago(at.elapsed)}.`),
-      doubtNote(call, "Others may be missing from this list."),
+      folded(doubtNote(call, "It may be for others too.")),
       h("ol.nearby", {}, not_safe.slice(0, ROWS_MAX).map(row)),
       not_safe.length > ROWS_MAX && h("p", { key: "more" }, `${number(not_safe.length - ROWS_MAX)} more are not safe.`),
       names.length > 0 &&

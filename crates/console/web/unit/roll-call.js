@@ -3,7 +3,7 @@
 import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote, doubtsOf } from "../doubt.js";
+import { doubtNote, doubtsOf, folded } from "../doubt.js";
 import { recordButton } from "../record.js";
 import { ago, count, giver, number, place, reasonForClearing } from "../words.js";
 import { accountButton } from "./accounts.js";
@@ -198,9 +198,7 @@ export function rollCall(desk, picture) {
       desk.isRollCallOld && h("p.doubt", { key: "old" }, "⚠ ", h("b", {}, "This roll call is not updating.")),
       isLive && cutOffUnits(desk, picture, call),
       h("div.parts", { role: "group", "aria-label": "Whom to list" }, partButtons(desk, call)),
-      caveats && isOfSafety
-        ? h("details.caveats", { key: "folded" }, h("summary", {}, "⚠ Others may be missing from these lists"), caveats)
-        : caveats,
+      isOfSafety ? folded(caveats) : caveats,
       (part === "pending" || part === "not_safe") && retiredCrews(desk),
     ),
     !isOfSafety && reasons(call, names),
