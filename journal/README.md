@@ -134,6 +134,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The modems of LoRa boards](lora-modems.md)
 - [Nets between real processes, and the peer on them](net-emulator.md)
 - [Turns and broadcasts on a net](turns.md)
+- [One roll call for a net](net-roll-call.md)
 - [Timers on a net](net-timers.md)
 - [The swarm on nets, and the limit on a round](net-swarm.md)
 - [Where a net's air goes](net-air.md)

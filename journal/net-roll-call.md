@@ -29,7 +29,41 @@ An answer can be carried by a crew-mate, since no one else can make or change it
 
 ## Figures
 
-FIGURES
+These are 99th percentiles in seconds, from `echelon sim`, for seeds 1 and 2. **We tuned on those seeds, and ran no fresh ones.** Each incident has two strike teams, with nets for crews and teams, and loses 30% of its frames. Every device reports about once a second, unless the row says otherwise.
+
+| incident | | applied | confirmed | mayday | promises |
+| --- | --- | ---: | ---: | ---: | --- |
+| calm: ten crews of ten, at 20 kbps | before | 1.0, 1.0 | 5.3, 4.8 | 5.6, 5.1 | kept |
+| | after | 1.1, 1.0 | 2.9, 2.6 | 1.8, 2.3 | kept |
+| | goal | 1.0 | 2.5 | 3 | |
+| restart: three relays come back just before an order | before | 9.4, 8.1 | 15, 19 | | kept |
+| | after | 1.4, 1.6 | 3.6, 4.0 | | kept |
+| | goal | 2.5 | 6 | | |
+| hand crews: 20 on 9,600 baud, with a key-up of 100 ms | before | 3.3, 5.2 | 34, 39 | 30, 54 | broken |
+| | after | 4.0, 3.3 | 11, 10 | 15, 11 | broken |
+| | goal | 2.7 | 12 | 10 | |
+| long range: ten on 3.5 kbps, reporting every 30 s | before | 8.5, 5.1 | 34, 42 | 32, 27 | broken |
+| | after | 6.8, 6.0 | 14, 14 | 11, 15 | broken |
+| | goal | 5.6 | 12 | 12 | |
+| three on one: three crews on a channel, reporting every 5 s | before | 5.1, 7.3 | 22, 18 | 24, 26 | one late |
+| | after | 2.1, 2.7 | 6.2, 6.9 | 4.3, 1.9 | kept |
+| | goal | 2 | 6 | 6 | |
+| voice for 10% of the time on crews' nets | before | 7.1, 8.1 | 13, 15 | 9.1, 8.8 | kept |
+| | after | 11, 5.8 | 13, 8.4 | 6.3, 11 | kept |
+| | goal | 9 | 13 | | |
+| one crew of ten gives its own order, every 6 s | before | 1.5, 0.5 | 5.4, 5.0 | | kept |
+| | after | 0.9, 0.6 | 1.7, 1.7 | | kept |
+| | goal | | 1.3 | | |
+
+The last row's median is 0.9 s. [NORM with turns](net-emulator.md#norm) had 1.05 s, and 2.1 s at the 99th percentile. The goal of 1.3 s is missed. The order and ten slots take 1.0 s and a second round 0.3 s, which leaves nothing for an order that must wait for a turn to end.
+
+"Before" is `389950af`. "After" is the last build on which each was run. The two slow rows come from before other teams' cards went last and before [transfers](net-transfers.md), and no row has the shedding of routine traffic.
+On those two nets the readings, summaries and comparisons are more than the channel carries, before and after, so the picture is not right a minute after the load ends. The roll call takes about a quarter of a hand crew's air,
+and without shedding a position's age there rose from 55 s to 83 s.
+
+Of 61 swarm seeds on nets, from 97000000, 3 were wrong and 11 late before. With the roll call alone, 1 was wrong and 13 late. That one is an overloaded net that was wrong before too.
+A run of a later build was stopped after about 40 seeds. None of those that had passed before had failed by then, but one that had failed before also showed [3420](bugs/3420-old-team-moves-on.md).
+A full division was not run.
 
 ### Each step by itself
 
