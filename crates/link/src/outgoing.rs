@@ -226,6 +226,6 @@ impl<T> Outgoing<T> {
     }
 
     pub fn awaited(&self) -> usize {
-        self.awaited.len()
+        self.awaited.iter().filter(|frame| !frame.is_held).count()
     }
 }

@@ -304,7 +304,7 @@ impl<T> Session<T> {
         self.estimate.inward.record(gap, skipped + 1, 1.0 / (skipped + 1) as f64);
     }
 
-    /// How many frames have yet to learn their fate.
+    /// How many frames have yet to learn their fate. Held ones don't count, as they may be waiting for a letter, such as the net key.
     pub fn awaited(&self) -> usize {
         self.outgoing.awaited()
     }

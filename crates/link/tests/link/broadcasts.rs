@@ -82,7 +82,7 @@ fn a_held_frame_waits_through_later_letters_and_timeouts_until_it_is_read_or_giv
         }
         let session = net.head.session_mut(id).unwrap();
         session.give_up();
-        assert_eq!((session.poll_fate(later), session.is_holding(number)), (None, true));
+        assert_eq!((session.poll_fate(later), session.is_holding(number), session.awaited()), (None, true, 0));
 
         let delivered = index == 0;
         if delivered {
