@@ -2,6 +2,7 @@
 
 mod alarm;
 mod caller;
+mod rest;
 mod roll_call;
 mod station;
 mod transfers;
@@ -141,6 +142,10 @@ pub struct Access {
     /// When the turns of the last call began.
     turns_at: Time,
     turn_had_at: Time,
+    is_idle: bool,
+    rests: bool,
+    /// When we last heard our head call while we were resting.
+    rested_until: Time,
     /// Whether that was such a turn as absent stations get. If the caller missed it, the next is far off.
     seems_absent: bool,
     sent_until: Time,
@@ -224,6 +229,9 @@ impl Access {
             next_door: None,
             turns_at: LONG_AGO,
             turn_had_at: now,
+            is_idle: false,
+            rests: false,
+            rested_until: LONG_AGO,
             seems_absent: false,
             sent_until: now,
             // A head asks for no turn, so its wish tells its starts apart.

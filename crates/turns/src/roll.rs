@@ -29,8 +29,15 @@ const TURNS_FOR: Time = 750 * MILLISECOND;
 /// under half of the time if they are this many times as far apart as they are long.
 const ROUTINE_TURN_BYTES: usize = 90;
 const ROUTINE_SPACING: Time = 4;
-/// With fewer turns, a run of losses would make a station seem absent.
+/// Slow nets keep this spacing even beyond `ROUTINE_MAX`, or routine turns would leave no air for anything else.
+const ROUTINE_SPACING_MIN: Time = 3;
+/// With fewer turns, positions grow old.
 pub(crate) const ROUTINE_MAX: Time = 7 * SECOND;
+/// How far apart the turns of a resting station are. Each proves it present for a minute, which leaves time for a loss and for the
+/// way up.
+pub(crate) const REST: Time = 15 * SECOND;
+/// The most turns for old telemetry in one round of a crowded net.
+const SPARE_TURNS_MAX: usize = 2;
 /// A frame with an acknowledgment, and one with a short record too.
 pub(crate) const ACKNOWLEDGMENT_BYTES: usize = 29;
 const SHORT_LETTER_BYTES: usize = 40;
@@ -56,6 +63,8 @@ const CUTTING_IN_MAX: Time = 15 * MILLISECOND;
 /// What a station's answer to a letter is worth.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reply {
+    /// It can wait even for a station that rests.
+    AtLeisure,
     /// It can wait for the station's next routine turn.
     InTime,
     Acknowledgment,
@@ -69,6 +78,8 @@ struct Station {
     /// When it was last heard in a turn as long as it wished, and the size of its last turn.
     served_at: Time,
     size: Size,
+    /// As of that turn.
+    rests: bool,
     called_at: Time,
     /// The turns that it has been given since it was last heard.
     misses: u8,
@@ -93,8 +104,13 @@ impl Station {
         self.misses < ABSENT_AFTER_MISSES
     }
 
+    /// How far apart its routine turns are, on a net where those of busy stations are `routine` apart.
+    fn routine(&self, routine: Time) -> Time {
+        if self.rests && self.owes <= Some(Reply::AtLeisure) { routine.max(REST) } else { routine }
+    }
+
     fn may_have_faded(&self, now: Time) -> bool {
-        now - self.heard_at < FADE_MAX
+        now - self.heard_at < FADE_MAX + REST * Time::from(self.rests)
     }
 
     fn is_opening(&self) -> bool {
@@ -171,6 +187,7 @@ impl Roll {
                 owes: None,
                 served_at: LONG_AGO,
                 size: Size::FRAME,
+                rests: false,
                 turn_at: None,
                 is_new: false,
                 is_stranger: false,
@@ -225,14 +242,19 @@ impl Roll {
         (station.heard_at, station.misses, station.initial) = (now, 0, frame.initial);
         // A slot in a roll call has no room for its letters.
         if station.turn_at.is_some_and(|at| at <= now) && !(self.is_roll_call && station.size < Size::FRAME) {
-            (station.owes, station.is_new) = (None, false);
+            (station.owes, station.is_new, station.rests) = (None, false, frame.wish == Size::RESTING);
             station.served_at = if station.size >= station.wish.min(Size::FRAME) { now } else { station.served_at };
         }
-        (station.wish, station.need, station.is_lost) = (frame.wish, frame.need, frame.is_lost);
+        let wish =
+            if frame.wish == Size::RESTING { self.timing.size_for(SHORT_LETTER_BYTES, false) } else { frame.wish };
+        (station.wish, station.need, station.is_lost) = (wish, frame.need, frame.is_lost);
         let began_at = now - self.timing.key_up - self.timing.air(length);
         let late_by = station.turn_at.filter(|_| frame.is_first).map(|at| began_at - at);
         late_by.into_iter().for_each(|late_by| self.lag.hear_turn(late_by));
         station.turn_at.take_if(|at| *at <= now);
+        // The standby needs a turn of its own to acknowledge a record.
+        let records = frame.letters.iter().filter(|(letter, _)| letter.bytes.len() > ACKNOWLEDGMENT_BYTES);
+        records.filter_map(|(letter, _)| letter.to).for_each(|to| self.expect(to, Reply::InTime));
         late_by
     }
 
@@ -267,6 +289,10 @@ impl Roll {
     /// `None` for one that is absent.
     pub fn misses(&self, id: NodeId) -> Option<u8> {
         self.stations.get(&id).filter(|station| station.is_present()).map(|station| station.misses)
+    }
+
+    pub fn is_resting(&self, id: NodeId) -> bool {
+        self.stations.get(&id).is_some_and(|station| station.rests && station.is_present())
     }
 
     pub fn present(&self) -> usize {
@@ -364,7 +390,8 @@ impl Roll {
         });
         let (timing, gap) = (self.timing, self.gap(false));
         let all_routine = self.present() as Time * (timing.key_up + timing.air(ROUTINE_TURN_BYTES) + gap);
-        let routine = self.routine.max((ROUTINE_SPACING * all_routine * callers).min(ROUTINE_MAX));
+        let spaced = |times: Time, most| (times * all_routine * callers).min(most);
+        let routine = self.routine.max(spaced(ROUTINE_SPACING, ROUTINE_MAX)).max(spaced(ROUTINE_SPACING_MIN, REST));
         let routine = if self.expects_newcomers() { routine + 2 * SECOND } else { routine };
         // Telemetry gives way.
         let routine = if is_crowded { routine.max(ROUTINE_MAX) } else { routine };
@@ -372,11 +399,12 @@ impl Roll {
         let modest_max = Size(Size::FRAME.0 + u8::from(timing.key_up > timing.air(timing.frame_bytes)));
         let shortest = timing.size_for(ACKNOWLEDGMENT_BYTES, false);
         // A call costs as much as a turn or two, so those who are nearly due share one.
-        let is_due = |station: &Station| station.misses == 0 && now - station.served_at >= routine;
-        let early = if !is_crowded && self.stations.values().any(is_due) { routine / 4 } else { 0 };
+        let is_due = |station: &Station| station.misses == 0 && now - station.served_at >= station.routine(routine);
+        let goes_early = !is_crowded && self.stations.values().any(is_due);
         let has_openings = self.openings().next().is_some();
         let turn = |(&id, station): (&NodeId, &Station)| {
             let (waited, modest) = (now - station.served_at, station.wish.min(modest_max));
+            let routine = station.routine(routine);
             let (rank, size) = match () {
                 () if !station.is_present() && station.may_have_faded(now) && has_air_to_spare && !is_crowded => {
                     (now - station.called_at >= timing.scaled(FADED_PERIOD)).then_some((2, for_two))?
@@ -387,16 +415,20 @@ impl Roll {
                 () if station.is_urgent() && has_openings => (0, modest.max(for_two)),
                 () if station.owes == Some(Reply::Full) => (1, station.wish.max(Size::FRAME)),
                 () if station.need >= Need::Soon => (1, station.wish),
+                // Old telemetry takes only what is left of a round. More than one frame would draw further turns for its losses.
+                () if station.need == Need::Spare && is_crowded && waited < routine => {
+                    (has_air_to_spare && station.misses == 0).then_some((3, Size::FRAME))?
+                }
                 () if station.need == Need::Spare && has_air_to_spare => (1 + u8::from(waited < routine), station.wish),
-                () if waited >= routine - if station.misses > 0 { routine / 4 } else { early } => {
+                () if waited >= routine - if goes_early || station.misses > 0 { routine / 4 } else { 0 } => {
                     (1, if station.need == Need::Spare { modest } else { station.wish })
                 }
                 () => (station.owes == Some(Reply::Acknowledgment)).then_some((1, modest))?,
             };
             // One that may have gone is given less and less, but room to say twice that it is there.
             let size = match station.misses {
-                // Someone waits for what it has lost, so it has room for a second copy.
-                1..3 if size <= Size::FRAME && rank > 0 && station.is_awaited() => {
+                // Someone waits for what it has lost, or its next turn is far off, so it has room for a second copy.
+                1..3 if size <= Size::FRAME && rank > 0 && (station.is_awaited() || is_crowded) => {
                     size.max(timing.size_for(timing.frames(station.wish).1, true))
                 }
                 // Its wish is too old to go by.
@@ -419,6 +451,7 @@ impl Roll {
         };
         let mut due: Vec<_> = self.stations.iter().filter(may_speak).filter_map(turn).collect();
         due.sort_unstable();
+        due.truncate(due.partition_point(|(rank, ..)| *rank < 3) + SPARE_TURNS_MAX);
         let backlogs = due.iter().filter(|(.., size)| *size > Size::FRAME).count();
         let (mut left, longest) = (
             timing.scaled(TURNS_FOR) + owed.min(TURNS_FOR),

@@ -17,6 +17,8 @@ pub(crate) struct Size(pub u8);
 
 impl Size {
     pub const BITS: u32 = 4;
+    /// As a wish, it says that the station rests.
+    pub const RESTING: Self = Self(0);
     pub const FRAME: Self = Self(SMALL_TURN_BYTES.len() as u8);
     pub const MAX: Self = Self((1 << Self::BITS) - 1);
 }

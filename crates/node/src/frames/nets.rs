@@ -17,7 +17,7 @@ mod turns;
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_link::{Address, Transmit};
-use echelon_turns::{Grant, Need, Slot};
+use echelon_turns::{Grant, Need, Reply, Slot};
 
 use super::Framing;
 use crate::Output;
@@ -71,11 +71,16 @@ impl Framing<'_> {
         let is_crowded = self.peers.nets.iter().filter_map(|nets| nets.get(role)).any(|net| net.access.is_crowded());
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         exchange.on_net.get_or_insert_default().note_letter(self.now, role, is_crowded);
+        exchange.telemetry.is_on_crowded_net = is_crowded;
         let Some(net) = self.peers.nets.as_mut().and_then(|nets| nets.get_mut(role)) else { return };
         if id == net.access.net() {
             net.served_at = self.now;
         }
         if net.access.has_answered(id) {
+            // A turn that brings no proof of presence is not followed by a rest.
+            if self.endpoint.session(id).is_some_and(|it| self.now - it.confirmed_at() > 3 * net.access.period()) {
+                net.access.expect(id, Reply::InTime);
+            }
             self.give_up(id);
         }
     }
@@ -137,8 +142,13 @@ impl Framing<'_> {
         if net.role == Role::Child {
             net.access.set_lost(self.needs_standby(net));
         }
-        let lacks_acknowledgment = !net.access.is_crowded() && self.lacks_acknowledgment(net.access.net());
-        let need = self.need_of_net(net, true).max(if lacks_acknowledgment { Need::Soon } else { Need::None });
+        let head = net.access.net();
+        let lacks_acknowledgment = !net.access.is_crowded() && self.lacks_acknowledgment(net, head);
+        let wakes = net.role == Role::Child
+            && net.access.is_resting()
+            && self.peers.contains_key(&head)
+            && self.has_fresh(head, Class::Readings);
+        let need = self.need_of_net(net, true).max(if lacks_acknowledgment || wakes { Need::Soon } else { Need::None });
         net.access.set_need(need);
     }
 
@@ -222,9 +232,12 @@ impl Framing<'_> {
     }
 
     /// Whether a station would take its link for dead if it waited for a routine turn, and that went wrong too.
-    fn lacks_acknowledgment(&self, caller: NodeId) -> bool {
+    fn lacks_acknowledgment(&self, net: &Net, caller: NodeId) -> bool {
         let link = self.peers.get(&caller).filter(|peer| peer.is_upstream).zip(self.endpoint.session(caller));
-        link.is_some_and(|(peer, session)| self.now - session.confirmed_at() > DEAD_AFTER.at(peer.period()) * 3 / 5)
+        link.is_some_and(|(peer, session)| {
+            let unconfirmed = self.now - session.confirmed_at() - net.access.rested(caller, session.confirmed_at());
+            unconfirmed > DEAD_AFTER.at(peer.period()) * 3 / 5
+        })
     }
 
     fn fill_grant(&mut self, mut sending: Sending) {
@@ -250,9 +263,11 @@ impl Framing<'_> {
         } else {
             let bytes = self.backlog_bytes(&sending);
             sending.net.access.set_backlog(bytes);
+            let is_idle = self.is_idle(&sending, bytes);
+            sending.net.access.set_idle(is_idle);
         }
         let Sending { net, grant, peers, .. } = sending;
-        let lacks_acknowledgment = slot == Slot::Turn && self.lacks_acknowledgment(grant.caller);
+        let lacks_acknowledgment = slot == Slot::Turn && self.lacks_acknowledgment(net, grant.caller);
         // A slot brings no acknowledgment, so a mayday that has gone may still need a turn.
         let need =
             self.need_of_net(net, slot == Slot::Answer).max(if lacks_acknowledgment { Need::Soon } else { Need::None });

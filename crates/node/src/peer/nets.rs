@@ -81,7 +81,8 @@ impl Net {
     /// Whether this child has had a letter from its head as lately as it can expect.
     pub fn is_served(&self, now: Time) -> bool {
         let least = if self.has_busy_head() { LOST_IN_CROWD_AFTER } else { 0 };
-        now - self.served_at <= least.max(LOST_AFTER + 4 * self.access.period())
+        let rested = self.access.rested(self.access.net(), self.served_at);
+        now - self.served_at <= least.max(LOST_AFTER + 4 * self.access.period() + rested)
     }
 
     /// Whether a head and its child still hear each other, and only lack the air to confirm their link. The standby has the same
@@ -142,6 +143,11 @@ impl Nets {
 }
 
 impl Peers {
+    /// How much of the time `since` then a link on a net has been quiet only because its station rests.
+    pub fn rested(&self, id: NodeId, since: Time) -> Time {
+        self.nets.iter().flat_map(|nets| &nets.all).map(|net| net.access.rested(id, since)).max().unwrap_or(0)
+    }
+
     pub fn net_mut(&mut self, role: Role) -> Option<&mut Net> {
         self.nets.as_mut()?.get_mut(role)
     }

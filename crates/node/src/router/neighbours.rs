@@ -98,10 +98,12 @@ impl Routing<'_> {
     pub fn review_liveness(&mut self, id: NodeId) {
         let has_gone = self.has_gone_from_net(id);
         let least = if self.is_only_crowded(id) { DEAD_IN_CROWD_AFTER } else { 0 };
+        let rested = self.endpoint.session(id).map_or(0, |session| self.peers.rested(id, session.confirmed_at()));
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_alive = self.endpoint.session(id).is_some_and(|session| {
             let limit = session.estimate().allow(DEAD_AFTER.at(Period::NONE)).max(DEAD_AFTER.at(peer.period()));
-            session.unconfirmed_for(self.now) < limit.max(if peer.is_alive { least } else { 0 }) && !has_gone
+            session.unconfirmed_for(self.now) < limit.max(if peer.is_alive { least.max(limit + rested) } else { 0 })
+                && !has_gone
         });
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
             return;

@@ -138,7 +138,8 @@ impl Routing<'_> {
     pub(super) fn is_losing(&self, id: NodeId) -> bool {
         let wait = if self.is_device { LOSING_AFTER } else { DEAD_AFTER };
         let is_in_doubt = |session: &Session<_>| {
-            session.unconfirmed_for(self.now) > wait.at(self.peers.get(&id).map(Peer::period).unwrap_or_default())
+            session.unconfirmed_for(self.now) - self.peers.rested(id, session.confirmed_at())
+                > wait.at(self.peers.get(&id).map(Peer::period).unwrap_or_default())
         };
         let is_relied_on = self.replica.parent() == Some(id) || self.is_strange(id);
         let is_relay_on_net = || {

@@ -25,6 +25,8 @@ use crate::replica::{Replica, Watermark};
 const PATIENCE: Timer = Timer::new(2_000 * MILLISECOND, 8);
 /// Such a link rounds positions if it carries this many devices. The exact ones are then on several disks below it.
 const CROWD: usize = 500;
+/// On a crowded net a turn takes no more whole events than this, about twice the bytes of a leap. The rest wait for spare air.
+const RUN_EVENTS_ON_CROWDED_NET_MAX: u32 = 8;
 /// A device is back if this long lies between two of its reports. Its news then goes first, and exact, for a while and
 /// once more, as the first of it may be what was held up on the way.
 const SILENCE: Timer = Timer::new(20 * SECOND, 10);
@@ -79,6 +81,7 @@ pub struct Sender {
     claim: WatermarkClaim,
     /// Whether it is given only the telemetry that a unit below `ic` needs.
     pub is_confined: bool,
+    pub is_on_crowded_net: bool,
     pub sent_at: Time,
     /// On a link down, when to give the peer what it may have missed before it attached. `Time::MAX` once that is done.
     pub fill_in_at: Option<Time>,
@@ -286,7 +289,11 @@ impl Sender {
             } else {
                 let may_round = is_crowded && !self.hurried.contains(&(since, id));
                 // One event costs little more than a leap over it, unless it has a first position.
-                let most = if is_behind { u32::from(!may_round || cursor.is_located()) } else { RUN_EVENTS_MAX };
+                let most = match () {
+                    () if is_behind => u32::from(!may_round || cursor.is_located()),
+                    () if self.is_on_crowded_net => RUN_EVENTS_ON_CROWDED_NET_MAX,
+                    () => RUN_EVENTS_MAX,
+                };
                 let run = cursor.whole_run(id, track, recent, most);
                 let written = |run: &[Sample]| {
                     let mut coder = coder.clone();

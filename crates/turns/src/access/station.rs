@@ -6,7 +6,7 @@ use rand::Rng;
 use super::roll_call::COPIES_MAX;
 use super::{Access, Grant, Need, PERIOD_STEP, Slot};
 use crate::frame::{Call, Frame};
-use crate::roll::{ABSENT_PERIOD, ACKNOWLEDGMENT_BYTES};
+use crate::roll::{ABSENT_PERIOD, ACKNOWLEDGMENT_BYTES, REST};
 use crate::timing::Size;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
@@ -54,6 +54,7 @@ impl Access {
             (self.period, self.is_crowded) = (period, call.is_crowded);
         }
         self.period = self.period.max(period);
+        self.rested_until = if caller == self.net && self.is_resting() { now } else { self.rested_until };
         (self.caller, self.doors) = (caller, call.doors.max(1));
         self.question.clone_from(&call.question);
         let turns_at = now + Time::from(call.lead_ms) * MILLISECOND;
@@ -99,6 +100,7 @@ impl Access {
                 (self.doors >= MANY_DOORS && !self.is_crowded) || waited > 2 * self.period
             }
             Need::Soon => waited > 3 * self.period,
+            Need::None | Need::Spare if self.is_resting() => waited > REST + 4 * self.period,
             Need::None | Need::Spare => waited > self.timing.scaled(3 * SECOND) + 4 * self.period,
         }
     }
@@ -130,13 +132,16 @@ impl Access {
         let likely_lost = if load.first_frames() > 1 { load.bytes() / 3 } else { 0 };
         let (bytes, header) = (self.backlog_bytes + likely_lost, self.frame().length());
         let bytes = bytes + header * bytes.div_ceil(self.timing.frame_bytes - header);
-        self.wishes_twice = self.period > LONG_PERIOD
+        let is_idle = self.is_idle && !has_rest && self.need == Need::None;
+        self.wishes_twice = !is_idle
+            && self.period > LONG_PERIOD
             && self.timing.air(bytes) < 2 * self.timing.shared_key_up()
             && (Frame::BYTES_MIN..=self.timing.frame_bytes).contains(&bytes);
         let wish = self.timing.size_for(
             bytes,
             self.need >= Need::Urgent || self.wishes_twice || (self.need == Need::Soon && bytes <= DOUBLED_BYTES_MAX),
         );
+        let wish = if is_idle { Size::RESTING } else { wish.max(Size(Size::RESTING.0 + 1)) };
         // The backlog is only an estimate, so a turn that was too small is followed by a longer one.
         let growth = if self.wish < Size::FRAME { Size::FRAME.0 } else { self.wish.0 + 2 };
         self.wish = match has_rest {
@@ -148,6 +153,7 @@ impl Access {
             true => wish.max(self.wish),
             false => wish,
         };
+        self.rests = if slot == Slot::Turn { self.wish == Size::RESTING } else { self.rests };
         let wants_more = is_knock || (has_rest && slot == Slot::Turn) || likely_lost > 0;
         let frame = Frame { need: self.need.max(if wants_more { Need::Soon } else { Need::None }), ..self.frame() };
         self.knocks += 1;

@@ -25,6 +25,8 @@ const KEY_BYTES: usize = 20;
 const KEYS_MAX: usize = 48;
 /// A verdict that so many ranges differ draws a probe for each.
 const MANY_RANGES: u32 = 4;
+/// More records are part of a backlog, whose losses must soon be known.
+const NEWS_AT_LEISURE_MAX: usize = 16;
 const MANY_ORDERS: usize = 8;
 /// About what a letter takes.
 const EVENTS_MAX: usize = 5;
@@ -82,11 +84,14 @@ impl Framing<'_> {
             Sent::Key(Class::Roster, Key::Message(_)) => Reply::Full,
             Sent::Key(_, Key::Advert) if is_about_to_compare => Reply::Full,
             Sent::Key(Class::Orders, _) | Sent::Readings(_) => Reply::Acknowledgment,
-            _ if is_routine(sent) => Reply::InTime,
+            _ if is_routine(sent) => Reply::AtLeisure,
+            Sent::Key(_, key) if !is_awaited && is_news(key) && carried.len() <= NEWS_AT_LEISURE_MAX => {
+                Reply::AtLeisure
+            }
             Sent::Key(_, key) if !is_awaited && (is_sure || is_news(key)) => Reply::InTime,
             _ => Reply::Acknowledgment,
         };
-        carried.iter().map(reply).max().unwrap_or(Reply::InTime)
+        carried.iter().map(reply).max().unwrap_or(Reply::AtLeisure)
     }
 
     pub(super) fn add_handshakes(&mut self, sending: &mut Sending) {
@@ -122,7 +127,8 @@ impl Framing<'_> {
         let Some(exchange) = &self.peers[&id].exchange else { return false };
         // A caller's acknowledgments prove the link, and take its news of who is present.
         let is_calling = sending.grant.slot == Slot::Burst;
-        let presence_at = exchange.presence.due_at + if is_calling { 3 * sending.net.access.period() } else { 0 };
+        let wait = 3 * sending.net.access.period() + sending.net.access.rested(id, self.now);
+        let presence_at = exchange.presence.due_at + if is_calling { wait } else { 0 };
         let has_presence = role.tells_presence && presence_at <= self.now;
         let must_go = self.letter_at(id) < self.now
             && ((owes_key && (session.awaited() == 0 || sending.net.access.has_answered(id)))
@@ -293,7 +299,7 @@ impl Framing<'_> {
         }
         if ask > Ask::Never {
             let reply = self.reply_to(id, &token, payload.len() <= DOUBLED_BYTES_MAX / 2);
-            sending.net.access.expect(id, reply.max(if owes_key { Reply::Acknowledgment } else { Reply::InTime }));
+            sending.net.access.expect(id, if owes_key { reply.max(Reply::Acknowledgment) } else { reply });
         }
         let is_routine = token.iter().all(is_routine);
         let ask = if is_routine { ask.min(Ask::Later) } else { ask };

@@ -1,7 +1,7 @@
 //! What goes in a station's turn, and how long a turn it asks for next.
 
 use echelon_crdt::{SECOND, Time};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Role};
 use echelon_turns::{Need, Slot};
 
 use super::Sending;
@@ -89,11 +89,30 @@ impl Framing<'_> {
         is_gagged || has_readings || !sending.net.answers.is_empty() || peers.iter().any(has_rest)
     }
 
+    fn bare_letter_bytes(&self, sending: &Sending) -> usize {
+        let overhead = self.endpoint.letter_overhead_bytes(self.now, sending.grant.caller).unwrap_or(0);
+        LETTER_BYTES.max(overhead + ADDRESS_BYTES)
+    }
+
+    /// Whether a station with this backlog may rest. A crew may not, as it always has news of who is present. On a crowded
+    /// net, routine turns are far apart as it is, and a knock is slow.
+    pub(super) fn is_idle(&self, sending: &Sending, backlog_bytes: usize) -> bool {
+        let (net, head) = (&*sending.net, sending.net.access.net());
+        let is_level =
+            || self.peers.get(&head).and_then(|it| it.exchange.as_ref()).is_some_and(|it| it.resync.is_level());
+        backlog_bytes <= self.bare_letter_bytes(sending)
+            && sending.grant.caller == head
+            && !net.access.is_crowded()
+            && (net.role == Role::Standby || (self.is_device && is_level()))
+    }
+
     /// About how many bytes of letters the next turn will have to take.
     pub(super) fn backlog_bytes(&mut self, sending: &Sending) -> usize {
         let net = &*sending.net;
-        let overhead = self.endpoint.letter_overhead_bytes(self.now, sending.grant.caller).unwrap_or(0);
-        let mut bytes = LETTER_BYTES.max(overhead + ADDRESS_BYTES) + 5 * net.usual_bytes / 4;
+        let mut bytes = self.bare_letter_bytes(sending) + 5 * net.usual_bytes / 4;
+        // The first readings after a rest are more than it usually gathers.
+        let has_readings = || sending.peers.iter().any(|&id| self.has_fresh(id, Class::Readings));
+        bytes += if net.access.is_resting() && has_readings() { 2 * LETTER_BYTES } else { 0 };
         bytes += net.answers.iter().map(|answer| answer.bytes.len() + ADDRESS_BYTES).sum::<usize>();
         for &id in &sending.peers {
             let own = if self.is_being_reopened(sending, id) { 0 } else { self.bytes_waiting_for(sending, id) };
@@ -117,8 +136,8 @@ impl Framing<'_> {
             .for_each(|class| _ = exchange.outbox.next_waiting(class));
         let Some(outbox) = self.peers[&id].exchange.as_ref().map(|with| &with.outbox) else { return 0 };
         let is_reserve = self.is_held_in_reserve(sending.net, id);
-        let has_backfill = self.has_fresh(id, Class::Backfill)
-            && !(sending.net.access.is_crowded() && self.need_of_peer(sending.net, id, false) > Need::Spare);
+        // On a crowded net, the caller gives it turns of their own when it has air to spare.
+        let has_backfill = self.has_fresh(id, Class::Backfill) && !sending.net.access.is_crowded();
         let mut bytes = if has_backfill { sending.net.item_bytes() / 2 } else { 0 };
         for class in Class::ALL {
             // A station knocks for what seems to have been lost, too.

@@ -135,6 +135,9 @@ impl Replicating<'_> {
             let is_to_post = way == Way::Up || exchange.interest.has_over(replica.tree(), replica.tree().top());
             let rising = divisions.iter().filter(|_| is_to_post && goes_up).map(|division| (NodeId(division), 0));
             let needed = exchange.summaries_needed(replica.tree()).map(|unit| (unit, period));
+            // A crew's own totals stand still between any two of its turns. A crowded net has air only for the end of all changes.
+            let is_at_rest = !exchange.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded)
+                || replica.summaries.get(&replica.tree().top()).is_none_or(|top| top.is_settled);
             let mut any = false;
             for (unit, period) in rising.chain(needed).collect::<Vec<_>>() {
                 let Some(summary) = replica.summaries.get(&unit) else { continue };
@@ -145,7 +148,7 @@ impl Replicating<'_> {
                     let is_current = summary.at > Some(at - silence);
                     let is_news = || hash != sent;
                     (now - at >= period + extra && (is_current || is_news()))
-                        || (now - at >= PERIOD_ONCE_SETTLED + extra && summary.is_settled && is_news())
+                        || (now - at >= PERIOD_ONCE_SETTLED + extra && summary.is_settled && is_at_rest && is_news())
                 });
                 if is_due {
                     let last = exchange.summaries_sent.insert(unit, (now, hash));

@@ -1,0 +1,44 @@
+//! A device that has nothing to report takes few turns, and loses nothing by it.
+
+use echelon_api::{Reply, Request};
+use echelon_incident::Tier;
+use echelon_sim::{Cluster, Options, SECOND, run};
+use echelon_suites::*;
+
+fn at_rest(seed: u64) -> Cluster {
+    let mut cluster = Cluster::ready_on_nets("1x1x2x10", "tiers = ['crew', 'strike']", seed);
+    cluster.run_for(90 * SECOND);
+    cluster
+}
+
+#[test]
+fn with_nothing_to_report_a_net_is_mostly_idle_and_every_promise_holds() {
+    let text = "shape = '1x1x2x10'
+        duration_s = 300
+        net = { tiers = ['crew', 'strike'] }
+        load = { events_per_s = 0 }";
+    let report = run(&text.parse().unwrap(), &Options::default()).unwrap();
+    assert!(report.ok && report.nets[&Tier::Crew].busy < 0.3, "{report}");
+}
+
+#[test]
+fn resting_devices_stay_present_and_stay_with_their_head() {
+    let mut cluster = at_rest(1);
+    for _ in 0..150 {
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.at("ic").roster("ic").members.iter().all(|member| member.present));
+        assert_eq!(cluster.at(DEVICE).status().doubts, []);
+    }
+}
+
+#[test]
+fn a_resting_device_does_not_wait_for_its_turn_to_report_a_position() {
+    for seed in 1..=3 {
+        let mut cluster = at_rest(seed);
+        for device in 1..=10 {
+            cluster.call(&format!("{CREW}-u{device}"), emit(fix(40.0))).unwrap();
+            let has_it = |it: &mut Cluster| matches!(it.call(CREW, Request::Positions(unit(CREW))), Ok(Reply::Positions(all)) if all.features.len() == device);
+            assert!(cluster.run_until(8 * SECOND, has_it), "seed {seed}, device {device}");
+        }
+    }
+}
