@@ -8,6 +8,7 @@ mod last_word_orders;
 mod last_word_positions;
 mod last_word_radios;
 mod lost_disks;
+mod net_rosters;
 mod planted;
 mod slow_disks;
 mod stale;
