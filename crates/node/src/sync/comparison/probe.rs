@@ -16,6 +16,9 @@ pub const ANSWERS_MAX: usize = 32 * PROBES_MAX;
 /// A few times what a probe takes on the air.
 const TRIP_PER_RANGE: Time = 300 * MILLISECOND;
 
+/// A sixteenth of the largest division, and a little more.
+const WHOLE_RANGE_MAX: usize = 160;
+
 /// The most ranges of a probe that is skipped.
 const SKIPPED_MAX: usize = 4;
 
@@ -101,7 +104,13 @@ impl Probe {
     /// `is_dense` is whether most of the ranges around it have differed.
     pub fn is_worth_skipping(&self, round_trip: Time, is_dense: bool) -> bool {
         let most = if is_dense { SKIPPED_MAX } else { SKIPPED_MAX.min((round_trip / TRIP_PER_RANGE) as usize) };
-        !self.leaf && (2..=most).contains(&self.ranges.len())
+        !self.leaf && !self.is_answered_in_full() && (2..=most).contains(&self.ranges.len())
+    }
+
+    /// Whether a short range that differs is sent whole. On a net, one broadcast of its cards takes less air than each station's
+    /// search of them.
+    pub fn is_answered_in_full(&self) -> bool {
+        self.section == Section::OtherTeams && self.ranges.len() > 1
     }
 
     /// How many more cards its span has, now that it has these records.
@@ -132,7 +141,8 @@ impl Probe {
             let is_theirs = |record: &Record| self.leaf && digest(&[*record], range) == *theirs;
             verdict.differs |= u16::from(!records.iter().any(is_theirs)) << index;
             verdict.empty |= u16::from(records.is_empty()) << index;
-            owed.extend(records.iter().filter(|record| self.leaf && !is_theirs(record)));
+            let goes_whole = self.is_answered_in_full() && records.len() <= WHOLE_RANGE_MAX;
+            owed.extend(records.iter().filter(|record| (self.leaf || goes_whole) && !is_theirs(record)));
         }
         (verdict, owed)
     }

@@ -138,6 +138,7 @@ impl Replicating<'_> {
             is_gathering,
             reaches_post,
             other_teams,
+            is_unit: !self.is_device,
         };
         let (side, is_filled) = (&self.route.interest, self.saver.meta.filled);
         let steps = exchange.with_resync(|resync, exchange| {

@@ -63,6 +63,7 @@ pub struct Conditions {
     /// Whether this is a device whose upstreams all lead to a command post.
     pub reaches_post: bool,
     pub other_teams: Cards,
+    pub is_unit: bool,
 }
 
 /// What a round needs of the link and of our records.
@@ -244,7 +245,10 @@ impl Resync {
             self.begin(now, upstream);
             steps.push(Step::Began);
         }
-        if self.is_current && may_begin && self.other_teams.tick(now, conditions, upstream) {
+        // A unit's devices can compare these only after it has, so it does not wait until it is level.
+        let may_compare_cards =
+            if conditions.is_unit { !conditions.is_side_changing } else { self.is_current && may_begin };
+        if may_compare_cards && self.other_teams.tick(now, conditions, upstream) {
             steps.push(Step::Compared(Section::OtherTeams));
         }
         let Some(round) = &mut self.round else { return steps };

@@ -41,13 +41,13 @@ impl OtherTeams {
         self.is_due = true;
     }
 
-    /// For a link that is level in all else. Returns whether a round has just ended.
+    /// Returns whether a round has just ended.
     pub fn tick(&mut self, now: Time, conditions: &Conditions, upstream: &mut impl Upstream) -> bool {
         if conditions.other_teams == Cards::ToCome {
             self.outdate();
         }
         if self.round.is_none() && conditions.other_teams == Cards::AllSent && std::mem::take(&mut self.is_due) {
-            let round = Round::new(now, [Section::OtherTeams].into_iter(), !self.is_level);
+            let round = Round::new(now, [Section::OtherTeams].into_iter(), false);
             self.round = Some(Box::new((round, Stall::default())));
         }
         self.round.iter_mut().for_each(|it| it.0.send_probes(conditions, upstream));

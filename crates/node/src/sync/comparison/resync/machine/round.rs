@@ -246,9 +246,9 @@ impl Round {
         // A range that is only to be split needs no list yet.
         let settled = probe.findings(verdict).filter(|finding| finding.is_final).map(|finding| finding.range.clone());
         let span = settled.reduce(|first, last| first.start..last.end);
-        let may_be_outdated = matches!(probe.section, Section::Roster | Section::OtherTeams)
-            && probe.findings(verdict).filter(|finding| !finding.is_final).count() > 1;
-        let span = if may_be_outdated { Some(probe.span()) } else { span };
+        let may_be_outdated =
+            probe.section == Section::Roster && probe.findings(verdict).filter(|finding| !finding.is_final).count() > 1;
+        let span = if may_be_outdated || probe.is_answered_in_full() { Some(probe.span()) } else { span };
         let records = span.map(|span| shared(probe.section, span)).unwrap_or_default();
         // Most of what differed has then come since. One more probe shows that, where a search of each range would take many.
         let is_outdated = may_be_outdated && probe.cards_gained(&records) > MANY_CARDS;
@@ -258,7 +258,9 @@ impl Round {
         let mut lacked = Vec::new();
         for finding in probe.findings(verdict).filter(|finding| finding.is_final || !is_outdated) {
             if !finding.is_final {
-                self.unasked.insert(Unasked { is_dense, ..Unasked::new(probe.section, finding.range, true) });
+                // If the answer has changed our records, that is likely to have ended the difference.
+                let split = !probe.is_answered_in_full() || finding.is_about(within(&records, finding.range));
+                self.unasked.insert(Unasked { is_dense, ..Unasked::new(probe.section, finding.range, split) });
                 continue;
             }
             let records = within(&records, finding.range);
