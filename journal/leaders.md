@@ -34,8 +34,14 @@ In the simulator, with 20 evacuations each way. The times are from the call to t
 
 | unit | the relay's own | a leader's |
 | --- | ---: | ---: |
-| a crew of 10, on links | 80, 257 | 294, 741 |
-| a division of 200, on links | 234, 358 | 936, 1,483 |
+| a crew of 10, on links | 79, 264 | 242, 472 |
+| a division of 200, on links | 234, 364 | 645, 980 |
+| a crew of 10, on a net | 172, 500 | 540, 3,256 |
+| a division of 60, its crews on nets | 330, 620 | 934, 1,629 |
+
+The goal was at most 1 s more on links, and 2 s on nets. The crew's slowest orders on a net miss it, and I did not trace them.
+
+With plain JSON, the leader's medians were 294, 936, 2,172 and 2,455 ms. Twelve common phrases now go as a byte each, which saves about 65 B.
 
 ## What went wrong
 

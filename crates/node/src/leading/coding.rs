@@ -11,6 +11,21 @@ use crate::wire::Item;
 const OUTCOME_BYTES_MAX: usize = Item::BYTES_MAX - 1_024;
 const INFLATED_BYTES_MAX: usize = 8 << 20;
 const COMPRESSION_LEVEL: u8 = 6;
+/// In a request, each goes as one byte, which is its place here. JSON has no byte below 32. On a net, this saves an order over a second.
+const PHRASES: [&str; 12] = [
+    r#"{"issue":{"command":{"#,
+    r#"{"cancel":{"id":""#,
+    r#"{"account":{"account":{"#,
+    r#""expires_s":"#,
+    r#""kind":"evacuate","#,
+    r#""kind":"notice","#,
+    r#""replaces":[""#,
+    r#""target":""#,
+    r#""targets":[""#,
+    r#""text":""#,
+    r#""zone":{"lat":"#,
+    r#","lon":"#,
+];
 
 /// Calls `visit` on each object, from the outside in.
 fn each_object(value: &mut Value, visit: &impl Fn(&mut serde_json::Map<String, Value>)) {
@@ -27,7 +42,13 @@ fn each_object(value: &mut Value, visit: &impl Fn(&mut serde_json::Map<String, V
 pub fn pack_request(request: &Request) -> Vec<u8> {
     let mut value = serde_json::to_value(request).expect("a request serialises");
     each_object(&mut value, &|fields| fields.retain(|_, value| !value.is_null()));
-    value.to_string().into_bytes()
+    let shorten = |json: String, (byte, phrase): (u8, &str)| json.replace(phrase, &char::from(byte).to_string());
+    (0..).zip(PHRASES).fold(value.to_string(), shorten).into_bytes()
+}
+
+pub fn unpack_request(bytes: &[u8]) -> Option<Request> {
+    let parts = bytes.chunks(1).map(|byte| PHRASES.get(usize::from(byte[0])).map_or(byte, |phrase| phrase.as_bytes()));
+    serde_json::from_slice(&Vec::from_iter(parts).concat()).ok()
 }
 
 /// The idempotency key of a write.
@@ -63,4 +84,29 @@ pub fn unpack_outcome(bytes: &[u8], on_the_way: Time) -> Option<Outcome<Reply>> 
         }
     });
     serde_json::from_value(value).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn order(text: &str) -> Request {
+        let command = json!({"kind": "evacuate", "target": "d1", "text": text, "expires_s": 600});
+        serde_json::from_value(json!({"issue": {"command": command}})).unwrap()
+    }
+
+    #[test]
+    fn an_order_takes_little_more_than_its_words() {
+        assert!(pack_request(&order("")).len() <= 20);
+    }
+
+    #[test]
+    fn any_text_comes_back_as_it_was() {
+        let controls = String::from_iter((0..=32).map(char::from));
+        for request in PHRASES.into_iter().chain([controls.as_str(), "Évacuez \\"]).map(order) {
+            assert_eq!(unpack_request(&pack_request(&request)), Some(request));
+        }
+    }
 }

@@ -6,7 +6,7 @@ use echelon_api::{ApiError, ErrorCode, Reply, Request};
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 
-use super::coding::{key_of, pack_outcome};
+use super::coding::{key_of, pack_outcome, unpack_request};
 use super::{TRIES_FOR, WAIT_S_MAX};
 use crate::RequestId;
 use crate::client::{Outcome, is_for_leaders};
@@ -65,7 +65,7 @@ pub struct Serving {
 }
 
 fn parse(call: &Call) -> Outcome<Request> {
-    let request = serde_json::from_slice(&call.request).ok().filter(is_for_leaders);
+    let request = unpack_request(&call.request).filter(is_for_leaders);
     let mut request =
         request.ok_or_else(|| ApiError::new(ErrorCode::Forbidden, "a leader can't ask that of a relay"))?;
     if let Some(key) = key_of(&mut request) {

@@ -37,7 +37,7 @@ pub struct Call {
     pub key: Option<CallId>,
     /// The relay does not act on it after this, so no one can keep it for later. With none, it only asks the time.
     pub deadline: Option<RelayTime>,
-    /// The API's request, in JSON.
+    /// The API's request, in JSON with its common phrases shortened.
     pub request: Vec<u8>,
 }
 
