@@ -23,8 +23,8 @@ const HEADER_BYTES: usize = 24;
 const PIECE_BYTES: usize = 200;
 /// For this long an evacuation goes ahead of older ones, as do its receipts.
 const NEW_FOR: Time = 10 * SECOND;
-/// All are lost once in 1,400 times.
-const COPIES_MAX: u8 = 6;
+/// So many of its stream's last commands follow a new evacuation.
+const JUST_BEFORE: u32 = 3;
 /// A longer gap would make each copy of the evacuation slow.
 const GAP_RUNS_MAX: usize = 24;
 
@@ -35,18 +35,33 @@ pub type Overtaken = BTreeSet<CommandId>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
     NewEvacuation,
+    /// If a unit is only catching up, its radios lack these alone.
+    JustBeforeNewEvacuation,
     Evacuation,
     /// Its evacuation may have gone ahead, and would enter the inbox as the backlog ends.
     CancelledEvacuation,
     Rest,
 }
 
+impl Rank {
+    /// How many may be on their way at once. Six are all lost once in 1,400 times.
+    fn copies_max(self) -> u8 {
+        match self {
+            Self::NewEvacuation => 6,
+            Self::JustBeforeNewEvacuation => 2,
+            _ => 1,
+        }
+    }
+}
+
 fn rank_and_bytes(replica: &Replica, now: Time, key: Key) -> (Rank, usize) {
     match key {
         Key::Command(id, part @ (Part::Body | Part::Cancel)) if let Some(entry) = replica.commands().get(&id) => {
+            let mut next = replica.commands().range(id..=id.stream.command(id.number.saturating_add(JUST_BEFORE)));
             let rank = match part {
                 Part::Cancel if entry.is_evacuation() => Rank::CancelledEvacuation,
                 _ if is_new_evacuation(entry, now) => Rank::NewEvacuation,
+                _ if next.any(|(_, it)| is_new_evacuation(it, now)) => Rank::JustBeforeNewEvacuation,
                 _ if is_evacuation(entry) => Rank::Evacuation,
                 _ => Rank::Rest,
             };
@@ -87,13 +102,14 @@ impl Exchange {
                 && queued_bytes[rank as usize + 1..].iter().sum::<usize>() > AHEAD_BYTES_MAX
                 && !self.outbox.is_in_pieces(key)
                 && let copies = self.outbox.copies(Class::Orders, key)
-                && copies < if rank == Rank::NewEvacuation { COPIES_MAX } else { 1 }
+                && copies < rank.copies_max()
             {
                 passing.push((rank, copies, id, part));
             }
         }
         passing.sort_unstable();
-        passing.into_iter().map(|(.., id, part)| (id, part)).collect()
+        // Any other would make each try at the first longer.
+        passing.iter().take_while(|it| it.0 == passing[0].0).map(|&(.., id, part)| (id, part)).collect()
     }
 
     /// The earlier commands of an evacuation's stream that have yet to cross, and have ended or don't bind all its targets.

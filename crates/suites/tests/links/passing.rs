@@ -42,6 +42,8 @@ fn an_evacuation_passes_the_notices_that_an_emptied_division_is_catching_up_on()
     cluster.expect_delivery(DEVICE, &notices[BACKLOG - 1]);
     cluster.restart("d1", echelon_sim::StartDisk::Empty);
     cluster.run_for(6 * SECOND);
+    // Its entry waits for this one's.
+    cluster.at("ic").issue(notice("ic"));
     expect_applied_soon(&mut cluster);
 }
 
