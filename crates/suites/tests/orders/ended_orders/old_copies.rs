@@ -56,8 +56,8 @@ fn after_a_mass_cancellation(radio: Radio, are_cancelled_too: bool) -> [Vec<Entr
 fn no_radio_shows_an_order_whose_cancellation_waits_in_its_division_s_backlog() {
     let entries =
         [Radio::Off, Radio::HoldsThem, Radio::Away].map(|radio| after_a_mass_cancellation(radio, true).concat());
-    // A radio that has been off can't tell that it never showed them.
-    assert_eq!(entries, [&[EntryType::Cancelled; 2][..], &[EntryType::Cancelled], &[]]);
+    // A radio that has been off can't tell that it never showed them. The evacuation's cancellation passes the rest, within the minute.
+    assert_eq!(entries, [&[EntryType::Cancelled; 3][..], &[EntryType::Cancelled; 2], &[]]);
 }
 
 #[test]
