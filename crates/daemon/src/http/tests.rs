@@ -99,6 +99,8 @@ async fn every_request_survives_the_trip() {
         {"place": {"crew": "d1-s1-c1"}},
         {"roster": {"unit": "d1", "stale": "ok"}},
         {"positions": {}},
+        {"health": {"unit": "d1", "stale": "ok"}},
+        {"account": {"id": id, "account": {"names": [id], "text": "by voice"}, "key": "k"}},
         {"nearest": {"capability": "medic", "lat": 39.5, "lon": -121.25, "limit": 3}},
         {"summary": {"unit": "ic"}},
         {"issue": {"command": {"kind": "notice", "target": "ic", "text": "hello"}}},
