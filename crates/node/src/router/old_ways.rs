@@ -75,8 +75,12 @@ impl Routing<'_> {
         self.route
             .old_ways
             .retain(|&id| !has_new_way || live(id).is_some_and(|peer| peer.is_upstream || peer.is_attached()));
-        if count == 0 && !has_new_way {
+        // Those that it was dialling at its last move may have gone too, while an earlier parent is still in range.
+        if !has_new_way && self.route.old_ways.iter().all(|&id| live(id).is_none()) {
+            let dialled = std::mem::take(&mut self.route.old_ways);
             self.recall_old_ways();
+            let others = Vec::from_iter(dialled.into_iter().filter(|id| !self.route.old_ways.contains(id)));
+            self.route.old_ways.extend(others);
         }
         if self.route.old_ways.len() != count {
             self.choose_neighbours();

@@ -14,7 +14,7 @@ use echelon_incident::NodeId;
 
 use crate::change::Change;
 use crate::disk::Row;
-use crate::peer::{Class, Cue, Source};
+use crate::peer::{Class, Part, Source};
 use crate::period::Timer;
 use crate::sync::Replicating;
 use crate::wire::Message;
@@ -62,8 +62,10 @@ impl Replicating<'_> {
 
     fn lift_bars_set_by(&mut self, time: Time) {
         self.replica.amendments.barred.retain(|_, at| *at > time);
-        for ((_, radio), _) in self.replica.amendments.withheld.extract_if(.., |_, at| *at <= time) {
-            self.peers.exchange_mut(radio).into_iter().for_each(|with| with.resync.note(self.now, Cue::MayDiffer));
+        let lifted = Vec::from_iter(self.replica.amendments.withheld.extract_if(.., |_, at| *at <= time));
+        // Only the radio could begin a comparison, and it has no cause to.
+        for ((id, radio), _) in lifted {
+            self.send_after(radio, id, Part::Body);
         }
     }
 

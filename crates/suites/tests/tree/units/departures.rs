@@ -146,3 +146,18 @@ fn an_upgraded_crew_leaves_every_unit_that_it_may_have_been_in_though_it_has_res
     });
     assert_eq!(counts, [1, 2], "bug 3280");
 }
+
+/// It has heard its second parent, which was its standby, and so has stopped dialling the first.
+#[test]
+fn a_crew_that_loses_its_second_parent_on_the_way_to_a_third_dials_its_first() {
+    let mut cluster = Cluster::changing("2x3x1x1", false, &[], 1);
+    cluster.run_for(20 * SECOND);
+    for parent in ["d1-s2", "d2-s2"] {
+        cluster.call("ic", transfer(CREW, parent)).unwrap();
+        cluster.run_for(MINUTE);
+    }
+    cluster.kill("d1-s2");
+    cluster.run_for(MINUTE);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &order);
+}
