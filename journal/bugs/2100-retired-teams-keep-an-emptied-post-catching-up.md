@@ -18,7 +18,7 @@ It is only late. In the simulator, on the usual link, `ic` was ready after these
 It was not traced. The wait grows by half a second for each team, which is seven changes to the tree. By reading, posts and divisions keep every spent change, and an emptied one fetches them all before it is ready.
 
 ## Fix
-None was tried.
+One is built, and is [a patch](../lists-of-the-gone.md). With it the case above was current after 7 s.
 
 ## Test
 `open_deadlines::bad_days::open_an_emptied_post_is_ready_in_a_minute_after_many_teams_have_gone_home`. It first requires the deadline to hold after four teams.

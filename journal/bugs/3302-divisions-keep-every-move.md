@@ -13,7 +13,7 @@ By that entry's count, a season of 90 shifts makes up to 36,000 moves and as man
 An evacuation finds a moved crew by its departures, and a revocation of a post brings an earlier move back into force. So superseded moves are kept. Only nodes below a division forget the far ones.
 
 ## Fix
-None has been tried. A division could forget those that never touched it, as a strike team does.
+A division can forget those that never touched it, as a strike team does. That is one line of [a patch](../lists-of-the-gone.md), with which the test below passes.
 
 ## Test
 `open_bounds::open_a_division_holds_no_more_for_another_divisions_past_moves`, in the `slow` suite, is expected to fail.

@@ -55,3 +55,18 @@ fn a_moved_crew_and_its_new_team_do_not_go_on_listing_an_old_order_to_an_area() 
 fn a_division_may_list_the_order_of_a_team_that_was_moved_to_it_and_retired() {
     assert_never_shows("which doesn't bind it", include_str!("../../../../journal/bugs/3100-310000077.toml"));
 }
+
+#[test]
+#[should_panic(expected = "times as applied, pending, left")]
+fn open_3540_an_issuer_awaits_a_retired_radio_whose_serving_crew_has_left_it() {
+    assert_never_shows("times as applied, pending, left", include_str!("../../../../journal/bugs/3540-420000048.toml"));
+}
+
+#[test]
+#[should_panic(expected = "still catching up, by its maydays")]
+fn open_3541_lists_of_maydays_settle_after_moves_and_a_retirement() {
+    assert_never_shows(
+        "still catching up, by its maydays",
+        include_str!("../../../../journal/bugs/3541-420000045.toml"),
+    );
+}
