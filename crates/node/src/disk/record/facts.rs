@@ -264,6 +264,10 @@ impl Fact {
         }
     }
 
+    pub fn of_account(id: CommandId, account: &echelon_crdt::Account) -> Self {
+        Self::Account { id, is_removal: account.is_removal, by: account.by(), text: account.text.clone() }
+    }
+
     pub fn of_clearing(id: EventId, clearing: &Clearing) -> Self {
         let (by, text) = clearing.by_unit().unwrap_or((id.device(), ""));
         Self::Cleared { id, by, text: text.to_owned() }

@@ -95,6 +95,7 @@ impl Recorder {
                 Effect::Clearing(id, clearing) => {
                     facts.push((Fact::of_clearing(*id, clearing), IdSet::of(id.device().0)))
                 }
+                Effect::Account(id, account) => facts.push((Fact::of_account(*id, account), account.devices.clone())),
                 Effect::Amendment(amendment) => facts.extend(Fact::of_amendment(amendment)),
                 Effect::TreeChange(change) => facts.extend(Fact::of_tree_change(change)),
                 _ => {}

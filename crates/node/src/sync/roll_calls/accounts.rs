@@ -40,8 +40,7 @@ impl Replicating<'_> {
         self.answers_changed(id);
         let named = account.devices.iter().filter(|&it| self.replica.may_account_for(account.unit, id, NodeId(it)));
         if let Some(recorder) = self.saver.units_recorder() {
-            let (is_removal, by, text) = (account.is_removal, account.by(), account.text.clone());
-            recorder.note(self.now, Fact::Account { id, is_removal, by, text }, &named.collect());
+            recorder.note(self.now, Fact::of_account(id, account), &named.collect());
         }
         let key = Key::Account(id, account.id());
         self.guard(key, source);

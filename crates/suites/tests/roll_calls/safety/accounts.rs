@@ -4,11 +4,11 @@ use echelon_api::{NewAccount, NewDevice};
 
 use super::*;
 
-fn asking(id: &str, account: NewAccount) -> Request {
+pub fn asking(id: &str, account: NewAccount) -> Request {
     Request::Account { id: id.to_owned(), account, key: None }
 }
 
-fn by_voice(names: &[&str]) -> NewAccount {
+pub fn by_voice(names: &[&str]) -> NewAccount {
     NewAccount {
         names: names.iter().map(|&name| name.to_owned()).collect(),
         text: "by voice".into(),
@@ -97,6 +97,7 @@ fn accounts_and_removals_outlast_restarts_and_lost_disks() {
     cluster.restart("ic", StartDisk::Kept);
     cluster.heal();
     expect_not_safe(&mut cluster, &id, &[]);
+    assert_eq!(record(&mut cluster, MATE, &id), [(Recorded::Accounted, "by voice".to_owned())]);
     let old = cluster.snapshot("ic");
     cluster.call("ic", removal(&id, MATE)).unwrap();
     cluster.run_for(20 * SECOND);
