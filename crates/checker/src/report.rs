@@ -93,7 +93,7 @@ pub struct OrderSpreads {
     /// From a person's answer until the issuer shows it.
     #[serde(default)]
     pub answered_ms: Spread,
-    /// From a first "safe" until the issuer also shows what came with it.
+    /// From a "safe" until the issuer also shows what came with it.
     #[serde(default)]
     pub detailed_ms: Spread,
 }

@@ -80,16 +80,14 @@ impl Said {
         if let Detail::Safe(safe) = &self.detail { Some(safe) } else { None }
     }
 
-    /// Whether it is a first "safe", which a place on [`Receipts::SAFE`] stands for. It then adds only details, which can follow later.
-    pub fn is_first_safe(&self) -> bool {
-        self.safe().is_some_and(|safe| !safe.has_mayday && safe.knew.is_empty())
-            && self.others.is_empty()
-            && self.version <= Self::HOLDERS_STEP
+    /// Whether it is a "safe" that follows no setback, which a place on [`Receipts::SAFE`] stands for. It then adds only details, which can follow later.
+    pub fn is_plain_safe(&self) -> bool {
+        self.safe().is_some_and(|safe| !safe.has_mayday && safe.knew.is_empty()) && self.others.is_empty()
     }
 
     /// The rung on which it travels with thousands of others, if it can.
     pub fn place_in_set(&self) -> Option<u8> {
-        if self.is_first() { Some(self.rung()) } else { self.is_first_safe().then_some(Receipts::SAFE) }
+        if self.is_first() { Some(self.rung()) } else { self.is_plain_safe().then_some(Receipts::SAFE) }
     }
 
     /// The same "safe" again, as its radio's mayday has opened or been cleared. It claims to know no more than it did.

@@ -34,6 +34,11 @@ impl Setbacks {
     pub const MAX: usize = Lineage::STARTS_MAX;
 
     pub fn with<'a>(&self, more: impl IntoIterator<Item = &'a Setback>) -> Self {
+        // Nearly everyone has none, and a roll call asks this of each target.
+        let mut more = more.into_iter().peekable();
+        if self.is_empty() && more.peek().is_none() {
+            return Self::default();
+        }
         let mut all = BTreeMap::from_iter(self.0.iter().map(|it| (it.start, *it)));
         for &new in more {
             let held = all.entry(new.start).or_insert(new);

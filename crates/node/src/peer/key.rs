@@ -35,7 +35,7 @@ pub enum Key {
     Receipts(CommandId, u8),
     /// A device's last answer to a command, if that was not its first.
     Answer(CommandId, NodeId),
-    /// The same record, where that is a first "safe" and adds only details to a rung.
+    /// The same record, where that is a plain "safe" and adds only details to a rung.
     Details(CommandId, NodeId),
     Account(CommandId, echelon_crdt::AccountId),
     Critical(EventId),

@@ -194,10 +194,10 @@ impl View<'_> {
         let has_all_names = query.names.unwrap_or(false);
         let safety = (query.safety != Some(false)).then(|| self.safety(id, entry, &roll)).flatten();
         let safe = safety.as_ref().map(|safety| safety.safe.clone()).unwrap_or_default();
-        let (released, reasons) = (self.show_released(id, &roll, &safe), self.reasons(id, &roll));
+        let (released, mut reasons) = (self.show_released(id, &roll, &safe), self.reasons(id, &roll));
         let earlier = self.replica.unable_before(id, entry).into_iter();
         let earlier = earlier.filter(|it| roll.unable.contains(it.device.0) && !it.reason.is_empty());
-        let reasons = BTreeMap::from_iter(earlier.map(|it| (self.name(it.device), it.reason)).chain(reasons));
+        earlier.for_each(|it| _ = reasons.entry(self.name(it.device)).or_insert(it.reason));
         let details = safety.as_ref().and_then(|_| self.replica.receipts_of(id)).map(|all| {
             let accounts = Vec::from_iter(all.accounts().iter().map(|account| account.id()));
             (
@@ -274,7 +274,7 @@ impl View<'_> {
         let lists = [roll.unable, roll.left, roll.pending, applied, accepted].map(|devices| (devices, BTreeMap::new()));
         let (mut named, outside) = (outside.clone(), (outside, BTreeMap::new()));
         lists.iter().for_each(|(devices, _)| _ = named.join(devices));
-        safety.iter().for_each(|rows| _ = named.join(rows.devices()));
+        safety.iter().for_each(|rows| _ = named.join(&rows.devices()));
         let sightings = (query.last_seen == Some(true)).then(Sightings::default);
         Ok(Some(Read::listing(
             Lane::RollCall,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_api::{Accounted, NotSafe, RollCall, SafeAnswer, WhyNotSafe};
-use echelon_crdt::{Account, Area, CommandId, Entry, Ground, IdSet, Join, Receipts, SECOND, Said, Time, Verdict};
+use echelon_crdt::{Account, Area, CommandId, Entry, Ground, IdSet, Join, Receipts, SECOND, Time, Verdict};
 use echelon_incident::NodeId;
 use serde::Serialize;
 
@@ -25,20 +25,42 @@ pub(super) struct Safety {
 /// The rows of a roll call that say who is safe, as they are being named.
 pub(super) struct SafetyRows {
     safety: Safety,
+    /// The order and its twins.
+    ids: Vec<CommandId>,
+    /// The earliest of their issues, which makes no answer look fresher than it is.
+    issued_at: Option<Time>,
     /// Those who are unable, have the order, and have accepted it.
     roll: [IdSet; 3],
     area: Option<Ground>,
     shows_places: bool,
     accounted: Vec<Accounted>,
-    not_safe: BTreeMap<(WhyNotSafe, String, NodeId), NotSafe>,
+    not_safe: Vec<NotSafe>,
     /// `None` unless they were asked for.
     answers: Option<Vec<SafeAnswer>>,
 }
 
 impl SafetyRows {
     /// The devices that need a turn.
-    pub fn devices(&self) -> &IdSet {
-        &self.safety.not_safe
+    pub fn devices(&self) -> IdSet {
+        IdSet::union(self.answers.iter().map(|_| &self.safety.safe).chain([&self.safety.not_safe]))
+    }
+
+    fn age_ms(&self, view: &View, after_s: Option<u32>) -> Option<u64> {
+        view.age_ms(Some(view.now.min(self.issued_at? + Time::from(after_s?) * SECOND)))
+    }
+
+    /// It has no details if another answer has come since the read began.
+    fn answer(&self, view: &View, device: NodeId) -> SafeAnswer {
+        let of_twins = self.ids.iter().filter_map(|id| view.replica.receipts.get(id));
+        let said = of_twins.filter_map(|all| all.said(view.answering_radio(all, device)?)).max();
+        let (said, safe) = said.and_then(|said| Some((said, said.safe()?))).unzip();
+        SafeAnswer {
+            device: view.name(device),
+            text: said.map(|said| said.reason.to_string()).unwrap_or_default(),
+            people: safe.and_then(|safe| safe.people),
+            position: safe.and_then(|safe| safe.place.filter(|_| !safe.is_place_old)).map(position),
+            age_ms: self.age_ms(view, safe.and_then(|safe| safe.after_s)),
+        }
     }
 
     fn why(&self, view: &View, device: NodeId) -> WhyNotSafe {
@@ -57,7 +79,9 @@ impl SafetyRows {
 
     pub fn add(&mut self, view: &View, device: NodeId) {
         if !self.safety.not_safe.contains(device.0) {
-            return;
+            let answer =
+                (self.answers.is_some() && self.safety.safe.contains(device.0)).then(|| self.answer(view, device));
+            return self.answers.iter_mut().zip(answer).for_each(|(all, answer)| all.push(answer));
         }
         let why = self.why(view, device);
         let since = self.safety.silent.contains(device.0).then(|| view.replica.silent_since(device)).flatten();
@@ -65,13 +89,15 @@ impl SafetyRows {
         let (position, position_age_ms) = if is_placed { view.last_position(device) } else { (None, None) };
         for name in view.replica.names_on_roll(device) {
             let (crew, silent_ms) = (is_placed.then(|| view.name(view.replica.crew_of(device))), view.age_ms(since));
-            let row = NotSafe { device: name.clone(), why, silent_ms, crew, position, position_age_ms };
-            self.not_safe.insert((why, name, device), row);
+            self.not_safe.push(NotSafe { device: name, why, silent_ms, crew, position, position_age_ms });
         }
     }
 
-    pub fn finish(self, call: RollCall) -> RollCall {
-        let (safe, not_safe) = (Some(self.safety.safe.len()), Some(self.not_safe.into_values().collect()));
+    pub fn finish(mut self, call: RollCall) -> RollCall {
+        self.not_safe.sort_by(|a, b| (a.why, &a.device).cmp(&(b.why, &b.device)));
+        self.accounted.sort_by(|a, b| a.device.cmp(&b.device));
+        self.answers.iter_mut().for_each(|all| all.sort_by(|a, b| a.device.cmp(&b.device)));
+        let (safe, not_safe) = (Some(self.safety.safe.len()), Some(self.not_safe));
         RollCall { safe, accounted: Some(self.accounted), not_safe, safe_answers: self.answers, ..call }
     }
 }
@@ -135,12 +161,11 @@ impl View<'_> {
         let accounts = self.accounts(id, &receipts, &may_be_safe.minus(&safe));
         let accounted = IdSet::from_iter(accounts.iter().map(|(device, _)| device.0));
         let not_safe = roll.targets.minus(&safe).minus(&accounted);
-        let silent = IdSet::union([&replica.absent_in(self.me), &roll.released]).intersection(&not_safe);
-        let silent = silent.iter().filter(|&device| !replica.is_present(NodeId(device))).collect();
+        let gone = roll.released.iter().filter(|&radio| !replica.is_present(NodeId(radio))).collect();
+        let silent = IdSet::union([replica.absent_in(self.me), gone]).intersection(&not_safe);
         Some(Safety { safe, accounted, calling: calling.intersection(&not_safe), silent, not_safe })
     }
 
-    /// An answer is dated from the issue of one of the twins. The earliest makes none look fresher than it is.
     pub(super) fn safety_rows(
         &self,
         (id, entry): (CommandId, &Entry),
@@ -148,38 +173,23 @@ impl View<'_> {
         safety: Safety,
         [shows_answers, shows_places]: [bool; 2],
     ) -> SafetyRows {
-        let issues = self.replica.twins(id).map(|(_, twin)| twin).chain([entry]).map(|it| it.issued.known());
-        let issued_at = issues.min().flatten();
+        let all = || self.replica.twins(id).chain([(id, entry)]);
         let mut rows = SafetyRows {
             safety,
+            ids: all().map(|(id, _)| id).collect(),
+            issued_at: all().map(|(_, entry)| entry.issued.known()).min().flatten(),
             roll: [&roll.unable, &roll.applied, &roll.accepted].map(IdSet::clone),
             area: entry.area().map(Area::on_ground),
             shows_places,
             accounted: Vec::new(),
-            not_safe: BTreeMap::new(),
-            answers: None,
+            not_safe: Vec::new(),
+            answers: shows_answers.then(Vec::new),
         };
         let receipts = self.replica.receipts_of(id).unwrap_or_default();
-        let age_ms = |after_s: Option<u32>| self.age_ms(Some(self.now.min(issued_at? + Time::from(after_s?) * SECOND)));
         for (device, account) in self.accounts(id, &receipts, &rows.safety.accounted) {
             let (device, by, text) = (self.name(device), self.name(account.by()), account.text.clone());
-            rows.accounted.push(Accounted { device, by, text, age_ms: age_ms(account.after_s) });
+            rows.accounted.push(Accounted { device, by, text, age_ms: rows.age_ms(self, account.after_s) });
         }
-        rows.accounted.sort_by(|a, b| a.device.cmp(&b.device));
-        let answer = |device| {
-            let said = receipts.said(self.answering_radio(&receipts, device).unwrap_or(device));
-            let safe = said.and_then(Said::safe);
-            SafeAnswer {
-                device: self.name(device),
-                text: said.map(|said| said.reason.to_string()).unwrap_or_default(),
-                people: safe.and_then(|safe| safe.people),
-                position: safe.and_then(|safe| safe.place.filter(|_| !safe.is_place_old)).map(position),
-                age_ms: age_ms(safe.and_then(|safe| safe.after_s)),
-            }
-        };
-        let mut answers = shows_answers.then(|| Vec::from_iter(rows.safety.safe.iter().map(NodeId).map(answer)));
-        answers.iter_mut().for_each(|answers| answers.sort_by(|a, b| a.device.cmp(&b.device)));
-        rows.answers = answers;
         rows
     }
 }

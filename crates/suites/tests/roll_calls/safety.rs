@@ -1,6 +1,7 @@
 //! Who is safe from an evacuation, who is accounted for, and why the rest are not.
 
 mod accounts;
+mod forged;
 mod judged;
 
 use echelon_api::WhyNotSafe::{Inside, LacksOrder, Mayday, NoAnswer, OnTheWay, Silent, Unable};

@@ -244,7 +244,7 @@ impl Listing<'_> {
         }
     }
 
-    /// What came with each first "safe". No roll call waits for it, and there may be thousands.
+    /// What came with each plain "safe". No roll call waits for it, and there may be thousands.
     fn details(&mut self) {
         let replica = self.replica;
         for (&id, receipts) in replica.receipts.iter().filter(|(_, all)| all.rung(Receipts::SAFE).is_some()) {

@@ -9,9 +9,9 @@ use crate::disk::record::Fact;
 use crate::peer::{Class, Key, Source};
 use crate::sync::Replicating;
 
-/// The details of a first "safe" wait behind all that is urgent, as its place in a set has gone ahead.
+/// The details of a plain "safe" wait behind all that is urgent, as its place in a set has gone ahead.
 pub fn key_of_answer(id: CommandId, device: NodeId, said: &Said) -> Key {
-    if said.is_first_safe() { Key::Details(id, device) } else { Key::Answer(id, device) }
+    if said.is_plain_safe() { Key::Details(id, device) } else { Key::Answer(id, device) }
 }
 
 impl Replicating<'_> {
@@ -88,7 +88,7 @@ impl Replicating<'_> {
             return;
         }
         let key = key_of_answer(id, device, said);
-        let class = if said.is_first_safe() { Class::Repair } else { self.class_of_receipts_up(id).min(Class::Roster) };
+        let class = if said.is_plain_safe() { Class::Repair } else { self.class_of_receipts_up(id).min(Class::Roster) };
         self.answers_changed(id);
         if class == Class::Urgent || (source.is_none() && class == Class::Roster) {
             self.guard(key, source);
