@@ -80,7 +80,8 @@ impl Replicating<'_> {
             sweeps.into_iter().for_each(|key| exchange.outbox.mark(Class::Roster, key));
         }
         let is_of_many_cards = probe.section == Section::Roster && !probe.leaf;
-        if is_of_many_cards && is_refilling && exchange.resync.is_peer_filled() == Some(true) {
+        let asks_for_slice = is_of_many_cards && is_refilling && exchange.resync.is_peer_filled() == Some(true);
+        if asks_for_slice {
             // It is to send its slice, and not to search for what the others have brought so far.
             verdict.empty = verdict.differs;
         }
@@ -100,6 +101,9 @@ impl Replicating<'_> {
             awaited.push(record.key);
         }
         self.offer_maydays_to_net(id, &owed);
+        if asks_for_slice {
+            self.await_slice();
+        }
         for record in owed {
             let keys = self.spell_out(id, record.key);
             keys.iter().for_each(|&key| self.repair(id, key));

@@ -66,6 +66,15 @@ impl Replicating<'_> {
         })
     }
 
+    /// For a child that has just been asked for its slice. That is a round trip off, however late the child came.
+    pub(super) fn await_slice(&mut self) {
+        let now = self.now;
+        for with in self.peers.values_mut().filter(|peer| peer.is_upstream).flat_map(|peer| &mut peer.exchange) {
+            let until = with.resync.gather_until.as_mut().filter(|until| now < **until);
+            until.into_iter().for_each(|until| *until = (now + NEXT_CARD_WITHIN.at(with.period)).max(*until));
+        }
+    }
+
     /// The children of a unit divide their division's listed devices evenly, in order.
     pub(super) fn is_in_our_slice(&self, upstream: NodeId, device: NodeId) -> bool {
         let tree = &self.incident.tree;
