@@ -32,17 +32,11 @@ static DIVISION_START: LazyLock<(f64, Report)> = LazyLock::new(|| {
     (ready_s, report)
 });
 
+/// Bug 1130.
 #[test]
-fn a_whole_division_that_starts_at_once_is_ready_in_two_minutes() {
+fn a_whole_division_that_starts_at_once_is_ready_in_a_minute() {
     let (ready_s, report) = &*DIVISION_START;
-    assert!(*ready_s < 120.0 && report.ok, "ready after {ready_s} s\n{report}");
-}
-
-#[test]
-#[should_panic(expected = "bug 1130")]
-fn open_a_whole_division_that_starts_at_once_is_ready_in_a_minute() {
-    let ready_s = DIVISION_START.0;
-    assert!(ready_s < 60.0, "bug 1130: ready after {ready_s} s");
+    assert!(*ready_s < 60.0 && report.ok, "ready after {ready_s} s\n{report}");
 }
 
 #[test]
