@@ -7,7 +7,7 @@ use echelon_crdt::{Incarnation, MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::coding::{key_of, pack_request, unpack_outcome};
-use super::{TRIES_FOR, WAIT_S_MAX};
+use super::{SetbackMark, TRIES_FOR, WAIT_S_MAX};
 use crate::RequestId;
 use crate::client::Outcome;
 use crate::wire::{Call, CallId, RelayTime, Response};
@@ -22,6 +22,7 @@ const TRY_AGAIN_PER_BYTE: Time = 10 * MILLISECOND;
 const ASKS_TIME_EVERY: Time = 30 * SECOND;
 const UNDER_WAY_MAX: usize = 16;
 const FINISHED_KEPT: usize = 16;
+const MARKS_KEPT: usize = 64;
 
 /// What a relay's last response said.
 struct Clock {
@@ -37,6 +38,8 @@ struct Ask {
     key: Option<CallId>,
     /// With none, it only asks the time.
     request: Option<Request>,
+    /// For an account, what had been read of its order when it was asked.
+    has_read: Option<SetbackMark>,
     is_write: bool,
     /// Each with when it is given up on.
     clients: Vec<(RequestId, Time)>,
@@ -68,15 +71,17 @@ pub struct Asking {
     under_way: Vec<Ask>,
     /// The last writes that are over, the oldest first.
     finished: Vec<Ask>,
+    /// By order, the mark of the last roll call that a client was given. The oldest is first.
+    marks: Vec<(String, SetbackMark)>,
     /// It rises whenever `requests` may have changed.
     pub revision: u64,
 }
 
 impl Ask {
     fn new(now: Time, id: CallId, unit: NodeId, lasts: Time) -> Self {
-        let (key, request, clients, sent, outcome) = Default::default();
+        let (key, request, has_read, clients, sent, outcome) = Default::default();
         let (asked_at, until, try_at) = (now, now + lasts, Some(now));
-        Self { id, unit, key, request, is_write: false, clients, asked_at, until, try_at, sent, outcome }
+        Self { id, unit, key, request, has_read, is_write: false, clients, asked_at, until, try_at, sent, outcome }
     }
 
     fn state(&self) -> RequestState {
@@ -121,7 +126,11 @@ impl Asking {
             ask.clients.push(client);
             return Ok(());
         }
-        if pack_request(&request).len() > Call::REQUEST_BYTES_MAX {
+        let has_read = match &request {
+            Request::Account { id, .. } => self.marks.iter().find(|(order, _)| order == id).map(|&(_, mark)| mark),
+            _ => None,
+        };
+        if pack_request(&request, has_read).len() > Call::REQUEST_BYTES_MAX {
             let message =
                 "this is too long to send from a leader's radio, so nothing was sent; name units, or fewer devices";
             return Err(ApiError::new(ErrorCode::TooLarge, message));
@@ -132,7 +141,7 @@ impl Asking {
             return Err(ApiError::new(ErrorCode::Busy, message));
         }
         let ask = Ask::new(now, id, unit, if is_write { TRIES_FOR } else { READ_LASTS });
-        self.under_way.push(Ask { key, request: Some(request), is_write, clients: vec![client], ..ask });
+        self.under_way.push(Ask { key, request: Some(request), has_read, is_write, clients: vec![client], ..ask });
         self.revision += u64::from(is_write);
         Ok(())
     }
@@ -166,7 +175,7 @@ impl Asking {
                 self.revision += u64::from(ask.is_write && ask.sent.is_none());
                 ask.sent.get_or_insert((now, BTreeSet::new())).1.insert(deadline.start);
             }
-            let request = whole.map(|(_, request)| pack_request(request)).unwrap_or_default();
+            let request = whole.map(|(_, request)| pack_request(request, ask.has_read)).unwrap_or_default();
             let [least, most] = TRY_AGAIN_AFTER;
             let pause = ((now - ask.asked_at) / 4).clamp(least, most) + request.len() as Time * TRY_AGAIN_PER_BYTE;
             ask.try_at = ask.is_write.then_some(now + pause);
@@ -191,11 +200,17 @@ impl Asking {
             starts.retain(|&other| other == start);
         }
         let on_the_way = now - ask.sent.as_ref().map_or(ask.asked_at, |&(at, _)| at) - response.held.span();
-        let Some(outcome) = response.outcome.as_deref().and_then(|bytes| unpack_outcome(bytes, on_the_way)) else {
+        let Some((outcome, mark)) = response.outcome.as_deref().and_then(|bytes| unpack_outcome(bytes, on_the_way))
+        else {
             ask.try_at = ask.request.is_some().then_some(now);
             return Vec::new();
         };
         let mut ask = self.under_way.remove(place);
+        if let (Some(Request::RollCall { id, .. }), Some(mark), false) = (&ask.request, mark, ask.clients.is_empty()) {
+            self.marks.retain(|(order, _)| order != id);
+            self.marks.drain(..self.marks.len().saturating_sub(MARKS_KEPT - 1));
+            self.marks.push((id.clone(), mark));
+        }
         let outcome = ask.weigh(outcome, start);
         let ended = ask.clients.drain(..).map(|(client, _)| Ended::Answered(client, outcome.clone().into())).collect();
         ask.outcome = Some(outcome.map(|reply| match reply {

@@ -15,12 +15,26 @@ mod serving;
 pub use allowance::Allowances;
 pub use asking::{Asking, Ended};
 use echelon_crdt::{SECOND, Time};
+use echelon_incident::NodeId;
 pub use serving::{Caller, Serving, Taken};
 
 /// How long a radio goes on sending a write.
 const TRIES_FOR: Time = 300 * SECOND;
 /// The longest that a relay holds a leader's read, so that the reply can still cross before the command line gives up.
 const WAIT_S_MAX: f64 = 10.0;
+
+/// A fingerprint of every "unable" and every removal of an account that a relay holds for one order. It goes out with a roll call, and
+/// comes back with an account, which thus names what its leader had read.
+pub type SetbackMark = u64;
+
+/// Whose request it is, when they made it, and what they knew then.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub leader: NodeId,
+    /// On the relay's clock. It is never too late.
+    pub asked_at: Time,
+    pub has_read: Option<SetbackMark>,
+}
 
 #[derive(Default)]
 pub struct Leading {

@@ -7,7 +7,7 @@ use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::coding::{key_of, pack_outcome, unpack_request};
-use super::{TRIES_FOR, WAIT_S_MAX};
+use super::{Asker, SetbackMark, TRIES_FOR, WAIT_S_MAX};
 use crate::RequestId;
 use crate::client::{Outcome, is_for_leaders};
 use crate::wire::{Age, Call, CallId, RelayTime};
@@ -32,7 +32,7 @@ pub struct Caller {
 
 enum Stage {
     /// A read, which waits for its leader's share of the air.
-    Resting(Box<Request>),
+    Resting(Box<Request>, Asker),
     Running(RequestId),
     /// A write keeps its outcome, so that a late copy of one that was refused can't be taken.
     Done(Option<Vec<u8>>),
@@ -43,6 +43,8 @@ struct Held {
     is_write: bool,
     came_at: Time,
     until: Time,
+    /// For a roll call. It is taken before the reply is made, so it stands for nothing that the reply lacks.
+    mark: Option<SetbackMark>,
     stage: Stage,
 }
 
@@ -64,9 +66,9 @@ pub struct Serving {
     ids_given: u64,
 }
 
-fn parse(call: &Call) -> Outcome<Request> {
-    let request = unpack_request(&call.request).filter(is_for_leaders);
-    let mut request =
+fn parse(call: &Call) -> Outcome<(Request, Option<SetbackMark>)> {
+    let request = unpack_request(&call.request).filter(|(request, _)| is_for_leaders(request));
+    let (mut request, has_read) =
         request.ok_or_else(|| ApiError::new(ErrorCode::Forbidden, "a leader can't ask that of a relay"))?;
     if let Some(key) = key_of(&mut request) {
         *key = Some(format!("leader {} {}", call.leader.0, hex::encode(call.key.unwrap_or(call.id))));
@@ -77,7 +79,7 @@ fn parse(call: &Call) -> Outcome<Request> {
         _ => None,
     };
     wait.into_iter().for_each(|wait| *wait = wait.min(WAIT_S_MAX));
-    Ok(request)
+    Ok((request, has_read))
 }
 
 impl Serving {
@@ -104,33 +106,45 @@ impl Serving {
             return Taken::Nothing;
         }
         let mut request = parse(call);
-        let is_write = request.as_mut().map_or(true, |request| key_of(request).is_some());
+        let is_write = request.as_mut().map_or(true, |(request, _)| key_of(request).is_some());
         let (stage, taken) = match right.and(request) {
-            Ok(request) => (Stage::Resting(request.into()), Taken::Nothing),
+            Ok((request, has_read)) => {
+                // A write's deadline is `TRIES_FOR` after it was asked, and the clock is read to the second.
+                let asked_at = (now + left - TRIES_FOR - SECOND).min(now);
+                (Stage::Resting(request.into(), Asker { leader: call.leader, asked_at, has_read }), Taken::Nothing)
+            }
             Err(error) => {
                 let id = self.next_id();
                 (Stage::Running(id), Taken::Refused(id, error))
             }
         };
-        self.calls
-            .insert((call.leader, call.id), Held { caller, is_write, came_at: now, until: now + left + SECOND, stage });
+        self.calls.insert(
+            (call.leader, call.id),
+            Held { caller, is_write, came_at: now, until: now + left + SECOND, mark: None, stage },
+        );
         taken
     }
 
     /// The next request for the node to take as a client's, with the leader who makes it.
-    pub fn next_due(&mut self, now: Time) -> Option<(RequestId, NodeId, Request)> {
+    pub fn next_due(&mut self, now: Time) -> Option<(RequestId, Asker, Request)> {
         self.calls.retain(|_, held| held.until > now || matches!(held.stage, Stage::Running(_)));
         self.rests_until.retain(|_, until| *until > now);
         let is_due = |(leader, _): &(NodeId, CallId), held: &Held| {
-            matches!(held.stage, Stage::Resting(_)) && (held.is_write || !self.rests_until.contains_key(leader))
+            matches!(held.stage, Stage::Resting(..)) && (held.is_write || !self.rests_until.contains_key(leader))
         };
         let (&key, _) =
             self.calls.iter().filter(|(key, held)| is_due(key, held)).min_by_key(|(_, held)| held.came_at)?;
         let id = self.next_id();
         match std::mem::replace(&mut self.calls.get_mut(&key)?.stage, Stage::Running(id)) {
-            Stage::Resting(request) => Some((id, key.0, *request)),
+            Stage::Resting(request, asker) => Some((id, asker, *request)),
             _ => None,
         }
+    }
+
+    /// The mark goes back with the reply to this request.
+    pub fn set_mark(&mut self, id: RequestId, mark: Option<SetbackMark>) {
+        let is_it = |held: &&mut Held| matches!(held.stage, Stage::Running(running) if running == id);
+        self.calls.values_mut().filter(is_it).for_each(|held| held.mark = mark);
     }
 
     pub fn has_given(&self, id: RequestId) -> bool {
@@ -147,7 +161,7 @@ impl Serving {
     ) -> Option<(Caller, Age, Vec<u8>)> {
         let is_it = |(_, held): &(_, &mut Held)| matches!(held.stage, Stage::Running(running) if running == id);
         let (&(leader, _), held) = self.calls.iter_mut().find(is_it)?;
-        let bytes = pack_outcome(outcome);
+        let bytes = pack_outcome(outcome, held.mark);
         held.stage = Stage::Done(held.is_write.then(|| bytes.clone()));
         if !held.is_write {
             let airtime = (bytes.len() as f64 * 8e-3 / kbps * SECOND as f64) as Time;

@@ -225,8 +225,12 @@ impl Node {
     }
 
     fn serve_due_calls(&mut self) {
-        while let Some((id, leader, request)) = self.leading.serving.next_due(self.now) {
-            self.own.leaders.insert(id, leader);
+        while let Some((id, asker, request)) = self.leading.serving.next_due(self.now) {
+            if let Request::RollCall { id: order, .. } = &request {
+                let mark = self.lookup().mark_of_roll_call(order);
+                self.leading.serving.set_mark(id, mark);
+            }
+            self.own.leaders.insert(id, asker);
             self.take_request(id, request);
         }
     }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use echelon_api::{AccountSaved, ApiError, ErrorCode, MESSAGE_BYTES_MAX, NewAccount, TARGETS_MAX};
-use echelon_crdt::{Account, CommandId, Entry, IdSet, Join, Receipts};
+use echelon_crdt::{Account, CommandId, Entry, IdSet, Join, Receipts, SECOND};
 use echelon_incident::{NodeId, name};
 
 use super::{Draft, Drafting};
 use crate::client::{Outcome, bad_request, check_length};
 use crate::disk::{Effect, put_receipts};
+use crate::leading::Asker;
 use crate::replica::ACCOUNTS_MAX;
 use crate::signing::Statement;
 use crate::wire::Item;
@@ -38,7 +39,7 @@ impl Drafting<'_> {
         draft: &mut Draft,
         name: &str,
         asked: &NewAccount,
-        leader: Option<NodeId>,
+        leader: Option<Asker>,
     ) -> Outcome<AccountSaved> {
         if self.is_device {
             let message = "a device can't account for anyone; call the node of a unit above them";
@@ -135,29 +136,48 @@ impl Drafting<'_> {
         ApiError::new(ErrorCode::Forbidden, message)
     }
 
+    fn unread_setback(&self, radio: NodeId) -> ApiError {
+        let message = format!(
+            "{} has answered \"unable\" or had an account taken back, and this radio had not read the latest roll call, so nothing \
+             was saved; read the roll call, and account for them again if they are safe",
+            self.name(radio)
+        );
+        ApiError::new(ErrorCode::Conflict, message)
+    }
+
     fn signed_account(
         &self,
         id: CommandId,
         known: &Receipts,
         devices: IdSet,
         asked: &NewAccount,
-        leader: Option<NodeId>,
+        leader: Option<Asker>,
     ) -> Outcome<Account> {
         let radios = IdSet::union([&self.replica.amendments.predecessors_of(&devices), &devices]);
         let is_followed = |other: &&Arc<Account>| other.is_removal != asked.remove && other.devices.meets(&radios);
+        let waited_s = leader.map_or(0, |it| ((self.now - it.asked_at + SECOND - 1) / SECOND) as u32);
         let mut account = Account {
             unit: self.me,
-            leader,
+            leader: leader.map(|it| it.leader),
             is_removal: asked.remove,
             devices,
             text: asked.text.clone(),
-            after_s: self.seconds_since_issue(id),
+            after_s: self.seconds_since_issue(id).map(|after_s| after_s.saturating_sub(waited_s)),
             knew: known.unables_of(radios.iter().map(NodeId).filter(|_| !asked.remove)).collect(),
             follows: known.accounts().iter().filter(is_followed).map(|other| other.id()).collect(),
             signature: [0; 64].into(),
         };
-        let unable_before = self.replica.unable_before(id, &self.replica.commands()[&id]).into_iter();
-        account.follows.extend(unable_before.filter(|it| account.devices.contains(it.device.0)).map(|it| it.mark));
+        let mut unable_before = self.replica.unable_before(id, &self.replica.commands()[&id]);
+        unable_before.retain(|it| account.devices.contains(it.device.0));
+        account.follows.extend(unable_before.iter().map(|it| it.mark));
+        // The account names what this relay knows, so a leader must have known the same.
+        let is_behind = |asker: Asker| asker.has_read.is_none() || asker.has_read != self.setback_mark(id, known);
+        if !asked.remove && leader.is_some_and(is_behind) {
+            let removed = known.accounts().iter().filter(is_followed).flat_map(|it| it.devices.iter().map(NodeId));
+            let unable = account.knew.iter().map(|&(radio, _)| radio).chain(unable_before.iter().map(|it| it.device));
+            let set_back = removed.filter(|it| radios.contains(it.0)).chain(unable).next();
+            set_back.map_or(Ok(()), |radio| Err(self.unread_setback(radio)))?;
+        }
         // A removal is the safe side, and others have room for it.
         let most = if asked.remove { ACCOUNTS_MAX * 3 / 2 } else { ACCOUNTS_MAX };
         if known.accounts().iter().filter(|other| other.unit == self.me).count() >= most {

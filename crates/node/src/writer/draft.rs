@@ -38,7 +38,7 @@ pub(super) struct Draft {
     /// What its token is made from: its key and its request. It is empty likewise.
     pub(super) write: Vec<u8>,
     /// The leader who has asked for it.
-    pub(super) leader: Option<echelon_incident::NodeId>,
+    pub(super) leader: Option<crate::leading::Asker>,
     keys: BTreeSet<KeyHash>,
 }
 

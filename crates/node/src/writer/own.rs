@@ -26,7 +26,7 @@ pub struct Own {
     pub(super) requests: VecDeque<(RequestId, Request)>,
 
     /// The requests that this relay has taken from leaders' radios.
-    pub leaders: BTreeMap<RequestId, echelon_incident::NodeId>,
+    pub leaders: BTreeMap<RequestId, crate::leading::Asker>,
 
     pub inbox: Inbox,
     pub(super) alerts: Alerts,

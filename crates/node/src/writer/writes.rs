@@ -224,7 +224,7 @@ impl Drafting<'_> {
             (_, Some(_)) => return Err(bad_request("only a reassign takes `to`; leave it out")),
         };
 
-        let action = draft.leader.map(|leader| action.led_by(leader)).unwrap_or(action);
+        let action = draft.leader.map(|asker| action.led_by(asker.leader)).unwrap_or(action);
 
         let (id, after) = self.next_command(draft);
         draft.last_issued = Some(id);

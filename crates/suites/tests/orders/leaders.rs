@@ -1,5 +1,6 @@
 //! A leader orders and counts a unit from a handheld.
 
+mod accounts;
 mod captured;
 
 use echelon_api::{
