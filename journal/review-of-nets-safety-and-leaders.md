@@ -48,7 +48,7 @@ It takes a power cut within 3 s, and damage to those very commits, to make a dif
 
 ## The new code
 
-**Leaders.** One wrong answer was found, [3560](bugs/3560-leaders-late-account-hides-an-unable.md): an account that is delayed overrides an "unable" that its leader never knew.
+**Leaders.** One wrong answer was found, [3560](bugs/3560-leaders-late-account-hides-an-unable.md): an account that is delayed overrides an "unable" that its leader never knew. It has since been fixed.
 
 | Question | Answer |
 | --- | --- |
