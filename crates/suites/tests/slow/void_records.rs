@@ -269,6 +269,10 @@ fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
     let mut image = cluster.disk(DEVICE);
     assert_eq!(image.extract_if(.., |key, _| key[0] == b'N').count(), 2);
     void_all_of_ic(&mut cluster);
+    for node in ["ic2", "d1", STRIKE, CREW] {
+        let maydays = cluster.call(node, Request::Maydays(Default::default())).map(body_of!(Maydays));
+        assert_eq!(maydays.unwrap().total, 1, "{node}");
+    }
     let mut radio = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), image, 0).unwrap();
     radio.run_for(&mut cluster, 2 * MINUTE);
     assert_eq!(radio.call(Request::Maydays(Default::default())).map(body_of!(Maydays)).unwrap().total, 1);
