@@ -174,5 +174,6 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Slack for the scenarios that pass by a hair](slack.md)
 - [A newcomer's first turns](net-openings.md)
 - [One transfer for all who are behind](net-transfers.md)
+- [What goes last on a net](net-spare-air.md)
 - [The promises that were weakened, and whether they can hold again](weakened-promises.md)
 - [Four promises about keys that were weakened](weakened-promises-on-keys.md)

@@ -42,3 +42,24 @@ fn a_resting_device_does_not_wait_for_its_turn_to_report_a_position() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 3440")]
+fn open_the_picture_keeps_its_minute_on_long_range_radios() {
+    for seed in 1..=3 {
+        let text = format!(
+            "shape = '1x2x3x10'
+            duration_s = 400
+            startup_s = 240
+            seed = {seed}
+            net = {{ tiers = ['crew', 'strike'], kbps = 3.5, key_up_ms = 30 }}
+            load = {{ events_per_s = 0.033, commands_per_min = 0.2 }}
+            step = [
+                {{ at_s = 10, every_s = 30, times = 13, do = 'command', nodes = 'ic', expires_s = 120 }},
+                {{ at_s = 17, every_s = 23, times = 16, do = 'burst', kind = 'mayday', nodes = {{ tier = 'device', count = 1 }} }},
+            ]"
+        );
+        let report = run(&text.parse().unwrap(), &Options::default()).unwrap();
+        assert!(report.ok, "bug 3440, seed {seed}:\n{report}");
+    }
+}
