@@ -37,7 +37,7 @@ A crew that had part of the roster searched for the rest at 5.6 B a card, and ea
 | --- | ---: | ---: |
 | before | 39% | 38 |
 | fewer summaries and comparisons | 37% | 36 |
-| with the roll call, transfers, and devices that rest | 26% | 20 |
+| with the roll call, transfers, and devices that rest, on two seeds | 26% and 29% | 20 and 22 |
 
 The target was 15%, and it is missed. Idle calls take about 5%. They can't be rarer, as the standby takes 1.8 s of silence for a dead head, and a mayday needs a door. Turns every 15 s, with their acknowledgments and presence,
 take most of the rest, with notices, summaries and the probes of the standby. A device's own share is now 0.7%.
