@@ -97,9 +97,14 @@ impl Exchange {
         }
     }
 
+    /// Whether any of our word waits for records to be acknowledged.
+    pub fn holds_back_word(&self) -> bool {
+        self.fence.word.next.is_some() || self.fence.caught_up.next.is_some()
+    }
+
     /// Returns whether there is more to say.
     pub fn advance_fence(&mut self) -> bool {
-        if self.fence.word.next.is_none() && self.fence.caught_up.next.is_none() {
+        if !self.holds_back_word() {
             return false;
         }
         let mut fence = std::mem::take(&mut self.fence);

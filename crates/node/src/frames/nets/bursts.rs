@@ -2,7 +2,7 @@
 
 use echelon_crdt::SECOND;
 use echelon_incident::NodeId;
-use echelon_turns::Slot;
+use echelon_turns::{Reply, Slot};
 
 use super::Sending;
 use super::broadcasts::Scope;
@@ -63,7 +63,18 @@ impl Framing<'_> {
         if is_tight {
             self.add_backlogs_of_orders(sending);
         }
+        self.hurry_words(sending);
         sending.peers.extend(waiting);
+    }
+
+    /// A card's acknowledgment can usually wait for a resting station's next turn. But a station's replies stay stale until our word
+    /// comes, and that waits for the card.
+    fn hurry_words(&self, Sending { net, peers, .. }: &mut Sending) {
+        let is_held_up = |&&id: &&NodeId| {
+            self.peers[&id].exchange.as_ref().is_some_and(|with| with.holds_back_word())
+                && self.endpoint.session(id).is_some_and(|session| session.awaited() > 0)
+        };
+        peers.iter().filter(is_held_up).for_each(|&id| net.access.expect(id, Reply::Acknowledgment));
     }
 
     /// They go ahead of any broadcast, so that a newcomer shares in it.
