@@ -244,6 +244,7 @@ impl Replicating<'_> {
             }
         } else {
             self.counters.signatures_refused += 1;
+            self.give_up_if_thiefs(id, &entry, origin.peer);
             self.ask_for_units_of(id, &entry.header, origin.peer);
             self.report_forgery(crate::wire::Forgery::Command(id, entry.header, signed));
         }

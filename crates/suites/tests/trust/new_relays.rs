@@ -308,3 +308,30 @@ fn a_radio_that_has_the_news_does_not_obey_the_thief_when_it_joins_that_crew() {
     cluster.expect_delivery(mover, &order);
     assert_eq!(cluster.at(mover).entries_for(&forged), []);
 }
+
+/// Bug 3520.
+#[test]
+fn a_radio_does_not_wait_for_a_stolen_relays_order_that_its_new_crew_had_taken() {
+    let mut cluster = Cluster::ready("1x2x1x1", 1);
+    cluster.run_for(20 * SECOND);
+    // The post keeps only the orders that have reached it, and a lost frame leaves a hole among those.
+    let ridge = cluster.cut_uplink("d1", echelon_scenario::CutDirection::Both);
+    let notices = Vec::from_iter((0..40).map(|_| cluster.at("d1").issue(notice("d1-s2"))));
+    cluster.expect_delivery("d1-s2-c1-u1", &notices[39]);
+    cluster.mend(ridge);
+    let hole = |cluster: &mut Cluster| {
+        let held = cluster.at("ic").standing();
+        notices.windows(2).find(|pair| !held.contains(&pair[0]) && held.contains(&pair[1])).map(|pair| pair[0].clone())
+    };
+    cluster.expect("ic lacks one", |cluster| hole(cluster).is_some());
+    cluster.kill("d1");
+    let (refused, key) = (hole(&mut cluster).unwrap(), key_from(&mut cluster, "ic", new_relay("d1", true, None)));
+    cluster.start_new("d1", &key);
+    cluster.run_for(MINUTE);
+    cluster.walk(DEVICE, "d1-s2-c1");
+    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.run_for(10 * SECOND);
+    let order = cluster.at("d1").evacuate("d1");
+    assert!(cluster.run_until(15 * SECOND, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()));
+    assert_eq!(cluster.at(DEVICE).entries_for(&refused), []);
+}

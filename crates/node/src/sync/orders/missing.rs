@@ -5,7 +5,7 @@ mod words;
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{IdSet, Join, Numbers, SECOND, StreamId, Time};
+use echelon_crdt::{Body, CommandId, Entry, IdSet, Join, Numbers, SECOND, StreamId, Time};
 use echelon_incident::NodeId;
 pub use words::WordsAsked;
 
@@ -14,6 +14,7 @@ use crate::change::Change;
 use crate::peer::{Class, Key, Outbox, Part, Peer, share_net};
 use crate::period::{Period, Timer};
 use crate::replica::signed_part;
+use crate::signing::Statement;
 use crate::sync::Replicating;
 use crate::wire::{Item, Message, Section};
 
@@ -184,6 +185,17 @@ impl Replicating<'_> {
             || self.peers.is_joining_net(self.now)
             || self.route.wants_detour()
             || (issuer == self.me && may_regain_own)
+    }
+
+    /// For a command that has been refused. A neighbour that took it before the news of the theft answers each question with it,
+    /// and so never says that it is out of reach.
+    pub(in crate::sync) fn give_up_if_thiefs(&mut self, id: CommandId, entry: &Entry, from: NodeId) {
+        let is_thiefs = |body: &Body| {
+            Statement::of_command(id, &entry.header, body).is_by_thief(self.incident, id.issuer(), &body.signature)
+        };
+        if self.way_to(id.issuer()) == Some(from) && entry.body.as_deref().is_some_and(is_thiefs) {
+            self.receive_out_of_reach(id.stream, &IdSet::of(id.number), false);
+        }
     }
 
     pub(crate) fn receive_out_of_reach(&mut self, stream: StreamId, numbers: &IdSet, is_lost: bool) {
