@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # 1690: Receipts come half a minute after a large partition heals
 
@@ -10,13 +10,12 @@ A quarter of the machines were cut off while `ic` was dead. After the heal, thei
 The deputy listed nearly all of them as pending for 26 to 54 s. A new order, 13 s after the heal, was confirmed by the same devices in 1.7 s.
 
 ## Cause
-It was not traced. The guess is that old receipts wait for a comparison, on uplinks that are full of held critical events.
+Receipts of an order that was over 8 s old counted as routine. They were gathered for up to three ticks at each of two tiers, dropped to the roster's class, got no custody, and skipped the link to the deputy.
+So they went by way of `ic`, which had just started and was catching up.
 
 ## Fix
-None.
+An evacuation's receipts stay urgent at any age, and those of a new one go ahead of older ones. With three of four divisions cut off, the wait from the heal [fell from 6.4 s to between 2.4 and 3.6](../bad-days.md).
+No simulation has shown the whole 26 to 54 s, so a run at full size may yet find a second cause.
 
 ## Test
-None, as no run that is small enough shows it. We cut a division off for two minutes while the deputy gave six evacuations. It had 20 to 100 devices in 2 to 40 teams, and held 0 to 3,000 critical events.
-In nine of the eleven runs `ic` was dead meanwhile, and in four each team was cut off too. The deputy always had every receipt within 4 s of the heal.
-
-So held critical events alone don't cause it. Those runs had no telemetry, no emptied node and only one division that returned.
+`second_way::the_receipts_of_an_evacuation_that_comes_late_wait_for_no_others`.
