@@ -46,6 +46,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A mayday is a record of its own](maydays.md)
 - [Critical events in floods, on failing disks, and through many starts](critical-events.md)
 - [Custody](custody.md)
+- [The main job on private links, on bad days](bad-days.md)
+- [The replicator in parts](replicator-parts.md)
 - [Readings on a saturated uplink](readings.md)
 - [Values that can't be true, and readers that don't read](values.md)
 - [Summaries](summaries.md)
