@@ -1,6 +1,6 @@
 Status: open
 
-# 3570: Five faults that the checks would miss
+# 3570: Four faults that the checks would miss
 
 ## Found by
 A model, by [reading the tests and judges](../review-of-nets-safety-and-leaders.md). None is a known fault of the node.
@@ -12,7 +12,6 @@ A model, by [reading the tests and judges](../review-of-nets-safety-and-leaders.
 | A replaced evacuation is never called off in an inbox | `truth/orders.rs` drops its cancellation, and `judge/routes.rs` asks only for a replacement that stands | require the end of a route whose replacement is cancelled |
 | The daemon fails to mark a client's batch for the second sync | the store's tests call both kinds of commit themselves | a test of `is_for_client` through the daemon's driver |
 | A leader's account goes wrong amid moves and failures | the swarm draws none, and only fixed tests cover [3560](3560-leaders-late-account-hides-an-unable.md) | draw them, and judge each by what its leader had read |
-| A void relay's clearing is undone late on four of five nodes | `a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten` first checks only the radio | assert the other four as well |
 
 ## Test
 None. Each gap needs a planted bug that the mended check catches.
