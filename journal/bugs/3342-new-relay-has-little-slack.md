@@ -12,5 +12,22 @@ The relay was ready after 62 to 64 s on `d735505a`, and after 48 s on `9845c4a9`
 The stolen relay can't hear its successor, and calls into its rounds. Many calls and long turns are lost, and each step of a comparison is tried several times.
 Sending the division's roster last did not help: the scenario keeps every promise on one of seeds 1 to 3, with that and without. [Two other mends failed](../net-spare-air.md#what-failed).
 
+The stolen relay is not the whole cause. With `stolen = false`, seed 1 fails in the same way on `79721b0f`, and seed 2 passes. A trace of seed 1, in which the relay is replaced at 10 s and the check is at 75 s, shows this:
+
+- The crews' sessions are open at 24 s. Rounds then take 4 to 5 s, and a probe goes once, in a turn that is filled with readings. One crew sent the same probes five times, from 34 to 54 s.
+- Three cards changed during the replacement. One crew probed for them at 44 s, was sent its one card with a batch at 56 s, and had the verdict that waited for that card at 66 s. Its next probe came too late.
+- Ranges that were sent whole took 344 cards, and about 9 s of air.
+
+These were then tried on `c944073a`, each acting only for 90 s after a relay is replaced. None was kept.
+
+| change | of seeds 1 to 3, those that pass |
+| --- | ---: |
+| none | 0 |
+| no batch of cards waits, and letters with verdicts go twice | 1 |
+| that, and a turn's first frame goes twice | 0 |
+| all that, and two doors at most | 0 |
+
+More copies made it no better, so the next try should take out round trips and bytes. A crew that was level could tell a new relay which cards it has in one probe, with no search.
+
 ## Test
-`a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net` passes or fails by the draw.
+`a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net` fails on `c944073a`, as do the next two seeds.
