@@ -25,6 +25,7 @@ I first meant to queue them in the archive's class. That needed changes to the f
 | as the second row, with shorter cards and a batch always queued | 34 | 70 and 93 |
 
 These runs were before the net's roll call and its transfers. In the last, one device lacked a crew-mate's presence at the check.
+Once devices rested, 21 did. A device was told nothing of who is present while many cards were queued for it, which had been harmless while it was not ready. During a long roster it is now told, and does not rest. That run then kept every promise.
 
 **Cards were 13 B, and need only 8.** A quarter went in full, at 25 B. I guessed that their versions differed, sent those, and gained nothing. They differed in whether they keep the start that set their capabilities.
 With that and a batch always queued, `1x20x5x10` had its cards after 50 s at the median, where it took 66.

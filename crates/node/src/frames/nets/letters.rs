@@ -267,8 +267,10 @@ impl Framing<'_> {
                 }
             };
             let is_rested = exchange.on_net.as_ref().is_none_or(|on_net| on_net.presence_at <= now);
-            // A device has little use for who is present until it knows who they are.
-            let lacks_roster = exchange.interest.is_device() && owes_many_cards(&exchange.outbox);
+            // A device has little use for who is present until it knows who they are, unless that takes long.
+            let lacks_roster = exchange.interest.is_device()
+                && owes_many_cards(&exchange.outbox)
+                && !exchange.interest.has_long_roster(framing.replica);
             let may_ride = is_whole || (takes == Takes::Presence && exchange.presence.due_at <= now);
             let has_presence = may_ride && role.tells_presence && is_rested && !lacks_roster;
             Some(Turn {

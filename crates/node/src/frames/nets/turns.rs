@@ -7,7 +7,7 @@ use echelon_turns::{Need, Slot};
 use super::Sending;
 use super::letters::Takes;
 use crate::frames::Framing;
-use crate::peer::{Class, Key};
+use crate::peer::{Class, Exchange, Key};
 
 /// How long what is urgent may have a station's turns to itself.
 const URGENT_ALONE_FOR: Time = 5 * SECOND;
@@ -98,8 +98,12 @@ impl Framing<'_> {
     /// net, routine turns are far apart as it is, and a knock is slow.
     pub(super) fn is_idle(&self, sending: &Sending, backlog_bytes: usize) -> bool {
         let (net, head) = (&*sending.net, sending.net.access.net());
-        let is_level =
-            || self.peers.get(&head).and_then(|it| it.exchange.as_ref()).is_some_and(|it| it.resync.is_level());
+        // The broadcasts of a long roster would come on top of a rest, and its presence would lapse.
+        let awaits_roster = |with: &Exchange| {
+            !with.resync.has_other_teams() && self.replica.own_interest().has_long_roster(self.replica)
+        };
+        let with = self.peers.get(&head).and_then(|peer| peer.exchange.as_deref());
+        let is_level = || with.is_some_and(|with| with.resync.is_level() && !awaits_roster(with));
         backlog_bytes <= self.bare_letter_bytes(sending)
             && sending.grant.caller == head
             && !net.access.is_crowded()

@@ -6,7 +6,14 @@ use echelon_incident::{NodeId, Tier};
 use super::Interest;
 use crate::replica::Replica;
 
+/// The cards of more crews than this take a net longer than news of who is present can wait.
+const CREWS_OF_SHORT_ROSTER_MAX: u64 = 50;
+
 impl Interest {
+    pub fn has_long_roster(&self, replica: &Replica) -> bool {
+        self.crews_of_other_teams(replica).len() > CREWS_OF_SHORT_ROSTER_MAX
+    }
+
     /// The crews of the other strike teams in that side's divisions, if its records cross a net. Otherwise there are none.
     pub fn crews_of_other_teams(&self, replica: &Replica) -> IdSet {
         let tree = replica.tree();
