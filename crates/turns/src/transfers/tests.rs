@@ -42,9 +42,9 @@ impl Bench {
         }
     }
 
-    /// Plays rounds until the transfer ends, and returns how many. Stations acknowledge only if they `can_read` the letter.
-    fn finish(&mut self, can_read: bool) -> usize {
-        for round in 1..100 {
+    /// Plays rounds until the transfer ends. Stations acknowledge only if they `can_read` the letter.
+    fn finish(&mut self, can_read: bool) {
+        for _ in 0..100 {
             for (id, _) in Vec::from_iter(self.transfers.unheard()) {
                 let (held, is_whole) = &mut self.stations[id.0 as usize];
                 let lacks = held.tell(CALLER, 2);
@@ -56,7 +56,7 @@ impl Bench {
             let ended = self.transfers.review(|id, _| !self.acknowledged[id.0 as usize]);
             self.given_up.extend(ended.into_iter().map(|(id, _)| id).filter(|id| !self.acknowledged[id.0 as usize]));
             if self.transfers.0.is_empty() {
-                return round;
+                return;
             }
             let parts = self.transfers.resume(LOSS);
             self.send(parts, LOSS);
@@ -96,7 +96,9 @@ fn a_transfer_whose_parts_gave_way_to_an_order_goes_on_where_it_was() {
     assert!(bench.transfers.has_parts_due());
     parts.extend(bench.transfers.resume(LOSS));
     bench.send(parts, 0.0);
-    assert_eq!((bench.finish(true), bench.sent, bench.given_up), (1, first, Vec::new()));
+    assert!(bench.stations.iter().all(|&(_, is_whole)| is_whole), "no one was asked first");
+    bench.finish(true);
+    assert_eq!((bench.sent, bench.given_up), (first, Vec::new()));
 }
 
 #[test]
