@@ -20,6 +20,8 @@ const STREAMS_MAX: usize = 64;
 pub struct Courier {
     /// The streams that it has asked about, and has yet to be told.
     waits_for: BTreeSet<StreamId>,
+    /// When it last asked about one. It does so once it is level.
+    asked_at: Option<Time>,
     /// Those of which it is the courier, since when, and when it last sent an order.
     brings: BTreeSet<StreamId>,
     since: Time,
@@ -32,6 +34,19 @@ impl Courier {
         if matches!(item, Item::Command { .. }) {
             self.active_at = now;
         }
+    }
+
+    pub fn note_question(&mut self, now: Time) {
+        self.asked_at = Some(now);
+    }
+
+    pub fn has_asked(&self) -> bool {
+        self.asked_at.is_some()
+    }
+
+    /// Whether it may still wait for others to catch up before it begins.
+    pub fn has_patience(&self, now: Time) -> bool {
+        self.asked_at.is_some_and(|at| now - at < LASTS)
     }
 
     /// Returns false if the question must be answered at once.
