@@ -37,3 +37,6 @@ A relay and five radios on real processes, with emulated MeshCore modems that lo
 | of 980 B | 26 to 45 | 19 | 16 |
 
 In the simulator, on two teams of five crews of ten, the p99s of applied and confirmed were 2.2 and 5.2 s, with every promise kept. A trial of the old node on that medium had 7.4 and 53 s, and plain modems have 1.0 and 4.1 s.
+When such a caller cuts into a round, stations that have yet to hear it start their turns between its frames. So an order that cuts in is sent as if two more copies would be lost.
+
+The swarm's `--radios` is far from passing. Of seeds 134100001 to 134100008, two were wrong and five late. They keep their loads, which were drawn for 20 kbps. None was traced.

@@ -39,6 +39,29 @@ The transfer alone gains little, as the air that it saves went to the other caus
 
 Without the waits, a division of 300 started in 29 s against 30, and a reassigned crew was level as soon. So they are gone.
 
+## What the pinned tests then found
+
+| test | cause | mend |
+| --- | --- | --- |
+| an added crew | A lost net key goes again once no frame is awaited, and a held frame always was. That radio could read nothing for 40 s. | Held frames don't count as awaited. |
+| the same | A card to a resting device was lost, and found 15 s later. The caller's word waited for it. | Such a device is given a turn. |
+| 3360, seed 7 | A mover made no knock for 30 s, by luck, as rounds were 4 s apart. | It takes the first good round after 5 s. |
+| 3360, seed 2 | Two movers' knocks collided three times, so they came 15 and 24 s after the first. Its old orders then took half of their air. | The courier waits for the others, for 20 s at most. |
+
+Each change redraws the losses, so a seed that passes afterwards does not prove its mend. In one run of 3360's 20 seeds, before the last mend, the last mover was level after 37 s on average and 53 s at worst. That is little slack.
+A round after a long burst has four doors, though its length has earned seven. Giving it those is the next thing to try.
+
+## Figures
+
+These are means over seeds 9101 to 9103, before the last mend, with the net's roll call and the thinner routine traffic. They are the 99th percentiles of evacuations to everyone, in seconds.
+
+| scenario | applied | confirmed | also | promises |
+| --- | ---: | ---: | --- | --- |
+| a crew of ten joins a division of 200 | 1.6 | 3.0 | its radios are level in 38 at the median, and the last in 45. One seed of the old code had 44 and 61 | kept |
+| radios and crews return to 20 evacuations | 3.7 | 6.8 | they have those in 9 at the median, and 13 at worst | kept |
+| a shift change | 1.3 | 3.0 | the slowest radio takes 10.5 and 12.7 | [late](bugs/3400-a-shift-change-on-nets-is-late.md) |
+| calm, on modems that hold one frame | 1.8 | 3.5 | seeds 1 to 3 of an earlier build had 1.3 and 3.5 | kept |
+
 ## What failed
 
 - First parts for a loss a fifth lower than the estimate: the last mover was level in 40 s, against 36.
