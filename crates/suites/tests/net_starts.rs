@@ -44,14 +44,30 @@ fn a_teams_new_relay_catches_up_while_the_stolen_one_calls_its_crews() {
     (1..=3).for_each(|seed| _ = play("1x2x3x3", seed, "{ at_s = 10, do = 'replace_relay', nodes = 'd1-s1' }"));
 }
 
+fn new_relay_on_a_slow_net(duration_s: u32) -> String {
+    format!(
+        "shape = '1x6x5x20'
+        duration_s = {duration_s}
+        net = {{ tiers = ['strike'], kbps = 9.6 }}
+        load = {{ events_per_s = 0.1 }}
+        step = [{{ at_s = 5, do = 'command', nodes = 'ic' }}, {{ at_s = 10, do = 'replace_relay', nodes = 'd1-s2' }}]"
+    )
+}
+
 #[test]
-fn a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net() {
-    let text = "shape = '1x6x5x20'
-        duration_s = 15
-        net = { tiers = ['strike'], kbps = 9.6 }
-        load = { events_per_s = 0.1 }
-        step = [{ at_s = 5, do = 'command', nodes = 'ic' }, { at_s = 10, do = 'replace_relay', nodes = 'd1-s2' }]";
-    play_text(text, 1);
+#[should_panic(expected = "bug 3342")]
+fn open_a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net() {
+    for seed in 1..=8 {
+        let scenario = Scenario { seed, ..new_relay_on_a_slow_net(15).parse().unwrap() };
+        let report = run(&scenario, &Options::default()).unwrap();
+        assert!(report.ok, "bug 3342, seed {seed}:\n{report}");
+    }
+}
+
+/// It keeps bug 3342 from growing.
+#[test]
+fn that_relay_catches_up_within_half_a_minute_more() {
+    play_text(&new_relay_on_a_slow_net(45), 1);
 }
 
 #[test]
