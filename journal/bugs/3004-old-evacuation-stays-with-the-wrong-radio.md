@@ -18,3 +18,6 @@ Only the radios in the crew's [departure](../departures.md) are followed. The li
 ## Test
 `an_old_chains_evacuation_neither_follows_a_later_joiner_nor_stays_listed_for_a_replaced_radio` runs both scenarios, which are wrong in the release before the fix. Each rests on one draw, so
 `roll_calls::departures::a_moved_crew_lists_an_old_evacuation_only_while_that_follows_one_of_its_radios` has the second history in steps.
+
+The second scenario is on overloaded nets, and its test passed by the draw. On ten other seeds it had not settled by the check in five on `389950af`, and in six on `ebb280a1`, where its own seed has not either.
+So that test now requires no lasting wrong result and no listed order that doesn't bind, which `431e3c65` still fails. That it settles is an expected failure of [1833](1833-nets-lag-after-a-move.md). This is looser than before.

@@ -15,5 +15,7 @@ Short runs of the swarm while nets, safety, routes and leaders were being built.
 
 On nets, a resting device also held an old summary at the check in 2 of 12 seeds of an added crew, and an old digest of the roster in 1 of 74 seeds with movers. A lost summary is the likely cause, as such a device's next turn is 15 s away.
 
+With seed 7, [a scenario of 3004](3004-120000249.toml) had a radio repeat an evacuation that did not bind it, on `79721b0f`.
+
 ## Test
 None.
