@@ -29,3 +29,5 @@ One likely cause is mended, [2041](2041-quick-modem-idles-the-net.md), and so is
 
 `net_starts::open_nets_are_current_a_minute_after_lost_disks_and_two_moves_in_the_tree` plays the like in the simulator: a team and its crew return on empty disks, a crew moves into that team, and the team moves to another division.
 With four crews of ten in each team, all of six seeds had partial replies after a quiet minute, and four had a node still catching up. With three crews of four, 12 of 12 kept every promise. These were not traced.
+
+`open_nets_settle_after_a_move_amid_lost_disks_and_replaced_radios` is expected to fail too. Its scenario is not traced, and is put here only by its symptoms.

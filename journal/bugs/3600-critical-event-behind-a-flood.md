@@ -28,4 +28,4 @@ The last two would have made the test pass, but only by drawing its losses afres
 
 ## Test
 The scenario was right, and the node fails it. It has left `scenarios/once-failed` for the expected failure `open_a_critical_event_keeps_its_minute_behind_maydays_on_half_duplex_links`, which tries 64 seeds.
-Another test requires that its own seed breaks no other promise, and is under 5 s late. The change has had no second reader, and the fix is still owed.
+Another test requires that its own seed breaks no other promise, and is under 5 s late. A second reader refused the change, as it is looser, and the fix is still owed.

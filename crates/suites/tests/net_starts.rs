@@ -60,6 +60,7 @@ fn open_a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_n
     for seed in 1..=8 {
         let scenario = Scenario { seed, ..new_relay_on_a_slow_net(15).parse().unwrap() };
         let report = run(&scenario, &Options::default()).unwrap();
+        assert!(!report.has_lasting_wrong(), "seed {seed}: {report}");
         assert!(report.ok, "bug 3342, seed {seed}:\n{report}");
     }
 }

@@ -53,6 +53,7 @@ fn open_nets_settle_after_a_move_amid_lost_disks_and_replaced_radios() {
     let scenario: Scenario = REPLACED_RADIO_ON_NETS.parse().unwrap();
     for seed in scenario.seed..scenario.seed + 64 {
         let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
+        assert!(!report.has_lasting_wrong(), "seed {seed}: {report}");
         assert!(!report.has_wrong(), "bug 1833, seed {seed}: {report}");
     }
 }
@@ -92,6 +93,7 @@ fn open_a_critical_event_keeps_its_minute_behind_maydays_on_half_duplex_links() 
     let scenario: Scenario = FLOOD_ON_HALF_DUPLEX.parse().unwrap();
     for seed in scenario.seed..scenario.seed + 64 {
         let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
+        assert!(!report.has_lasting_wrong(), "seed {seed}: {report}");
         assert!(report.ok, "bug 3600, seed {seed}: {report}");
     }
 }
