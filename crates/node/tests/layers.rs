@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 const LAYERS: [&str; 22] = [
     "node",
     "views",
-    "leading",
     "writer",
+    "leading",
     "client",
     "frames",
     "sync",

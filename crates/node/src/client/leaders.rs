@@ -5,7 +5,10 @@ use echelon_crdt::{CommandId, IdSet, Receipts, fingerprint};
 use echelon_incident::{Act, LEADERS_MAX, NodeId};
 
 use super::{Lookup, Outcome, bad_request};
-use crate::leading::SetbackMark;
+
+/// A fingerprint of every "unable" and every removal of an account that a relay holds for one order. It goes out with a roll call, and
+/// comes back with an account, which thus names what its leader had read.
+pub type SetbackMark = u64;
 
 /// All that a leader may ask of a relay.
 pub fn is_for_leaders(request: &Request) -> bool {

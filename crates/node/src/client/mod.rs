@@ -16,7 +16,7 @@ pub use audience::{Whereabout, show_area};
 use echelon_api::{ApiError, ErrorCode, Reply};
 use echelon_crdt::Time;
 use echelon_incident::Incident;
-pub use leaders::is_for_leaders;
+pub use leaders::{SetbackMark, is_for_leaders};
 pub use names::{Measured, check_length, digest, parse_position, position};
 pub use roll::Roll;
 

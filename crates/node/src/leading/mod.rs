@@ -18,14 +18,12 @@ use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 pub use serving::{Caller, Serving, Taken};
 
+use crate::client::SetbackMark;
+
 /// How long a radio goes on sending a write.
 const TRIES_FOR: Time = 300 * SECOND;
 /// The longest that a relay holds a leader's read, so that the reply can still cross before the command line gives up.
 const WAIT_S_MAX: f64 = 10.0;
-
-/// A fingerprint of every "unable" and every removal of an account that a relay holds for one order. It goes out with a roll call, and
-/// comes back with an account, which thus names what its leader had read.
-pub type SetbackMark = u64;
 
 /// Whose request it is, when they made it, and what they knew then.
 #[derive(Clone, Copy)]
