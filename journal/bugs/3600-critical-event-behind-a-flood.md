@@ -8,6 +8,7 @@ Status: open
 ## How it showed
 One critical event of 986 reached `ic` after 61.2 s. On `389950af` the slowest took 48.7 s. On ten other seeds, a critical event was late in one on `389950af`, and in three on `79721b0f`.
 That is too few to tell a change from chance.
+One of the ten also broke `counted_once` on each build. Whether that was only late was not checked.
 
 ## Cause
 It is not traced. The scenario fills both divisions' uplinks with about 200 maydays, and has never had much slack ([K26](K26-maydays-cross-again.md)).
