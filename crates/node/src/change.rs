@@ -44,8 +44,8 @@ pub enum Change {
     Maydays,
     /// A card says something new of its device's shift.
     Duty,
-    /// A memo, or one of its receipts.
-    Memos,
+    /// A message, or one of its receipts.
+    Messages,
 
     // From the replicator, of commands.
     /// Any part of one is new here, or it has expired.

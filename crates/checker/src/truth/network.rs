@@ -128,19 +128,19 @@ fn over_time(facts: &Facts, related: impl Fn(&Chart, NodeId) -> Vec<NodeId>) -> 
 }
 
 /// Each thread has its own, so that none waits for another.
-struct Memo<K: Send, V: Send + Sync>(ThreadLocal<RefCell<FxHashMap<K, Arc<V>>>>);
+struct Message<K: Send, V: Send + Sync>(ThreadLocal<RefCell<FxHashMap<K, Arc<V>>>>);
 
-impl<K: Hash + Eq + Send, V: Send + Sync> Memo<K, V> {
+impl<K: Hash + Eq + Send, V: Send + Sync> Message<K, V> {
     fn new() -> Self {
         Self(ThreadLocal::new())
     }
 
     fn get(&self, key: K, make: impl FnOnce() -> V) -> Arc<V> {
-        let memo = self.0.get_or_default();
-        let known = memo.borrow().get(&key).cloned();
+        let message = self.0.get_or_default();
+        let known = message.borrow().get(&key).cloned();
         known.unwrap_or_else(|| {
             let made = Arc::new(make());
-            memo.borrow_mut().insert(key, made.clone());
+            message.borrow_mut().insert(key, made.clone());
             made
         })
     }
@@ -157,11 +157,11 @@ pub struct Network<'a> {
     any_way: Epochs,
     /// By unit: each unit that has a link to it, and when that one's packets could get to it.
     senders: OnceLock<Vec<Vec<(NodeId, Spans)>>>,
-    unit_paths: Memo<(NodeId, NodeId), Spans>,
-    device_paths: Memo<(NodeId, NodeId, Certainty), Spans>,
-    contacts: Memo<NodeId, Vec<(NodeId, Spans)>>,
-    earshot: Memo<NodeId, Spans>,
-    news: Memo<(NodeId, usize), Vec<Micros>>,
+    unit_paths: Message<(NodeId, NodeId), Spans>,
+    device_paths: Message<(NodeId, NodeId, Certainty), Spans>,
+    contacts: Message<NodeId, Vec<(NodeId, Spans)>>,
+    earshot: Message<NodeId, Spans>,
+    news: Message<(NodeId, usize), Vec<Micros>>,
 }
 
 /// For a node whose parent is in doubt: whether something must hold under each of the parents, or under any.
@@ -205,11 +205,11 @@ impl<'a> Network<'a> {
             links,
             teams: over_time(facts, |tree, unit| if tree.is_crew(unit) { tree.team(unit) } else { Vec::new() }),
             senders: OnceLock::new(),
-            unit_paths: Memo::new(),
-            device_paths: Memo::new(),
-            contacts: Memo::new(),
-            earshot: Memo::new(),
-            news: Memo::new(),
+            unit_paths: Message::new(),
+            device_paths: Message::new(),
+            contacts: Message::new(),
+            earshot: Message::new(),
+            news: Message::new(),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use echelon_node::resync::{PROBES_MAX, Probe, Record, within};
-use echelon_node::wire::{Item, Message, Section};
+use echelon_node::wire::{Item, Remark, Section};
 
 use crate::riblt::{Decoder, Encoder, SYMBOL_BYTES};
 
@@ -44,8 +44,8 @@ pub fn ranges(lower: &[Record], upper: &[Record]) -> Outcome {
         for (range, split) in unasked.drain(..unasked.len().min(PROBES_MAX)).collect::<Vec<_>>() {
             let probe = Probe::new(Section::Orders, range.clone(), within(lower, &range), split);
             let (verdict, owed) = probe.answer(0, upper);
-            let messages = [probe.to_wire(Default::default()), Message::Verdict(verdict)];
-            outcome.bytes += messages.map(|message| size(&Item::Message { serial: 0, message })).iter().sum::<usize>();
+            let remarks = [probe.to_wire(Default::default()), Remark::Verdict(verdict)];
+            outcome.bytes += remarks.map(|remark| size(&Item::Remark { serial: 0, remark })).iter().sum::<usize>();
             outcome.found.extend(hashes(&owed));
             for finding in probe.findings(verdict) {
                 if finding.is_final {

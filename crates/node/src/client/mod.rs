@@ -4,7 +4,7 @@ mod audience;
 mod clashes;
 mod ground;
 mod leaders;
-mod memos;
+mod messages;
 mod names;
 pub mod record;
 mod roll;
@@ -82,7 +82,7 @@ impl Lookup<'_> {
         match reply {
             Reply::Commands(_) | Reply::Tallies(_) => Some(Shown::Commands(None)),
             Reply::RollCall(roll_call) => Some(Shown::Commands(self.parse_command_id(&roll_call.command.id))),
-            Reply::Messages(_) => Some(Shown::Memos),
+            Reply::Messages(_) => Some(Shown::Messages),
             Reply::Maydays(_) => Some(Shown::Maydays),
             _ => None,
         }

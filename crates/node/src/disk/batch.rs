@@ -33,7 +33,7 @@ pub enum Effect {
     Account(CommandId, Arc<echelon_crdt::Account>),
     /// A person has said so. The card follows.
     Shift(echelon_crdt::Shift),
-    Memo(echelon_crdt::Memo),
+    Message(echelon_crdt::Message),
     Inbox(InboxLine),
     Amendment(Arc<Amendment>),
     TreeChange(Arc<TreeChange>),

@@ -3,7 +3,7 @@
 //! A node allows for a disk that is old, but trusts its numbered tables to have no gaps, and its tracks to list just the
 //! critical events that it holds. All else that is missing comes back from its neighbours, as after any start.
 
-mod memos;
+mod messages;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::Vacant;
@@ -83,7 +83,7 @@ pub fn mend_salvaged(
     mending.keep(Table::Summaries, |_, (unit, _): (NodeId, Totals)| tree.is_unit(unit))?;
     mending.keep(Table::Maydays, |_, row| is_sound_mayday(incident, &row))?;
     mending.keep(Table::Clearings, |_, (id, clearing)| is_sound_clearing(incident, id, &clearing))?;
-    mending.number_memos()?;
+    mending.number_messages()?;
     // A mayday whose own row is lost is found again among the critical events.
     mending.keep(Table::MaydaysAdopted, |_, (): ()| false)?;
     mending.writes.extend(mark_plain_events(disk, format)?);

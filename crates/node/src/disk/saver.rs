@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use echelon_crdt::{EventId, Incarnation, MemoId, SECOND, Sample, Time, Track, TrackId};
+use echelon_crdt::{EventId, Incarnation, MessageId, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::layout::Decode;
 use echelon_incident::{NodeId, Tier};
 
@@ -44,8 +44,8 @@ pub struct Saver {
     pub unread: Option<String>,
     /// Whether a row may be missing from the store unnoticed.
     pub is_unchecked: bool,
-    /// The memos that came while the disk could not say whether it has them. Their rows are not written until it has.
-    pub unread_memos: BTreeSet<MemoId>,
+    /// The messages that came while the disk could not say whether it has them. Their rows are not written until it has.
+    pub unread_messages: BTreeSet<MessageId>,
     /// Whether the last batch was refused though it was vital.
     pub(super) has_refused_vital: bool,
     /// The rows of orders and maydays that the disk has refused as they now are, and that are shown all the same.
@@ -87,7 +87,7 @@ impl Saver {
             cannot_save: false,
             unread: None,
             is_unchecked: false,
-            unread_memos: BTreeSet::new(),
+            unread_messages: BTreeSet::new(),
             has_refused_vital: false,
             refused: BTreeSet::new(),
             has_held_back: false,
@@ -120,7 +120,7 @@ impl Saver {
     }
 
     fn awaits_a_read(&self, row: Row) -> bool {
-        matches!(row, Row::Memo(id, _) if self.unread_memos.contains(&id))
+        matches!(row, Row::Message(id, _) if self.unread_messages.contains(&id))
     }
 
     pub fn mark(&mut self, now: Time, row: Row) {

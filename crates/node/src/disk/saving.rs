@@ -198,7 +198,7 @@ impl Saving<'_> {
                 replica.notes.post_starts.iter().find(|it| it.0 == start).map(|(_, at)| put(key, at))
             }
             Row::HeardAt(id) => replica.notes.heard_at.get(&id).map(|address| put(key, &(id, address))),
-            Row::Memo(id, row) => super::memos::write_memo(&replica.memos, id, row),
+            Row::Message(id, row) => super::messages::write_message(&replica.messages, id, row),
             Row::MaydaysAdopted => Some(put(key, &true)),
             Row::PredatesDepartures => replica.predates_departures.then(|| put(key, &true)),
             Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),

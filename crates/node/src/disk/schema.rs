@@ -84,11 +84,11 @@ pub enum Table {
     /// Telemetry history in order of arrival, in chunks: the start that saved each, and its entries.
     History = b'h',
     Inbox = b'I',
-    Memos = b'm',
+    Messages = b'm',
     /// The ids of those that are still being passed on.
-    OpenMemos = b'o',
+    OpenMessages = b'o',
     /// Their ids in order of arrival.
-    MemoLog = b'n',
+    MessageLog = b'n',
     /// One row: the commands whose entries may have been shown only after they had ended.
     LateEntries = b'i',
     /// By the hash of an idempotency key: the hash of its request, and the reply as JSON.
@@ -207,7 +207,7 @@ pub enum Row {
     Clearing(EventId),
     MaydaysAdopted,
     PredatesDepartures,
-    Memo(echelon_crdt::MemoId, super::MemoRow),
+    Message(echelon_crdt::MessageId, super::MessageRow),
     Sweep(StreamId),
     Catalogue,
     Silences,
@@ -251,7 +251,7 @@ impl Row {
             Self::Past(device) => Table::Pasts.key(&device.0.to_be_bytes()),
             Self::Mayday(id) => Table::Maydays.key(&event_bytes(id)),
             Self::Clearing(id) => Table::Clearings.key(&event_bytes(id)),
-            Self::Memo(id, row) => row.key(id),
+            Self::Message(id, row) => row.key(id),
             Self::MaydaysAdopted => Table::MaydaysAdopted.key(&[]),
             Self::Catalogue => Table::Catalogue.key(&[]),
             Self::PredatesDepartures => Table::PredatesDepartures.key(&[]),

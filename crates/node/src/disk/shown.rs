@@ -23,7 +23,7 @@ pub enum Shown {
     /// One, or any.
     Commands(Option<CommandId>),
     Maydays,
-    Memos,
+    Messages,
 }
 
 impl Shown {
@@ -32,13 +32,13 @@ impl Shown {
             (Self::Commands(only), Row::Command(command)) => only.is_none_or(|only| only == command),
             // Without its caller's enrolment, the next start would hold a mayday back.
             (Self::Maydays, Row::Mayday(_) | Row::Amendment(_)) => true,
-            (Self::Memos, Row::Memo(_, super::MemoRow::InLog)) => true,
+            (Self::Messages, Row::Message(_, super::MessageRow::InLog)) => true,
             _ => false,
         }
     }
 
     pub(super) fn any_has(row: Row) -> bool {
-        Self::Commands(None).has(row) || Self::Maydays.has(row) || Self::Memos.has(row)
+        Self::Commands(None).has(row) || Self::Maydays.has(row) || Self::Messages.has(row)
     }
 }
 

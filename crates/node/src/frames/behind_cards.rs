@@ -28,7 +28,7 @@ pub fn crews_of_owed_cards(replica: &Replica, outbox: &Outbox) -> IdSet {
 fn speakers(replica: &Replica, key: Key) -> Option<IdSet> {
     match key {
         Key::Departure((id, _)) => Some(IdSet::of(id.crew.0)),
-        Key::MemoReceipts(id) => replica.memos.open.get(&id).map(|open| open.memo.received.clone()),
+        Key::MessageReceipts(id) => replica.messages.open.get(&id).map(|open| open.message.received.clone()),
         _ => None,
     }
 }

@@ -33,8 +33,8 @@ const BACKFILL_OVERHEAD_BYTES: usize = 16;
 const BACKFILL_ROOM_MIN_BYTES: usize = 2 * BACKFILL_OVERHEAD_BYTES;
 /// The tag, serial, numbering, age and length around a piece's bytes.
 const PIECE_OVERHEAD_BYTES: usize = 18;
-/// The most messages queued before another long item is cut into pieces.
-const MESSAGES_MAX: usize = 48;
+/// The most remarks queued before another long item is cut into pieces.
+const REMARKS_MAX: usize = 48;
 /// More commands than the next two frames would take.
 const BACKLOG_MIN: usize = 5;
 const REPEATED_CRITICALS_MAX: usize = 2;
@@ -413,7 +413,7 @@ impl<'a> Composer<'a> {
             waiting.sort_unstable();
         }
         // An order that has crossed may wait for a header of a few bytes, and long bodies can follow each other for minutes.
-        if waiting.iter().any(|key| matches!(key, Key::Message(_))) {
+        if waiting.iter().any(|key| matches!(key, Key::Remark(_))) {
             let is_new_header =
                 |key| matches!(key, Key::Command(_, Part::Header)) && outbox.is_waiting(Class::Orders, key);
             waiting.sort_by_key(|&key| !is_new_header(key));
@@ -433,10 +433,10 @@ impl<'a> Composer<'a> {
     }
 
     pub fn add_until_cut(&mut self, keys: impl IntoIterator<Item = (Class, Key)>) -> Option<(Class, Key)> {
-        let (messages, mut last) = (self.exchange.outbox.message_count(), None);
+        let (remarks, mut last) = (self.exchange.outbox.remark_count(), None);
         for (class, key) in keys {
             // Once a long record has been cut, its pieces go before another is.
-            if self.exchange.outbox.message_count() > messages || !self.add_key(class, key) {
+            if self.exchange.outbox.remark_count() > remarks || !self.add_key(class, key) {
                 break;
             }
             last = Some((class, key));
@@ -578,12 +578,12 @@ impl<'a> Composer<'a> {
         let outbox = &self.exchange.outbox;
         // Orders and maydays wait for no pieces but those of their own class.
         let ahead = if class <= Class::Maydays {
-            outbox.queued(class).take_while(|key| matches!(key, Key::Message(_))).count()
+            outbox.queued(class).take_while(|key| matches!(key, Key::Remark(_))).count()
         } else {
-            outbox.message_count()
+            outbox.remark_count()
         };
         // An advert goes ahead of all pieces, so they could never make room for it.
-        let has_room = ahead < MESSAGES_MAX || (key == Some(Key::Advert) && !outbox.is_in_pieces(Key::Advert));
+        let has_room = ahead < REMARKS_MAX || (key == Some(Key::Advert) && !outbox.is_in_pieces(Key::Advert));
         if bytes.len() <= self.capacity.max(smallest) || !self.payload.is_empty() || !has_room {
             return Placed::NoRoom;
         }
@@ -598,8 +598,7 @@ impl<'a> Composer<'a> {
         }
         // The item's tag and length take three bytes at most.
         let room = (self.capacity - self.payload.len()).saturating_sub(3);
-        let must =
-            self.payload.is_empty() && self.is_full_size() && self.exchange.outbox.message_count() < MESSAGES_MAX;
+        let must = self.payload.is_empty() && self.is_full_size() && self.exchange.outbox.remark_count() < REMARKS_MAX;
         let Records { replica, recent, saver, now, .. } = self.records;
         let encoded = self.exchange.telemetry.encode(replica, recent, |id| saver.is_unnamed(id), now, room, must);
         let Some((bytes, devices)) = encoded else { return };

@@ -7,7 +7,7 @@ use crate::peer::{Class, Exchange, Key};
 
 /// A comparison, or an order that lacks its age, stands still until each of these has crossed.
 pub(super) fn is_question_or_answer(key: Key) -> bool {
-    matches!(key, Key::Advert | Key::Message(_) | Key::Dates(..))
+    matches!(key, Key::Advert | Key::Remark(_) | Key::Dates(..))
 }
 
 impl Exchange {

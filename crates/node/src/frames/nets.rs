@@ -23,7 +23,7 @@ use super::Framing;
 use crate::Output;
 use crate::peer::{Class, DEAD_AFTER, Key, Net, Part, Peer, share_net};
 use crate::sync::FRESH_FOR;
-use crate::wire::Message;
+use crate::wire::Remark;
 
 /// How often a head looks for children that have dropped out of its rounds.
 const SEEKING_PERIOD: Time = 2 * SECOND;
@@ -221,7 +221,7 @@ impl Framing<'_> {
             Key::Command(id, Part::Body | Part::Header) => {
                 self.replica.commands().get(&id).is_some_and(|entry| Some(entry.issued.time()) < since)
             }
-            Key::Message(serial) => matches!(exchange.outbox.message(self.now, serial), Some(Message::Probe { .. })),
+            Key::Remark(serial) => matches!(exchange.outbox.remark(self.now, serial), Some(Remark::Probe { .. })),
             _ => false,
         };
         let waiting = [Class::Orders, Class::Roster].into_iter().flat_map(|class| exchange.outbox.waiting(class));

@@ -67,7 +67,7 @@ fn rank_and_bytes(replica: &Replica, now: Time, key: Key) -> (Rank, usize) {
             };
             (rank, HEADER_BYTES + BODY_BYTES + entry.standing().map_or(0, |body| body.text.len()))
         }
-        Key::Message(_) => (Rank::Rest, PIECE_BYTES),
+        Key::Remark(_) => (Rank::Rest, PIECE_BYTES),
         _ => (Rank::Rest, HEADER_BYTES),
     }
 }

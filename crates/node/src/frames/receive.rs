@@ -7,9 +7,9 @@ use crate::coding::Malformed;
 use crate::peer::{Class, Outbox};
 use crate::sync::Origin;
 use crate::telemetry::Received;
-use crate::wire::{Age, Item, LastItem, Message};
+use crate::wire::{Age, Item, LastItem, Remark};
 
-/// Messages arrive nearly in order, so an honest peer leaves few gaps.
+/// Remarks arrive nearly in order, so an honest peer leaves few gaps.
 const MESSAGE_RUNS_MAX: usize = 256;
 
 /// What is left of a frame, or of an item that came in pieces.
@@ -70,9 +70,9 @@ impl Framing<'_> {
         }
     }
 
-    /// A record can be merged twice, but a message must be acted on once.
+    /// A record can be merged twice, but a remark must be acted on once.
     fn has_come_before(&mut self, peer: NodeId, item: &Item) -> bool {
-        let Item::Message { serial, .. } = *item else { return false };
+        let Item::Remark { serial, .. } = *item else { return false };
         let Some(exchange) = self.peers.exchange_mut(peer) else { return true };
         let is_new = exchange.messages_seen.insert(serial);
         exchange.messages_seen.fill_gaps_beyond(MESSAGE_RUNS_MAX);
@@ -80,8 +80,8 @@ impl Framing<'_> {
     }
 
     /// Gives the bytes of a long item, and their origin, once its last piece has come.
-    pub fn add_piece(&mut self, origin: Origin, serial: u32, piece: Message) -> Option<(Origin, Vec<u8>)> {
-        let Message::Piece { index, count, held, bytes } = piece else { return None };
+    pub fn add_piece(&mut self, origin: Origin, serial: u32, piece: Remark) -> Option<(Origin, Vec<u8>)> {
+        let Remark::Piece { index, count, held, bytes } = piece else { return None };
         let item = self.peers.exchange_mut(origin.peer)?.pieces.add(serial, index, count, bytes)?;
         let (built_at, built_by) = (origin.built_at - held.span(), origin.built_by - held.least(Age::ROUNDING));
         Some((Origin { built_at, built_by, frame: None, ..origin }, item))
@@ -96,8 +96,8 @@ impl Framing<'_> {
             self.disown(origin);
         }
         if received.is_err() {
-            let is_unsaid = |outbox: &Outbox| outbox.count_messages(|it| *it == Message::ForgetBases) == 0;
-            self.peers.post(self.now, origin.peer, Class::Roster, Message::ForgetBases, is_unsaid);
+            let is_unsaid = |outbox: &Outbox| outbox.count_remarks(|it| *it == Remark::ForgetBases) == 0;
+            self.peers.post(self.now, origin.peer, Class::Roster, Remark::ForgetBases, is_unsaid);
         }
         received.map(Some)
     }

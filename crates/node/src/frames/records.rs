@@ -106,7 +106,7 @@ impl Records<'_> {
         let age = |at: Option<Time>| at.map(|at| Age::at_least(now - at));
         Some(match key {
             Key::Advert => Item::Advert { version: exchange.ours.0, advert: exchange.ours.1.clone() },
-            Key::Message(serial) => Item::Message { serial, message: exchange.outbox.message(now, serial)? },
+            Key::Remark(serial) => Item::Remark { serial, remark: exchange.outbox.remark(now, serial)? },
             Key::Command(id, part) => self.command(exchange, id, part)?,
             Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(exchange, id, rung)? },
             Key::Account(id, account) => {
@@ -116,11 +116,11 @@ impl Records<'_> {
                 let said = replica.receipts.get(&id)?.said(device).filter(|said| !said.is_first())?;
                 Item::Answer { id, device, said: said.clone() }
             }
-            Key::Memo(id) => crate::sync::memo_item(replica, now, id)?,
-            Key::MemoReceipts(id) => {
-                crate::sync::memo_receipts_item(replica, (!self.is_upstream).then_some(&exchange.interest), id)?
+            Key::Message(id) => crate::sync::message_item(replica, now, id)?,
+            Key::MessageReceipts(id) => {
+                crate::sync::message_receipts_item(replica, (!self.is_upstream).then_some(&exchange.interest), id)?
             }
-            Key::MemoClosed(id) => Item::MemoClosed(id),
+            Key::MessageClosed(id) => Item::MessageClosed(id),
             Key::Faults => exchange.faults.as_ref()?.item(),
             Key::AskForMates => Item::AskForMates,
             Key::Mates => crate::sync::mates_item(replica, now, &exchange.interest)?,

@@ -12,7 +12,7 @@ use echelon_link::{Address, RadioId};
 use super::Framing;
 use crate::peer::{Class, Net};
 use crate::period::{Period, Timer};
-use crate::wire::Message;
+use crate::wire::Remark;
 
 const SUMMONS_PERIOD: Timer = Timer::new(5 * SECOND, 20);
 const TOLD_OFTEN_FOR: Time = 15 * SECOND;
@@ -79,15 +79,15 @@ impl Framing<'_> {
             let has_turn = (self.now / SECOND + Time::from(radio.0)) % (period / SECOND) == 0
                 && self.now - session.heard_at() < TOLD_AGAIN_EVERY;
             let crew = self.replica.crew_of(radio);
-            let is_of_radio = |it: &Message| matches!(it, Message::HeardAt { radio: other, .. } if *other == radio);
+            let is_of_radio = |it: &Remark| matches!(it, Remark::HeardAt { radio: other, .. } if *other == radio);
             if with.address_told_to.replace(crew) != Some(crew) || has_turn {
                 for upstream in Vec::from_iter(self.peers.live_upstreams().map(|(id, _)| id)) {
                     self.peers.post(
                         self.now,
                         upstream,
                         Class::Repair,
-                        Message::HeardAt { to: crew, radio, address: address.clone() },
-                        |to| to.count_messages(is_of_radio) == 0,
+                        Remark::HeardAt { to: crew, radio, address: address.clone() },
+                        |to| to.count_remarks(is_of_radio) == 0,
                     );
                 }
             }

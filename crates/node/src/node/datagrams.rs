@@ -9,7 +9,7 @@ use crate::coding::Malformed;
 use crate::frames::Items;
 use crate::peer::says_held_back;
 use crate::sync::Origin;
-use crate::wire::{Item, Message};
+use crate::wire::{Item, Remark};
 use echelon_link::Frame;
 
 impl Node {
@@ -153,7 +153,7 @@ impl Node {
                     self.replicator().merge_readings(readings, origin.peer);
                 }
             }
-            Item::Message { serial, message: piece @ Message::Piece { .. } } if origin.frame.is_some() => {
+            Item::Remark { serial, remark: piece @ Remark::Piece { .. } } if origin.frame.is_some() => {
                 if let Some((origin, bytes)) = self.framer().add_piece(origin, serial, piece) {
                     self.receive_items(Items::new(origin, frame, &bytes));
                 }

@@ -9,7 +9,7 @@ use crate::client::Outcome;
 use crate::leading::{Caller, Ended, Taken};
 use crate::peer::{Class, Outbox};
 use crate::signing::Statement;
-use crate::wire::{Age, Call, CallProof, Hop, Leg, Message, RelayTime, Response};
+use crate::wire::{Age, Call, CallProof, Hop, Leg, RelayTime, Remark, Response};
 use crate::{Output, RequestId};
 
 /// On one link. It is several times what the four leaders of each unit above a crew would have.
@@ -76,10 +76,10 @@ impl Node {
                     true => format!("{unit} has not replied, so this may or may not have been given"),
                     false => format!("this has NOT been sent, as the relay of {unit} can't be reached"),
                 };
-                let message = format!(
+                let remark = format!(
                     "{so_far}. The radio keeps trying for five minutes, and its status says how that ends. Use voice now"
                 );
-                (client, Err(ApiError::new(ErrorCode::OutcomeUnknown, message)))
+                (client, Err(ApiError::new(ErrorCode::OutcomeUnknown, remark)))
             }
             Ended::Unanswered(client, unit, request) => return self.read_in_place_of(unit, client, request),
         };
@@ -100,13 +100,11 @@ impl Node {
                 &mut None
             }
             _ => {
-                let message = format!(
+                let remark = format!(
                     "the relay of {} can't be reached, and this radio lacks that; ask by voice",
                     self.lookup().name(unit)
                 );
-                return self
-                    .outputs
-                    .push_back(Output::Reply(client, Err(ApiError::new(ErrorCode::OutOfView, message))));
+                return self.outputs.push_back(Output::Reply(client, Err(ApiError::new(ErrorCode::OutOfView, remark))));
             }
         };
         *wait = wait.filter(|_| !has_waited);
@@ -180,12 +178,12 @@ impl Node {
             Leg::Out(..) => Class::Roster,
             Leg::Back(..) => Class::Repair,
         };
-        let message = Message::Leader(hop.into());
+        let remark = Remark::Leader(hop.into());
         let has_room = |outbox: &Outbox| {
-            outbox.count_messages(|other| matches!(other, Message::Leader(_))) < QUEUED_MAX
-                && outbox.count_messages(|other| *other == message) == 0
+            outbox.count_remarks(|other| matches!(other, Remark::Leader(_))) < QUEUED_MAX
+                && outbox.count_remarks(|other| *other == remark) == 0
         };
-        self.peers.post(self.now, to, class, message.clone(), has_room);
+        self.peers.post(self.now, to, class, remark.clone(), has_room);
     }
 
     fn take_call(&mut self, call: &Call, proof: &CallProof, caller: Caller) {

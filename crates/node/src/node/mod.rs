@@ -126,7 +126,7 @@ impl Node {
         node.replicator().review_warrants();
         node.share_tree();
         node.replicator().adopt_old_maydays();
-        node.replicator().log_saved_memos();
+        node.replicator().log_saved_messages();
         node.router().recall_old_ways();
         node.router().choose_neighbours();
         node.pass_on_changes();

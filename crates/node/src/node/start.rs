@@ -170,7 +170,7 @@ fn read_replica(
     let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
     replica.maydays = read_maydays(disk, incident, clock)?;
-    replica.memos = crate::disk::read_memos(disk, tree)?;
+    replica.messages = crate::disk::read_messages(disk, tree)?;
     // Without them an issuer only keeps some cancellations for longer.
     replica.notes.hidden_places = get(disk, &Row::HiddenPlaces.key())?.unwrap_or_default();
     replica.notes.hidden_places.retain(|span| tree.is_device(span.ward));

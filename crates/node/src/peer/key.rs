@@ -1,7 +1,7 @@
 //! Links queue the names of records, never their bytes. A record is read when the radio is free, so a value that
 //! changed while it waited costs nothing, and no outage makes a queue longer than the node's view.
 
-use echelon_crdt::{CommandId, EventId, MemoId, StreamId, TrackId};
+use echelon_crdt::{CommandId, EventId, MessageId, StreamId, TrackId};
 use echelon_incident::{AmendmentId, DepartureKey, NodeId, TreeChangeId};
 
 pub use crate::replica::Part;
@@ -10,7 +10,7 @@ pub use crate::replica::Part;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
     Advert,
-    Message(u32),
+    Remark(u32),
     /// That `ic` has this mayday.
     Confirmation(EventId),
     Summary(NodeId),
@@ -40,10 +40,10 @@ pub enum Key {
     Account(CommandId, echelon_crdt::AccountId),
     Critical(EventId),
     /// No flood of these holds up a critical event.
-    Memo(MemoId),
-    MemoReceipts(MemoId),
-    /// That a memo need be passed on no more.
-    MemoClosed(MemoId),
+    Message(MessageId),
+    MessageReceipts(MessageId),
+    /// That a message need be passed on no more.
+    MessageClosed(MessageId),
     /// An open one, with its event.
     Mayday(EventId),
     /// The ages of a block of a track's open maydays, and whether we ask for the peer's.
@@ -79,7 +79,7 @@ impl Key {
     /// The classes that it can be queued in.
     pub fn classes(self) -> &'static [Class] {
         match self {
-            Self::Message(_) => &Class::ALL,
+            Self::Remark(_) => &Class::ALL,
             Self::Command(..) => &[Class::Orders, Class::Roster, Class::Archive, Class::Backfill],
             Self::Gap(_) => &[Class::Orders, Class::Roster],
             Self::Receipts(..) | Self::Answer(..) | Self::Account(..) => {
@@ -89,7 +89,7 @@ impl Key {
             Self::Amendment(_) | Self::Card(_) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             Self::TreeChange(_) | Self::TreeSaved(_) | Self::Departure(_) => &[Class::Roster, Class::Repair],
-            Self::Memo(_) => &[Class::Urgent, Class::Roster, Class::Repair],
+            Self::Message(_) => &[Class::Urgent, Class::Roster, Class::Repair],
             Self::Mayday(_) => &[Class::Maydays],
             Self::Start(_) => &[Class::Archive],
             _ => &[Class::Roster],

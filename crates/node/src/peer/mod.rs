@@ -34,7 +34,7 @@ use crate::recovery::Fence;
 use crate::replica::Interest;
 use crate::sync::{GapsOwed, OwedStarts, Resync, Strays};
 use crate::telemetry::{Receiver, Sender};
-use crate::wire::{Advert, Message};
+use crate::wire::{Advert, Remark};
 use echelon_link::Endpoint;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
@@ -288,16 +288,16 @@ impl Peers {
         self.woken(to).into_iter().for_each(|outbox| outbox.mark(class, key));
     }
 
-    /// Likewise for a message. Unlike a record's key, each takes room, so the caller gives its cap. Returns whether it was queued.
+    /// Likewise for a remark. Unlike a record's key, each takes room, so the caller gives its cap. Returns whether it was queued.
     pub fn post(
         &mut self,
         now: Time,
         to: NodeId,
         class: Class,
-        message: Message,
+        remark: Remark,
         has_room: impl FnOnce(&Outbox) -> bool,
     ) -> bool {
-        self.woken(to).filter(|outbox| has_room(outbox)).map(|outbox| outbox.post(now, class, message)).is_some()
+        self.woken(to).filter(|outbox| has_room(outbox)).map(|outbox| outbox.post(now, class, remark)).is_some()
     }
 
     fn woken(&mut self, id: NodeId) -> Option<&mut Outbox> {

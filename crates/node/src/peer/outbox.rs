@@ -9,7 +9,7 @@ use echelon_incident::NodeId;
 use super::backlog::Backlog;
 use super::{Class, Key, Part};
 use crate::replica::repack::repack;
-use crate::wire::{Age, Item, Message};
+use crate::wire::{Age, Item, Remark};
 
 /// The first and the latest frame to carry a key's present value, and how many have.
 type Carried = (u64, u64, u8);
@@ -45,7 +45,7 @@ pub struct Outbox {
     /// Words of crews that wait for those crews' cards.
     held: Vec<(Class, Key)>,
     /// With when each was queued.
-    messages: BTreeMap<u32, (Box<Message>, Time)>,
+    remarks: BTreeMap<u32, (Box<Remark>, Time)>,
     next_serial: u32,
     /// How many items were too long to send, since that was last asked.
     too_long: u32,
@@ -101,16 +101,16 @@ impl Outbox {
     pub fn forget(&mut self, key: Key) {
         key.classes().iter().for_each(|&class| self.unmark(class, key));
         match key {
-            Key::Message(serial) => {
-                self.messages.remove(&serial);
-                self.cut.retain(|(.., serials)| self.messages.range(serials.clone()).next().is_some());
+            Key::Remark(serial) => {
+                self.remarks.remove(&serial);
+                self.cut.retain(|(.., serials)| self.remarks.range(serials.clone()).next().is_some());
                 self.cut.shrink_to_fit();
             }
             Key::Receipts(id, rung) => _ = self.receipts.remove(&(id, rung)),
             _ => {}
         }
         release_if_empty(&mut self.keys);
-        release_if_empty(&mut self.messages);
+        release_if_empty(&mut self.remarks);
         release_if_empty(&mut self.receipts);
     }
 
@@ -119,7 +119,7 @@ impl Outbox {
         let mut keys = vec![key];
         for (class, _, serials) in self.cut.iter_mut().filter(|cut| (cut.0, cut.1) == (Class::Archive, key)) {
             *class = Class::Roster;
-            keys.extend(serials.clone().map(Key::Message));
+            keys.extend(serials.clone().map(Key::Remark));
         }
         for key in keys.into_iter().filter(|key| key.classes().contains(&Class::Roster)) {
             if let Some(carried) = self.keys.remove(&(Class::Archive, key)) {
@@ -169,9 +169,9 @@ impl Outbox {
         self.cut.iter().map(|&(class, key, _)| (class, key)).chain(self.unread.iter().chain(&self.held).copied())
     }
 
-    /// Drops every record. Adverts and messages belong to the session, and stay.
+    /// Drops every record. Adverts and remarks belong to the session, and stay.
     pub fn drop_records(&mut self) {
-        for ((class, _), _) in self.keys.extract_if(.., |(_, key), _| !matches!(key, Key::Advert | Key::Message(_))) {
+        for ((class, _), _) in self.keys.extract_if(.., |(_, key), _| !matches!(key, Key::Advert | Key::Remark(_))) {
             self.counts[class as usize] -= 1;
         }
         self.receipts.clear();
@@ -204,7 +204,7 @@ impl Outbox {
 
     fn owed_keys(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
         let set_apart = self.set_apart().filter_map(move |(of, key)| (of == class).then_some(key));
-        self.queued(class).filter(|key| !matches!(key, Key::Message(_))).chain(set_apart)
+        self.queued(class).filter(|key| !matches!(key, Key::Remark(_))).chain(set_apart)
     }
 
     /// A long record that keeps changing is cut again only once its last pieces have crossed, or it would fill the link.
@@ -313,9 +313,9 @@ impl Outbox {
         }
     }
 
-    /// For a message, the record that it is a piece of.
+    /// For a remark, the record that it is a piece of.
     fn whole(&self, key: Key) -> Option<Key> {
-        let Key::Message(serial) = key else { return Some(key) };
+        let Key::Remark(serial) = key else { return Some(key) };
         self.cut.iter().find(|(.., serials)| serials.contains(&serial)).map(|&(_, key, _)| key)
     }
 
@@ -545,21 +545,21 @@ impl Outbox {
     }
 
     /// Returns its serial.
-    pub fn post(&mut self, now: Time, class: Class, message: Message) -> u32 {
+    pub fn post(&mut self, now: Time, class: Class, remark: Remark) -> u32 {
         let serial = self.next_serial;
         self.next_serial += 1;
-        self.messages.insert(serial, (Box::new(message), now));
-        self.mark(class, Key::Message(serial));
+        self.remarks.insert(serial, (Box::new(remark), now));
+        self.mark(class, Key::Remark(serial));
         serial
     }
 
-    pub fn message(&self, now: Time, serial: u32) -> Option<Message> {
-        let (message, posted_at) = self.messages.get(&serial)?;
-        let mut message = Message::clone(message);
-        if let Message::Piece { held, .. } = &mut message {
+    pub fn remark(&self, now: Time, serial: u32) -> Option<Remark> {
+        let (remark, posted_at) = self.remarks.get(&serial)?;
+        let mut remark = Remark::clone(remark);
+        if let Remark::Piece { held, .. } = &mut remark {
             *held = Age::at_least(now - posted_at);
         }
-        Some(message)
+        Some(remark)
     }
 
     /// Queues an item that is too long for a frame. Its record stays owed until all its pieces have crossed. An item that the
@@ -574,22 +574,22 @@ impl Outbox {
         let serials = self.next_serial..self.next_serial + u32::from(count);
         self.cut.extend(key.map(|key| (class, key, serials)));
         for (index, bytes) in (0..count).zip(item.chunks(piece_bytes)) {
-            self.post(now, class, Message::Piece { index, count, held: Age::at_most(0), bytes: bytes.to_vec() });
+            self.post(now, class, Remark::Piece { index, count, held: Age::at_most(0), bytes: bytes.to_vec() });
         }
     }
 
     pub fn verdicts_in_flight(&self) -> Vec<Key> {
-        let verdicts = self.messages.iter().filter(|(_, (message, _))| matches!(**message, Message::Verdict(_)));
-        let keys = verdicts.map(|(&serial, _)| Key::Message(serial));
+        let verdicts = self.remarks.iter().filter(|(_, (remark, _))| matches!(**remark, Remark::Verdict(_)));
+        let keys = verdicts.map(|(&serial, _)| Key::Remark(serial));
         keys.filter(|&key| matches!(self.keys.get(&(Class::Roster, key)), Some(Some(_)))).collect()
     }
 
-    pub fn message_count(&self) -> usize {
-        self.messages.len()
+    pub fn remark_count(&self) -> usize {
+        self.remarks.len()
     }
 
-    pub fn count_messages(&self, that: impl Fn(&Message) -> bool) -> usize {
-        self.messages.values().filter(|(message, _)| that(message)).count()
+    pub fn count_remarks(&self, that: impl Fn(&Remark) -> bool) -> usize {
+        self.remarks.values().filter(|(remark, _)| that(remark)).count()
     }
 
     pub fn take_too_long(&mut self) -> u32 {

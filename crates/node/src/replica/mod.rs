@@ -13,7 +13,7 @@ mod issuer_notes;
 pub mod limits;
 mod mayday_text;
 mod maydays;
-mod memos;
+mod messages;
 mod outsiders;
 mod past;
 pub(crate) mod repack;
@@ -46,7 +46,7 @@ pub use interest::{Guests, Interest, Part, gap_of_list, names_radio, signed_part
 use issuer_notes::IssuerNotes;
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
 pub use maydays::{Call, Cleared, Maydays, is_sound_clearing};
-pub use memos::{Filed, LogPoint, Memos, OPEN_MEMOS_MAX};
+pub use messages::{Filed, LogPoint, Messages, OPEN_MESSAGES_MAX};
 use outsiders::Outsiders;
 pub use past::{FEW_STARTS, Hashing, Past, Sum, Unfolding, hash_of_latest, replaced};
 pub use resting::{Rest, Resting};
@@ -133,7 +133,7 @@ pub struct Replica {
     /// The visitors whose cards an earlier start had dropped, until they come again.
     pub past_visitors: IdSet,
     pub maydays: Maydays,
-    pub memos: Memos,
+    pub messages: Messages,
     pub watermarks: Watermarks,
     pub summaries: BTreeMap<NodeId, Published>,
     /// A read may have to work its extremes out again.
@@ -186,7 +186,7 @@ impl Replica {
             reach: IdSet::default(),
             reviewed_at: now,
             maydays: Maydays::default(),
-            memos: Memos::default(),
+            messages: Messages::default(),
             watermarks: Watermarks::default(),
             present: IdSet::default(),
             silences: Silences::new(),

@@ -261,7 +261,7 @@ impl Replica {
             .map(|unit| unit.0)
             .collect();
         let on_roll_calls = self.receipts.values().flat_map(|all| all.rungs()).map(|(_, nodes)| nodes);
-        let followed = IdSet::union(self.memos.open.values().map(|filed| self.radios_followed_by(&filed.memo)));
+        let followed = IdSet::union(self.messages.open.values().map(|filed| self.radios_followed_by(&filed.message)));
         let named = IdSet::union(on_roll_calls.chain([&units, &followed]));
         let changes = || tree.all_changes().map(|held| &held.change);
         let far = changes().filter(|change| around.nearness(change).is_none_or(|nearness| nearness == Nearness::Far));

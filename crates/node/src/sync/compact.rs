@@ -12,7 +12,7 @@ use echelon_incident::NodeId;
 use super::Replicating;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Part};
-use crate::wire::Message;
+use crate::wire::Remark;
 
 pub const PERIOD: Time = 600 * SECOND;
 
@@ -125,7 +125,7 @@ impl Replicating<'_> {
             let Some((with, session)) = peer.exchange.as_mut().zip(self.endpoint.session(id)) else { continue };
             let gone = with.telemetry.forget_all_but(&served);
             if !gone.is_empty() {
-                with.outbox.post(self.now, Class::Archive, Message::BasesForgotten(gone, session.next_number()));
+                with.outbox.post(self.now, Class::Archive, Remark::BasesForgotten(gone, session.next_number()));
                 peer.wake();
             }
         }

@@ -11,7 +11,7 @@ use super::Replicating;
 use crate::disk::Row;
 use crate::peer::{Class, Key};
 use crate::period::Timer;
-use crate::wire::Message;
+use crate::wire::Remark;
 
 /// Several round trips of a bad link.
 const PATIENCE: Timer = Timer::new(5 * SECOND, 4);
@@ -86,7 +86,7 @@ impl Replicating<'_> {
             for exchange in self.peers.exchanges_mut() {
                 for &(record, key) in keys.iter().filter(|(record, _)| records.contains(record)) {
                     if !exchange.is_pending(key) {
-                        exchange.outbox.post(self.now, Class::Urgent, Message::IsSaved(record.device, record.tag));
+                        exchange.outbox.post(self.now, Class::Urgent, Remark::IsSaved(record.device, record.tag));
                         *ask_at = self.now + ASK_PERIOD.at(exchange.period);
                     }
                 }
@@ -100,9 +100,8 @@ impl Replicating<'_> {
 
     pub(super) fn tell_if_saved(&mut self, id: AmendmentId, peer: NodeId) {
         let is_saved = self.revocation(id).is_some_and(|(_, row)| self.saver.has_saved_row(row));
-        if let Some(to) = self.peers.exchange_mut(peer).filter(|to| is_saved && to.outbox.message_count() < QUEUED_MAX)
-        {
-            to.outbox.post(self.now, Class::Urgent, Message::Saved(id.device, id.tag));
+        if let Some(to) = self.peers.exchange_mut(peer).filter(|to| is_saved && to.outbox.remark_count() < QUEUED_MAX) {
+            to.outbox.post(self.now, Class::Urgent, Remark::Saved(id.device, id.tag));
         }
     }
 

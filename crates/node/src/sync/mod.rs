@@ -21,7 +21,7 @@ pub use comparison::{Resync, probe, shared};
 pub use custody::Custody;
 pub use handover::Handover;
 pub use maydays::{cleared_by_old_notices, is_reopened, mayday_ages_item};
-pub use messages::{memo_item, memo_receipts_item};
+pub use messages::{message_item, message_receipts_item};
 pub use orders::{GapsOwed, Hearsay, Strays, dates_item};
 pub use receive::Origin;
 pub use replicator::{Replicating, Replicator};

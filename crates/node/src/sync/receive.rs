@@ -9,7 +9,7 @@ use crate::peer::{Key, Peer};
 use crate::replica::{Call, LastMove, Published, Watermark, is_mayday};
 use crate::signing::{self, Statement};
 use crate::telemetry::{Received, Update, decode_marked, decode_samples};
-use crate::wire::{Age, Dating, Item, Message, Signed, Stay};
+use crate::wire::{Age, Dating, Item, Remark, Signed, Stay};
 
 /// Where an item came from, and the earliest and latest that it can have been encoded.
 #[derive(Clone, Copy)]
@@ -33,7 +33,7 @@ impl Replicating<'_> {
         let Origin { peer, built_at, built_by, .. } = origin;
         let (source, catalogue) = (Some(peer), &self.incident.settings.catalogue);
         match item {
-            Item::Message { serial, message } => self.receive_message(origin, serial, message),
+            Item::Remark { serial, remark } => self.receive_remark(origin, serial, remark),
             Item::Command { id, header, .. } if !self.is_within_authority(id, &header) => {
                 self.counters.items_unauthorised += 1;
                 self.ask_for_units_of(id, &header, peer);
@@ -107,13 +107,13 @@ impl Replicating<'_> {
                 }
             }
             Item::Verdict(verdict) => self.receive_verdict(peer, verdict),
-            Item::Memo { id, to, is_direct, text, age, rulings } => {
+            Item::Message { id, to, is_direct, text, age, rulings } => {
                 let (at, received, rulings) =
                     (age.map(|age| built_at - age.span()), Default::default(), rulings.on_moves());
-                self.merge_memo(echelon_crdt::Memo { id, to, is_direct, text, at, received, rulings }, source);
+                self.merge_message(echelon_crdt::Message { id, to, is_direct, text, at, received, rulings }, source);
             }
-            Item::MemoReceipts(id, nodes, rulings) => self.merge_memo_receipts(id, &nodes, &rulings, source),
-            Item::MemoClosed(id) => self.close_memo(id, source),
+            Item::MessageReceipts(id, nodes, rulings) => self.merge_message_receipts(id, &nodes, &rulings, source),
+            Item::MessageClosed(id) => self.close_message(id, source),
             Item::Faults(version, faults) => self.peers.receive_faults(peer, version, faults),
             Item::AskForMates => self.peers.queue(peer, crate::peer::Class::Roster, Key::Mates),
             Item::Mates(all) => self.receive_mates(all.fixes(built_at)),
@@ -263,44 +263,44 @@ impl Replicating<'_> {
         self.may_be_below(id.issuer()) && exchange.interest.has_over(&self.incident.tree, id.issuer())
     }
 
-    fn receive_message(&mut self, origin: Origin, serial: u32, message: Message) {
-        match message {
-            Message::Probe { .. } | Message::Verdict(_) | Message::Mark(..) => {
-                self.receive_comparison(origin.peer, serial, message)
+    fn receive_remark(&mut self, origin: Origin, serial: u32, remark: Remark) {
+        match remark {
+            Remark::Probe { .. } | Remark::Verdict(_) | Remark::Mark(..) => {
+                self.receive_comparison(origin.peer, serial, remark)
             }
-            Message::Missing(stream, numbers) => self.receive_missing(origin.peer, stream, &numbers),
-            Message::OutOfReach(stream, numbers, is_lost) if self.way_to(stream.issuer) == Some(origin.peer) => {
+            Remark::Missing(stream, numbers) => self.receive_missing(origin.peer, stream, &numbers),
+            Remark::OutOfReach(stream, numbers, is_lost) if self.way_to(stream.issuer) == Some(origin.peer) => {
                 self.receive_out_of_reach(stream, &numbers, is_lost)
             }
-            Message::OutOfReach(..) => {}
-            Message::Arrival { from, lasts } => self.receive_arrival(origin.peer, from, &lasts),
-            Message::Doubted(stream, numbers) => self.receive_doubted(origin.peer, stream, &numbers),
-            Message::Standing { stream, numbers, backing } => {
+            Remark::OutOfReach(..) => {}
+            Remark::Arrival { from, lasts } => self.receive_arrival(origin.peer, from, &lasts),
+            Remark::Doubted(stream, numbers) => self.receive_doubted(origin.peer, stream, &numbers),
+            Remark::Standing { stream, numbers, backing } => {
                 self.receive_standing(origin.peer, stream, &numbers, backing)
             }
-            Message::HeardAt { to, radio, address } => self.receive_heard_at(to, radio, address, origin.peer),
-            Message::AskWords(id) => self.tell_words(id, origin.peer),
-            Message::AskStock(stream) => self.receive_ask_stock(origin.peer, stream),
-            Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
-            Message::EnrolledAgo(radio, age) => self.date_enrolment(radio, origin.built_by - age.span(), origin.peer),
-            Message::AskStartOrder(starts) => self.tell_start_order(starts, origin.peer),
-            Message::StartOrder(starts, is_so) => self.state.roster.post_starts.note_answer(starts, is_so, origin.peer),
-            Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
-            Message::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
-            Message::ShutOut(radio) => self.receive_shut_out(radio, origin.peer),
-            Message::Forgery(evidence) => self.receive_evidence(*evidence, origin.peer),
-            Message::WhoIs(device) => self.tell_name(device, origin.peer),
-            Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
-            Message::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),
-            Message::Since(device, version, age) => self.receive_since(device, version, age, origin),
-            Message::Leader(hop) => self.state.hops.push((origin.peer, *hop)),
-            Message::ForgetBases => {
+            Remark::HeardAt { to, radio, address } => self.receive_heard_at(to, radio, address, origin.peer),
+            Remark::AskWords(id) => self.tell_words(id, origin.peer),
+            Remark::AskStock(stream) => self.receive_ask_stock(origin.peer, stream),
+            Remark::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
+            Remark::EnrolledAgo(radio, age) => self.date_enrolment(radio, origin.built_by - age.span(), origin.peer),
+            Remark::AskStartOrder(starts) => self.tell_start_order(starts, origin.peer),
+            Remark::StartOrder(starts, is_so) => self.state.roster.post_starts.note_answer(starts, is_so, origin.peer),
+            Remark::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
+            Remark::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
+            Remark::ShutOut(radio) => self.receive_shut_out(radio, origin.peer),
+            Remark::Forgery(evidence) => self.receive_evidence(*evidence, origin.peer),
+            Remark::WhoIs(device) => self.tell_name(device, origin.peer),
+            Remark::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
+            Remark::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),
+            Remark::Since(device, version, age) => self.receive_since(device, version, age, origin),
+            Remark::Leader(hop) => self.state.hops.push((origin.peer, *hop)),
+            Remark::ForgetBases => {
                 self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.telemetry.forget_bases())
             }
-            Message::BasesForgotten(devices, frame) => {
+            Remark::BasesForgotten(devices, frame) => {
                 self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.readings.forget(&devices, frame))
             }
-            Message::Piece { .. } => self.counters.items_malformed += 1,
+            Remark::Piece { .. } => self.counters.items_malformed += 1,
         }
     }
 

@@ -121,7 +121,7 @@ impl Replicating<'_> {
         self.review_unconfirmed();
         self.review_criticals();
         self.review_maydays();
-        self.review_memos();
+        self.review_messages();
         self.review_clashes();
         self.review_forgeries();
         self.page_out_starts();
@@ -131,7 +131,7 @@ impl Replicating<'_> {
     }
 
     pub fn after_batch(&mut self) {
-        self.confirm_memos();
+        self.confirm_messages();
         self.confirm_tree_changes();
         self.page_out_starts();
         self.compact();
@@ -159,7 +159,7 @@ impl Replicating<'_> {
         match *change {
             Change::Departure(ref departure) => {
                 self.follow_departure(departure);
-                self.send_memos_after(departure);
+                self.send_messages_after(departure);
             }
             Change::Placed(device) => {
                 self.follow_move(device);

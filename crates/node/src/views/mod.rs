@@ -11,7 +11,7 @@ mod link_rates;
 mod listing;
 mod maydays;
 mod members;
-mod memos;
+mod messages;
 mod nearest;
 mod nets;
 mod orders;

@@ -36,7 +36,7 @@ impl Revising {
             Change::Link | Change::Clashes | Change::Upstream(_) | Change::Side(_) => &mut [status],
             Change::Card | Change::Presence => &mut [roster, roll_calls, maydays],
             Change::Duty => &mut [status, roll_calls],
-            Change::Memos => &mut [messages],
+            Change::Messages => &mut [messages],
             Change::Readings => &mut [readings],
             // A team-mate's mayday is no event of a device's, and a client that knows no `maydays` part goes by `commands`.
             Change::Maydays => &mut [events, commands, roll_calls, maydays],

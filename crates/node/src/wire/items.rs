@@ -203,7 +203,7 @@ pub struct Background {
 
 /// What is sent once, rather than read from the replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
+pub enum Remark {
     /// The digests of adjoining ranges of a section, each given by its width. In a `leaf`, each range holds one of the
     /// sender's records at most, and the receiver sends whatever else it holds there.
     Probe {
@@ -330,9 +330,9 @@ pub enum Item {
         version: u32,
         advert: Advert,
     },
-    Message {
+    Remark {
         serial: u32,
-        message: Message,
+        remark: Remark,
     },
     /// The command is younger than `age` by `slack` at most.
     Command {
@@ -458,7 +458,7 @@ pub enum Item {
         id: TreeChangeId,
         nodes: IdSet,
     },
-    /// A copy that rides on the last of the records that it vouches for. It follows as a message too.
+    /// A copy that rides on the last of the records that it vouches for. It follows as a remark too.
     Verdict(Verdict),
     /// It is checked as `Receipts`.
     DenseReceipts {
@@ -466,8 +466,8 @@ pub enum Item {
         rung: u8,
         devices: super::dense::DenseSet,
     },
-    Memo {
-        id: echelon_crdt::MemoId,
+    Message {
+        id: echelon_crdt::MessageId,
         to: NodeId,
         is_direct: bool,
         #[serde(with = "crate::coding::text::packed")]
@@ -475,8 +475,8 @@ pub enum Item {
         age: Option<Age>,
         rulings: echelon_crdt::Rulings,
     },
-    MemoReceipts(echelon_crdt::MemoId, IdSet, echelon_crdt::Rulings),
-    MemoClosed(echelon_crdt::MemoId),
+    MessageReceipts(echelon_crdt::MessageId, IdSet, echelon_crdt::Rulings),
+    MessageClosed(echelon_crdt::MessageId),
     /// A device asks where the rest of its crew are.
     AskForMates,
     Mates(super::MateFixes),
@@ -554,7 +554,7 @@ impl Advert {
     pub const PATH_MAX: usize = 128;
 }
 
-impl Message {
+impl Remark {
     pub const RANGES_MAX: usize = 16;
 }
 

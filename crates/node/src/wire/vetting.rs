@@ -4,7 +4,7 @@ use echelon_api::{MESSAGE_BYTES_MAX, TEXT_BYTES_MAX};
 use echelon_crdt::{Body, Card, EventId, IdSet, Receipts};
 use echelon_incident::{Incident, NodeId};
 
-use super::{Advert, Item, Message, Signed};
+use super::{Advert, Item, Remark, Signed};
 use crate::replica::is_sound_clearing;
 
 impl Item {
@@ -25,35 +25,35 @@ impl Item {
                     && word.nodes().all(|nodes| tree.are_nodes(nodes))
                     && guests.iter().all(|(&crew, devices)| tree.is_crew(crew) && are_devices(devices))
             }
-            Self::Message { message: Message::Probe { ranges, .. }, .. } => ranges.len() <= Message::RANGES_MAX,
-            Self::Message { serial, message: Message::Piece { index, count, .. } } => {
+            Self::Remark { remark: Remark::Probe { ranges, .. }, .. } => ranges.len() <= Remark::RANGES_MAX,
+            Self::Remark { serial, remark: Remark::Piece { index, count, .. } } => {
                 index < count && u32::from(*index) <= *serial
             }
-            Self::Message { message: Message::Missing(stream, _) | Message::OutOfReach(stream, ..), .. }
+            Self::Remark { remark: Remark::Missing(stream, _) | Remark::OutOfReach(stream, ..), .. }
             | Self::Gap { stream, .. } => tree.is_unit(stream.issuer),
-            Self::Message { message: Message::Doubted(stream, _) | Message::Standing { stream, .. }, .. } => {
+            Self::Remark { remark: Remark::Doubted(stream, _) | Remark::Standing { stream, .. }, .. } => {
                 tree.is_unit(stream.issuer)
             }
-            Self::Message { message: Message::LostMove(device, card), .. } => {
+            Self::Remark { remark: Remark::LostMove(device, card), .. } => {
                 Self::Card { device: *device, card: Card::clone(card), stay: None }.is_well_formed(incident)
             }
-            Self::Message { message: Message::SinceWhen(device, _) | Message::Since(device, ..), .. } => {
+            Self::Remark { remark: Remark::SinceWhen(device, _) | Remark::Since(device, ..), .. } => {
                 tree.is_device(*device)
             }
-            Self::Message { message: Message::HeardAt { to, radio, address }, .. } => {
+            Self::Remark { remark: Remark::HeardAt { to, radio, address }, .. } => {
                 tree.is_unit(*to)
                     && tree.is_device(*radio)
                     && address.parse::<std::net::SocketAddr>().is_ok_and(|it| it.to_string() == *address)
             }
-            Self::Message { message: Message::Forgery(evidence), .. } => match evidence.forgery.clone() {
+            Self::Remark { remark: Remark::Forgery(evidence), .. } => match evidence.forgery.clone() {
                 super::Forgery::Command(id, header, signed) => {
                     let (dated, age, slack) = (super::Dating::Unknown, Default::default(), Default::default());
                     Self::Command { id, header, dated, age, slack, signed }.is_well_formed(incident)
                 }
                 super::Forgery::Clearing(id, clearing) => is_sound_clearing(incident, id, &clearing),
             },
-            Self::Message { message: Message::Leader(hop), .. } => hop.fits(tree),
-            Self::Message { .. } | Self::Readings(_) => true,
+            Self::Remark { remark: Remark::Leader(hop), .. } => hop.fits(tree),
+            Self::Remark { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
                 let is_sound = |body: &Body| {
                     body.text.len() <= TEXT_BYTES_MAX
@@ -100,12 +100,12 @@ impl Item {
             Self::Mayday { id, background, .. } => {
                 id.fits(tree) && background.maybe_cleared_by.is_none_or(|unit| tree.is_unit(unit))
             }
-            Self::Memo { id, to, is_direct, text, rulings, .. } => {
+            Self::Message { id, to, is_direct, text, rulings, .. } => {
                 let is_addressed = tree.is_unit(*to) && !(*is_direct && tree.is_post(*to));
                 rulings.fits(tree) && tree.has(id.from) && is_addressed && text.len() <= MESSAGE_BYTES_MAX
             }
-            Self::MemoReceipts(_, nodes, rulings) => tree.are_nodes(nodes) && rulings.fits(tree),
-            Self::MemoClosed(_) => true,
+            Self::MessageReceipts(_, nodes, rulings) => tree.are_nodes(nodes) && rulings.fits(tree),
+            Self::MessageClosed(_) => true,
             Self::Faults(_, faults) => faults.fits(tree),
             Self::AskForMates => true,
             Self::Mates(all) => all.fixes(0).all(|(device, _)| tree.is_device(device)),
@@ -173,21 +173,21 @@ impl Item {
                     && advert.summaries.is_empty()
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())
             }
-            Self::Message { message: Message::OutOfReach(..) | Message::Since(..), .. } | Self::Gap { .. } => false,
-            Self::Message { message: Message::Standing { .. } | Message::HeardAt { .. }, .. } => false,
-            Self::Message { message: Message::SinceWhen(device, _), .. } => *device == sender,
-            Self::Message { message: Message::Leader(hop), .. } => {
+            Self::Remark { remark: Remark::OutOfReach(..) | Remark::Since(..), .. } | Self::Gap { .. } => false,
+            Self::Remark { remark: Remark::Standing { .. } | Remark::HeardAt { .. }, .. } => false,
+            Self::Remark { remark: Remark::SinceWhen(device, _), .. } => *device == sender,
+            Self::Remark { remark: Remark::Leader(hop), .. } => {
                 hop.path == [sender] && matches!(hop.leg, super::Leg::Out(..))
             }
             // The telemetry receiver checks each entry of the readings.
-            Self::Message { .. } | Self::Readings(_) => true,
+            Self::Remark { .. } | Self::Readings(_) => true,
             Self::Receipts { devices, .. } | Self::TreeSaved { nodes: devices, .. } => *devices == IdSet::of(sender.0),
             Self::Critical { track, .. } | Self::Holdings { track, .. } | Self::Backfill { track, .. } => {
                 track.device == sender
             }
-            Self::Memo { id, .. } => id.from == sender,
-            Self::MemoReceipts(_, nodes, rulings) => *nodes == IdSet::of(sender.0) && *rulings == Default::default(),
-            Self::MemoClosed(_) | Self::Account { .. } => false,
+            Self::Message { id, .. } => id.from == sender,
+            Self::MessageReceipts(_, nodes, rulings) => *nodes == IdSet::of(sender.0) && *rulings == Default::default(),
+            Self::MessageClosed(_) | Self::Account { .. } => false,
             Self::AskForMates | Self::Crew { .. } => true,
             Self::Faults(_, faults) => faults.are_all_of(sender),
             Self::Mates(_) => false,

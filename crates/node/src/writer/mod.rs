@@ -18,7 +18,7 @@ mod fixes;
 mod inbox;
 mod late_entries;
 mod limits;
-mod memos;
+mod messages;
 mod own;
 mod own_card;
 mod patience;
@@ -97,7 +97,7 @@ impl Writing<'_> {
             Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
             Effect::Answer(id, is_unable, reason, detail) => self.sync.give_own_answer(id, is_unable, &reason, detail),
             Effect::Account(id, account) => self.sync.merge_account(id, &account, None),
-            Effect::Memo(memo) => self.sync.own_memo_was_saved(memo),
+            Effect::Message(message) => self.sync.own_message_was_saved(message),
             Effect::Amendment(amendment) => {
                 let revocation = amendment.revoked_name().map(|_| (amendment.id(), self.sync.now));
                 self.sync.replica.amendments.revoked_at.extend(revocation);

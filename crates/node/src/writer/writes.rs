@@ -77,7 +77,7 @@ impl Drafting<'_> {
             Request::Account { id, account, .. } => {
                 self.draft_account(draft, id, account, draft.leader).map(Reply::Accounted)
             }
-            Request::Say { message, .. } => self.draft_memo(draft, message).map(Reply::Said),
+            Request::Say { message, .. } => self.draft_message(draft, message).map(Reply::Said),
             Request::ClearMayday { id, clearing, .. } => {
                 self.draft_clearing(draft, id, &clearing.text).map(Reply::Cleared)
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use echelon_api::{CommandState, NewCommand};
 use echelon_crdt::{IdSet, StreamId, Sweep};
 use echelon_incident::NodeId;
-use echelon_node::wire::{Advert, Age, Item, Message, Section, Statement};
+use echelon_node::wire::{Advert, Age, Item, Remark, Section, Statement};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
 
@@ -39,7 +39,7 @@ fn a_question_that_gets_no_verdict_is_asked_again() {
     team.say(&mut cluster, CREW, &[Item::Advert { version: 1, advert: Advert { path, ..Advert::default() } }]);
     let questions = |team: &Captured| {
         let serials = team.heard.iter().filter_map(|(_, item)| match *item {
-            Item::Message { serial, message: Message::Probe { section: Section::Orders, .. } } => Some(serial),
+            Item::Remark { serial, remark: Remark::Probe { section: Section::Orders, .. } } => Some(serial),
             _ => None,
         });
         serials.collect::<IdSet>().len()
@@ -84,20 +84,20 @@ fn a_node_says_what_it_holds_of_a_stream_whose_numbers_are_too_scattered_for_one
     let bytes = encode(&Item::Sweep { stream, sweep: Arc::new(Sweep { numbers, signature }) });
     let count = bytes.chunks(1_000).len() as u8;
     for (index, piece) in (0..).zip(bytes.chunks(1_000)) {
-        let message = Message::Piece { index, count, held: Age::at_most(0), bytes: piece.to_vec() };
-        crew.say(&mut cluster, STRIKE, &[Item::Message { serial: index.into(), message }]);
+        let remark = Remark::Piece { index, count, held: Age::at_most(0), bytes: piece.to_vec() };
+        crew.say(&mut cluster, STRIKE, &[Item::Remark { serial: index.into(), remark }]);
     }
-    crew.say(&mut cluster, STRIKE, &[Item::Message { serial: count.into(), message: Message::AskStock(stream) }]);
+    crew.say(&mut cluster, STRIKE, &[Item::Remark { serial: count.into(), remark: Remark::AskStock(stream) }]);
     crew.run_for(&mut cluster, MINUTE);
 
     let mut items: BTreeMap<u32, BTreeMap<u8, &[u8]>> = BTreeMap::new();
     for (_, item) in &crew.heard {
-        if let Item::Message { serial, message: Message::Piece { index, bytes, .. } } = item {
+        if let Item::Remark { serial, remark: Remark::Piece { index, bytes, .. } } = item {
             items.entry(serial - u32::from(*index)).or_default().insert(*index, bytes);
         }
     }
     let is_answer =
-        |bytes: Vec<u8>| matches!(postcard::from_bytes(&bytes), Ok(Item::Message { message: Message::Stock(..), .. }));
+        |bytes: Vec<u8>| matches!(postcard::from_bytes(&bytes), Ok(Item::Remark { remark: Remark::Stock(..), .. }));
     assert!(items.into_values().any(|pieces| is_answer(pieces.into_values().collect::<Vec<_>>().concat())));
 }
 

@@ -3,7 +3,7 @@
 use echelon_api::RepeatReason;
 use echelon_crdt::{Action, Gap, Header, IdSet, StreamId};
 use echelon_incident::{NodeId, Settings, Tree};
-use echelon_node::wire::{Advert, Attachment, Item, Message};
+use echelon_node::wire::{Advert, Attachment, Item, Remark};
 use echelon_radio::LinkConditions;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
@@ -66,7 +66,7 @@ fn a_side_that_keeps_asking_past_a_gap_is_sent_the_commands_themselves() {
     let is_sent = |(_, item): &(_, Item)| matches!(item, Item::Command { id, signed, .. } if id.number == 7 && signed.body().is_some() && signed.cancel().is_none());
     for serial in 0..13 {
         assert!(serial > 1 || !device.heard.iter().any(is_sent), "a gap is tried first");
-        device.say(&mut cluster, CREW, &[Item::Message { serial, message: Message::Missing(stream, IdSet::of(7)) }]);
+        device.say(&mut cluster, CREW, &[Item::Remark { serial, remark: Remark::Missing(stream, IdSet::of(7)) }]);
         device.run_for(&mut cluster, 3 * SECOND);
     }
     assert!(device.heard.iter().any(is_sent));

@@ -3,7 +3,7 @@
 use echelon_api::RepeatReason::{self, AgeUnknown, OrderUnknown};
 use echelon_crdt::{Action, Header, IdSet, StreamId};
 use echelon_incident::NodeId;
-use echelon_node::wire::{Advert, Age, Dating, Item, Message};
+use echelon_node::wire::{Advert, Age, Dating, Item, Remark};
 use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
 use echelon_suites::*;
 
@@ -58,7 +58,7 @@ impl Play {
 fn what_was_out_of_reach_for_one_command_is_awaited_again_for_the_next() {
     let mut play = Play::new();
     play.send(2, Action::Notice, Dating::Close);
-    let answer = Item::Message { serial: 0, message: Message::OutOfReach(STREAM, IdSet::of(1), false) };
+    let answer = Item::Remark { serial: 0, remark: Remark::OutOfReach(STREAM, IdSet::of(1), false) };
     play.crew.say(&mut play.cluster, DEVICE, &[answer]);
     assert_eq!(play.doubts(), [(2, Some(OrderUnknown))]);
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use echelon_api::{EntryType, EventClass, NewCommand, Reply, Request};
 use echelon_incident::Settings;
-use echelon_node::wire::{Age, Item, Message};
+use echelon_node::wire::{Age, Item, Remark};
 use echelon_radio::LinkOverride;
 use echelon_scenario::Outcome;
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
@@ -251,9 +251,9 @@ fn a_frame_may_hold_several_items_or_a_part_of_one() {
     let [a, b, c] = [(1, "a"), (2, "b"), (3, "c")].map(|(number, text)| critical_item(&cluster, DEVICE, number, text));
     let bytes = encode(&c);
     let (head, tail) = bytes.split_at(bytes.len() / 2);
-    let piece = |index: u8, bytes: &[u8]| Item::Message {
+    let piece = |index: u8, bytes: &[u8]| Item::Remark {
         serial: 10 + u32::from(index),
-        message: Message::Piece { index, count: 2, held: Age::at_most(0), bytes: bytes.to_vec() },
+        remark: Remark::Piece { index, count: 2, held: Age::at_most(0), bytes: bytes.to_vec() },
     };
 
     device.say(&mut cluster, CREW, &[a, piece(1, tail), b]);

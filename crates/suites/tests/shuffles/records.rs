@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use echelon_incident::{Cause, Departure, NodeId};
-use echelon_node::wire::{Advert, Asker, Attachment, Dating, Item, LastItem, Message, Section};
+use echelon_node::wire::{Advert, Asker, Attachment, Dating, Item, LastItem, Remark, Section};
 use echelon_sim::{Cluster, SECOND};
 use echelon_suites::*;
 use rand::seq::SliceRandom;
@@ -41,9 +41,9 @@ impl Records {
         let advert = Advert { attachment: Some(Attachment { below, has_given_all: false }), ..Advert::default() };
         let ask_for_all = |serial, section| {
             let asker = Asker { advert: 1, is_filled: false };
-            Item::Message {
+            Item::Remark {
                 serial,
-                message: Message::Probe { section, leaf: true, from: 0, ranges: vec![(0, [1; 4])], asker },
+                remark: Remark::Probe { section, leaf: true, from: 0, ranges: vec![(0, [1; 4])], asker },
             }
         };
         let questions =
@@ -64,7 +64,7 @@ impl Records {
             };
             last = LastItem::of(&item);
             match item {
-                Item::Message { serial, message: Message::Piece { bytes, .. } } => drop(pieces.insert(serial, bytes)),
+                Item::Remark { serial, remark: Remark::Piece { bytes, .. } } => drop(pieces.insert(serial, bytes)),
                 item => self.add(item),
             }
         }
@@ -157,7 +157,7 @@ fn with_restarts(records: Vec<Item>, mut restarts: impl FnMut() -> bool) -> Vec<
 /// What is said of one link or one moment, and of telemetry. Anything else counts as a record, so a new kind is shuffled too.
 fn is_talk(item: &Item) -> bool {
     use Item::*;
-    matches!(item, Advert { .. } | Message { .. } | Verdict(_) | HeldBack | HeldBackUnless(_) | Dates { .. })
+    matches!(item, Advert { .. } | Remark { .. } | Verdict(_) | HeldBack | HeldBackUnless(_) | Dates { .. })
         || matches!(
             item,
             Presence(_) | Summary { .. } | Readings(_) | Watermark { .. } | Start { .. } | Holdings { .. }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use echelon_api::{Answer, EventClass, NewCommand, NewEvent, Request};
 use echelon_crdt::{Action, Card, Header, IdSet, Lineage, Provenance, Register, StreamId, Visit, Visits};
 use echelon_incident::NodeId;
-use echelon_node::wire::{Advert, Age, Ago, Attachment, Item, Message, Report, Signed, Stay};
+use echelon_node::wire::{Advert, Age, Ago, Attachment, Item, Remark, Report, Signed, Stay};
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -87,7 +87,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         capabilities: Register { version: 1, value: [(0, 1)].into_iter().collect() },
     };
     let critical = critical_item(cluster, device, 1, "help");
-    let piece = Message::Piece { index: 0, count: 1, held: Age::at_most(0), bytes: encode(&critical) };
+    let piece = Remark::Piece { index: 0, count: 1, held: Age::at_most(0), bytes: encode(&critical) };
     let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None, ..Default::default() };
     let mayday = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
     let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[mayday]);
@@ -110,13 +110,13 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         Item::MaydayFix { device: track.device, source: None, whereabouts },
         Item::Clearing { id: track.event(3), clearing: echelon_crdt::Clearing::Own(None) },
         Item::MaydayAges { first: track.event(0), ages: vec![(2, Age::at_most(0))], is_question: true },
-        Item::Message { serial: 3, message: Message::LostMove(track.device, Box::new(card.clone())) },
+        Item::Remark { serial: 3, remark: Remark::LostMove(track.device, Box::new(card.clone())) },
         Item::Start { id: track, track: Default::default(), is_unnamed: false },
         own_order,
         command_item(id, header.clone(), reassignment),
         Item::Gap { stream: id.stream, gap: echelon_crdt::Gap::of(2, crew) },
-        Item::Message { serial: 1, message: Message::Missing(id.stream, (1..4).into()) },
-        Item::Message { serial: 2, message: Message::OutOfReach(id.stream, (1..4).into(), false) },
+        Item::Remark { serial: 1, remark: Remark::Missing(id.stream, (1..4).into()) },
+        Item::Remark { serial: 2, remark: Remark::OutOfReach(id.stream, (1..4).into(), false) },
         command_item(StreamId { epoch: 2, ..id.stream }.command(1), later, Signed::Nothing),
         captured.cancellation(id, &header, captured.id()),
         Item::Receipts { id, rung: 1, devices: IdSet::of(track.device.0) },
@@ -133,7 +133,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         }),
         Item::Backfill { track, first: 1, samples: sample_bytes(cluster, "old") },
         Item::Holdings { track, criticals: (1..4).into(), is_answer: false },
-        Item::Message { serial: 0, message: piece },
+        Item::Remark { serial: 0, remark: piece },
     ]
 }
 
@@ -159,7 +159,7 @@ impl<'a> Fuzzer<'a> {
         let mut item = self.corpus.choose(self.random).unwrap().choose(self.random).unwrap().clone();
         // Otherwise most would be dropped as seen before.
         self.serial += 1;
-        if let Item::Message { serial, .. } | Item::Advert { version: serial, .. } = &mut item {
+        if let Item::Remark { serial, .. } | Item::Advert { version: serial, .. } = &mut item {
             *serial = self.serial;
         }
         for _ in 0..self.random.random_range(0..4) {

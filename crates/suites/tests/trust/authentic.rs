@@ -276,9 +276,9 @@ fn a_captured_device_cannot_command_cancel_or_expire() {
         (UNAUTHORISED, Item::Gap { stream: id.stream, gap: echelon_crdt::Gap::of(next.number, me) }),
         (
             UNAUTHORISED,
-            Item::Message {
+            Item::Remark {
                 serial: 0,
-                message: echelon_node::wire::Message::OutOfReach(id.stream, IdSet::of(next.number), true),
+                remark: echelon_node::wire::Remark::OutOfReach(id.stream, IdSet::of(next.number), true),
             },
         ),
     ];

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use echelon_api::{NewCommand, RepeatReason};
 use echelon_crdt::{CommandId, Header, StreamId, TrackId};
 use echelon_incident::NodeId;
-use echelon_node::wire::{Advert, Age, Attachment, Dating, Item, Message, Signed};
+use echelon_node::wire::{Advert, Age, Attachment, Dating, Item, Remark, Signed};
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
@@ -123,8 +123,8 @@ fn it_cannot_say_that_an_issuer_above_has_lost_a_command() {
 
         for serial in 0..150 {
             let lie = relay.heard.iter().rev().find_map(|(_, item)| match item {
-                Item::Message { message: Message::Missing(stream, numbers), .. } => {
-                    Some(Item::Message { serial, message: Message::OutOfReach(*stream, numbers.clone(), true) })
+                Item::Remark { remark: Remark::Missing(stream, numbers), .. } => {
+                    Some(Item::Remark { serial, remark: Remark::OutOfReach(*stream, numbers.clone(), true) })
                 }
                 _ => None,
             });

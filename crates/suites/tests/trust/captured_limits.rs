@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use echelon_crdt::{IdSet, StreamId, Sweep, TrackId};
 use echelon_incident::NodeId;
-use echelon_node::wire::{Age, Item, Message, Statement};
+use echelon_node::wire::{Age, Item, Remark, Statement};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
 
@@ -80,8 +80,8 @@ fn an_item_too_long_to_pass_on_is_refused_and_one_within_the_limit_is_not() {
         let pieces = bytes.chunks(1_000);
         let count = pieces.len() as u8;
         for ((index, piece), serial) in (0..).zip(pieces).zip(&mut serials) {
-            let message = Message::Piece { index, count, held: Age::at_most(0), bytes: piece.to_vec() };
-            relay.say(&mut cluster, STRIKE, &[Item::Message { serial, message }]);
+            let remark = Remark::Piece { index, count, held: Age::at_most(0), bytes: piece.to_vec() };
+            relay.say(&mut cluster, STRIKE, &[Item::Remark { serial, remark }]);
         }
         relay.run_for(&mut cluster, 2 * MINUTE);
         assert_eq!(cluster.at(STRIKE).counter("items_malformed"), refused, "{} B", bytes.len());

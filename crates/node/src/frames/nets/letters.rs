@@ -11,7 +11,7 @@ use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
 use crate::frames::{Framing, Sent};
 use crate::peer::{Class, Key, Net};
-use crate::wire::{Message, Verdict};
+use crate::wire::{Remark, Verdict};
 
 /// An acknowledgment tells of nine frames, so no more than this many go without one.
 pub(super) const AWAITED_MAX: usize = 7;
@@ -71,8 +71,8 @@ impl Framing<'_> {
     pub(super) fn reply_to(&self, id: NodeId, carried: &[Sent], is_sure: bool) -> Reply {
         let Some(exchange) = &self.peers[&id].exchange else { return Reply::InTime };
         let is_all_clear = |serial| {
-            let message = exchange.outbox.message(self.now, serial);
-            matches!(message, Some(Message::Verdict(it)) if it.differs == 0) && self.peers[&id].has_given_all()
+            let remark = exchange.outbox.remark(self.now, serial);
+            matches!(remark, Some(Remark::Verdict(it)) if it.differs == 0) && self.peers[&id].has_given_all()
         };
         let is_awaited = exchange.resync.is_answering()
             || self.endpoint.session(id).is_some_and(|session| 2 * session.awaited() >= AWAITED_MAX);
@@ -80,8 +80,8 @@ impl Framing<'_> {
             && self.incident.tree.tier(id) > self.incident.tree.tier(self.me);
         let is_about_to_compare = !self.peers[&id].has_given_all() && (has_yet_to_ask || !exchange.is_on_busy_net());
         let reply = |sent: &Sent| match *sent {
-            Sent::Key(Class::Roster, Key::Message(serial)) if is_all_clear(serial) => Reply::InTime,
-            Sent::Key(Class::Roster, Key::Message(_)) => Reply::Full,
+            Sent::Key(Class::Roster, Key::Remark(serial)) if is_all_clear(serial) => Reply::InTime,
+            Sent::Key(Class::Roster, Key::Remark(_)) => Reply::Full,
             Sent::Key(_, Key::Advert) if is_about_to_compare => Reply::Full,
             Sent::Key(Class::Orders, _) | Sent::Readings(_) => Reply::Acknowledgment,
             _ if is_routine(sent) => Reply::AtLeisure,
@@ -183,7 +183,7 @@ impl Framing<'_> {
         let is_held = |verdict: Verdict| has_backlog && (has_card || verdict.differs.count_ones() >= MANY_RANGES);
         let is_gathering = sending.net.access.is_crowded() && listeners.len() > 1 && listeners.contains(&id);
         let is_own = |&(class, key): &(Class, Key)| match key {
-            Key::Message(serial) => !matches!(own.message(self.now, serial), Some(Message::Verdict(it)) if is_held(it)),
+            Key::Remark(serial) => !matches!(own.remark(self.now, serial), Some(Remark::Verdict(it)) if is_held(it)),
             Key::Card(device) if device != id && awaits_key => false,
             _ if is_reserve => !self.waits_in_reserve(sending.net, id, key),
             // Others will want the same by the next broadcast of news.

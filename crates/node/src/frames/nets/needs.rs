@@ -150,7 +150,7 @@ impl Framing<'_> {
         match key {
             Key::Command(..) | Key::Gap(_) => !self.must_evacuate(net, id),
             Key::Receipts(..) => true,
-            Key::Message(_) | Key::Confirmation(_) => false,
+            Key::Remark(_) | Key::Confirmation(_) => false,
             _ => net.role == Role::Standby && id != net.access.net() && net.access.is_crowded() && has_served(),
         }
     }

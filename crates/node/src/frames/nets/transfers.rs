@@ -11,7 +11,7 @@ use crate::frames::Framing;
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
 use crate::peer::{Class, Key, Net};
-use crate::wire::Message;
+use crate::wire::Remark;
 
 /// What a transfer adds for its listeners alone, among them all, and what a few verdicts take.
 const OWN_BYTES_MAX: usize = 900;
@@ -27,7 +27,7 @@ impl Framing<'_> {
         let share = |&id: &NodeId| {
             let outbox = &self.peers[&id].exchange.as_ref()?.outbox;
             let is_own = |key: &Key| match *key {
-                Key::Message(serial) => matches!(outbox.message(self.now, serial), Some(Message::Verdict(_))),
+                Key::Remark(serial) => matches!(outbox.remark(self.now, serial), Some(Remark::Verdict(_))),
                 key => matches!(key, Key::Receipts(..)),
             };
             let keys = outbox.waiting(Class::Roster).filter(is_own).map(|key| (Class::Roster, key)).collect();

@@ -2,7 +2,7 @@
 //!
 //! Each crew there gives its word, and a reply is whole only if all have. Both sides ask here, so neither waits for the other in vain.
 
-use echelon_crdt::{CommandId, Entry, IdSet, Memo};
+use echelon_crdt::{CommandId, Entry, IdSet, Message};
 use echelon_incident::{NodeId, Tier};
 
 use crate::replica::Replica;
@@ -17,8 +17,8 @@ impl Replica {
         [unit].into_iter().chain(self.crews_moving_out_of(unit).iter().map(NodeId)).collect()
     }
 
-    pub fn ground_of_memo(&self, memo: &Memo) -> Vec<NodeId> {
-        if memo.is_for_devices(self.tree()) { self.ground_of_unit(memo.to) } else { Vec::new() }
+    pub fn ground_of_message(&self, message: &Message) -> Vec<NodeId> {
+        if message.is_for_devices(self.tree()) { self.ground_of_unit(message.to) } else { Vec::new() }
     }
 
     /// No unit of it is under another. A reassignment can gain no one, so it has none.

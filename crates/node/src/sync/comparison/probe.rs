@@ -6,7 +6,7 @@ use echelon_crdt::{MILLISECOND, Time};
 
 use super::shared::Record;
 use crate::peer::Key;
-use crate::wire::{Asker, Message, Section, Verdict};
+use crate::wire::{Asker, Remark, Section, Verdict};
 
 /// The most that a round has under way at once on a short link.
 pub const PROBES_MAX: usize = 8;
@@ -66,7 +66,7 @@ pub fn within<'a>(records: &'a [Record], range: &Range<u64>) -> &'a [Record] {
 /// Multiples of the fan-out fill the leaves, where most of the probes are. No range keeps much over half, as one that
 /// gains a record in every round trip would then never get smaller.
 fn places_in_each_range(places: usize) -> usize {
-    const FAN_OUT: usize = Message::RANGES_MAX;
+    const FAN_OUT: usize = Remark::RANGES_MAX;
     if places <= FAN_OUT { 1 } else { (places.div_ceil(FAN_OUT * FAN_OUT) * FAN_OUT).min(places.div_ceil(2)) }
 }
 
@@ -122,11 +122,11 @@ impl Probe {
         self.ranges.first().zip(self.ranges.last()).map_or(0..0, |(first, last)| first.0.start..last.0.end)
     }
 
-    pub fn to_wire(&self, asker: Asker) -> Message {
+    pub fn to_wire(&self, asker: Asker) -> Remark {
         // Each width is sent as one more, so that a range which runs to the end takes one byte and not ten.
         let width = |range: &Range<u64>| if range.end == u64::MAX { 0 } else { range.end - range.start + 1 };
         let ranges = self.ranges.iter().map(|(range, digest)| (width(range), *digest)).collect();
-        Message::Probe { section: self.section, leaf: self.leaf, from: self.span().start, ranges, asker }
+        Remark::Probe { section: self.section, leaf: self.leaf, from: self.span().start, ranges, asker }
     }
 
     /// The verdict of the side that holds `records`, and those of them that it must send.
@@ -197,7 +197,7 @@ mod tests {
         for whole in 1..5_000 {
             let (mut places, mut trips) = (whole, 1);
             while places_in_each_range(places) > 1 {
-                assert!(places.div_ceil(places_in_each_range(places)) <= Message::RANGES_MAX);
+                assert!(places.div_ceil(places_in_each_range(places)) <= Remark::RANGES_MAX);
                 (places, trips) = (places_in_each_range(places) + 2, trips + 1);
                 assert!(trips <= 5, "{whole} places");
             }

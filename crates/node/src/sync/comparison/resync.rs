@@ -1,7 +1,7 @@
 //! Finds what a link's cursors can't: after a new session, a new upstream or an outage, and now and then regardless.
 //!
 //! The lower node sends digests of ranges of the shared records, and splits those that differ. Every step is a
-//! short message that stands alone, so five seconds of contact makes five seconds of progress.
+//! short remark that stands alone, so five seconds of contact makes five seconds of progress.
 //!
 //! [`Resync`] decides when to ask what. This file joins it to the node: it lends it the records and the link, and acts on
 //! what it finds.
@@ -29,7 +29,7 @@ use crate::peer::{Class, Cue, Exchange, Key, Part, Peer};
 use crate::replica::{Interest, Replica};
 use crate::sync::Replicating;
 use crate::telemetry::Carriage;
-use crate::wire::{Asker, Message, Section, Verdict};
+use crate::wire::{Asker, Remark, Section, Verdict};
 
 /// The link to an upstream, and our side's records.
 struct Uplink<'a> {
@@ -98,8 +98,8 @@ impl Replicating<'_> {
     fn ask_again_if_stalled(&mut self, id: NodeId) {
         let Some(Peer { is_alive, exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
         let Exchange { resync, outbox, .. } = &mut **exchange;
-        let is_question = |message: &Message| matches!(message, Message::Probe { .. } | Message::AskStock(..));
-        if let Some(undated) = resync.review_stall(self.now, || *is_alive && outbox.count_messages(is_question) == 0) {
+        let is_question = |remark: &Remark| matches!(remark, Remark::Probe { .. } | Remark::AskStock(..));
+        if let Some(undated) = resync.review_stall(self.now, || *is_alive && outbox.count_remarks(is_question) == 0) {
             self.counters.resync_stalls += 1;
             undated.into_iter().for_each(|stream| outbox.mark(Class::Roster, Key::Dates(stream, true)));
         }
@@ -175,13 +175,13 @@ impl Replicating<'_> {
         self.peers.live_upstreams().all(|(_, peer)| peer.leads_to_post(&self.incident.tree))
     }
 
-    pub(in crate::sync) fn receive_comparison(&mut self, id: NodeId, serial: u32, message: Message) {
-        match message {
-            Message::Probe { section, leaf, from, ranges, asker } => {
+    pub(in crate::sync) fn receive_comparison(&mut self, id: NodeId, serial: u32, remark: Remark) {
+        match remark {
+            Remark::Probe { section, leaf, from, ranges, asker } => {
                 self.receive_probe(id, serial, asker, Probe::from_wire(section, leaf, from, ranges));
             }
-            Message::Verdict(verdict) => self.receive_verdict(id, verdict),
-            Message::Mark(section, mark) => {
+            Remark::Verdict(verdict) => self.receive_verdict(id, verdict),
+            Remark::Mark(section, mark) => {
                 self.peers.exchange_mut(id).into_iter().for_each(|with| with.resync.take_mark(section, mark));
             }
             _ => self.counters.items_malformed += 1,
@@ -231,8 +231,8 @@ impl Replicating<'_> {
                 // A device can't vouch for another, so its copy of the roster follows its crew's.
                 Key::Card(node) if self.is_device && node != self.me => {
                     if lack == Lack::Sure && may_have_moved_on(node) {
-                        let question = outbox.post(self.now, Class::Roster, Message::WhoIs(node));
-                        resync.await_delivery(&[Key::Message(question)]);
+                        let question = outbox.post(self.now, Class::Roster, Remark::WhoIs(node));
+                        resync.await_delivery(&[Key::Remark(question)]);
                         resync.await_later_cards();
                     }
                     if !reaches_post {

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, EventId, IdSet, MemoId, Receipts, StreamId, fingerprint};
+use echelon_crdt::{CommandId, Entry, EventId, IdSet, MessageId, Receipts, StreamId, fingerprint};
 use echelon_incident::{AmendmentId, NodeId, Topology};
 
 use crate::peer::{Key, Part};
@@ -41,7 +41,7 @@ const UNDATED_MAYDAYS: u64 = 1 << 62;
 /// Past every amendment.
 const ENDED_BODIES: u64 = 1 << 61;
 /// Past every amendment, and before those.
-const MEMOS: u64 = 1 << 60;
+const MESSAGES: u64 = 1 << 60;
 /// Past every amendment, and before the messages.
 const DETAILS: u64 = 1 << 59;
 /// Past every command.
@@ -113,7 +113,7 @@ pub fn shared(
         }
         Section::History => {
             listing.details();
-            listing.memos();
+            listing.messages();
             listing.ended_bodies();
             listing.tracks(true);
         }
@@ -175,17 +175,17 @@ impl Listing<'_> {
     }
 
     /// Each open one, and its receipts.
-    fn memos(&mut self) {
+    fn messages(&mut self) {
         let Self { replica, interest, .. } = *self;
-        let sender = |place: u64| MemoId::all_of(NodeId((place.saturating_sub(MEMOS) >> 32) as u32));
+        let sender = |place: u64| MessageId::all_of(NodeId((place.saturating_sub(MESSAGES) >> 32) as u32));
         let ids = *sender(self.places.start).start()..=*sender(self.places.end.max(self.places.start)).end();
-        for (&id, Filed { memo, .. }) in replica.memos.open.range(ids) {
-            let place = MEMOS + (u64::from(id.from.0) << 32) + u64::from(id.number << 1);
-            if interest.wants_memo(replica, memo) {
-                self.add(place, Key::Memo(id), || Some(fingerprint(&id)));
-                self.add(place + 1, Key::MemoReceipts(id), || {
-                    let share = interest.share_of_memo(replica, memo, &memo.received);
-                    let rulings = interest.rulings_of(replica, memo);
+        for (&id, Filed { message, .. }) in replica.messages.open.range(ids) {
+            let place = MESSAGES + (u64::from(id.from.0) << 32) + u64::from(id.number << 1);
+            if interest.wants_message(replica, message) {
+                self.add(place, Key::Message(id), || Some(fingerprint(&id)));
+                self.add(place + 1, Key::MessageReceipts(id), || {
+                    let share = interest.share_of_message(replica, message, &message.received);
+                    let rulings = interest.rulings_of(replica, message);
                     (!share.is_empty() || rulings != Default::default()).then(|| fingerprint(&(id, share, rulings)))
                 });
             }

@@ -7,7 +7,7 @@ use crate::peer::{Class, Key, Outbox, Peer};
 use crate::presence::PRESENT_FOR;
 use crate::sync::Replicating;
 use crate::sync::spread::Way;
-use crate::wire::Message;
+use crate::wire::Remark;
 
 impl Replicating<'_> {
     /// Whether a chain that a caller's crew has left still lists its maydays.
@@ -49,10 +49,9 @@ impl Replicating<'_> {
         for upstream in Vec::from_iter(self.peers.live_upstreams().map(|(id, _)| id)) {
             ids.iter().for_each(|&id| self.repair(upstream, Key::Mayday(id)));
             for caller in ids.iter().map(|id| id.device()) {
-                let is_unasked = |outbox: &Outbox| {
-                    outbox.count_messages(|it| matches!(it, Message::WhoIs(of) if *of == caller)) == 0
-                };
-                self.peers.post(self.now, upstream, Class::Roster, Message::WhoIs(caller), is_unasked);
+                let is_unasked =
+                    |outbox: &Outbox| outbox.count_remarks(|it| matches!(it, Remark::WhoIs(of) if *of == caller)) == 0;
+                self.peers.post(self.now, upstream, Class::Roster, Remark::WhoIs(caller), is_unasked);
             }
         }
     }

@@ -12,10 +12,10 @@ use crate::peer::{Class, Key, Source};
 use crate::replica::LastMove;
 use crate::sync::Replicating;
 use crate::sync::spread::Way;
-use crate::wire::Message;
+use crate::wire::Remark;
 
 /// A link with this many messages waiting takes none of these. They are sent again for as long as the doubt lasts.
-const MESSAGES_MAX: usize = 8;
+const REMARKS_MAX: usize = 8;
 
 impl Replicating<'_> {
     /// Whether a device lists this caller's maydays only by a card that it has dropped. No comparison covers them then.
@@ -53,9 +53,9 @@ impl Replicating<'_> {
                 Way::Down => peer == device || (!side.is_device() && side.wants_maydays_of(replica, device)),
                 Way::Spare => false,
             };
-            let goes = leads_there && exchange.outbox.message_count() < MESSAGES_MAX;
+            let goes = leads_there && exchange.outbox.remark_count() < REMARKS_MAX;
             if goes {
-                exchange.outbox.post(now, Class::Roster, Message::LostMove(device, Box::new(card.clone())));
+                exchange.outbox.post(now, Class::Roster, Remark::LostMove(device, Box::new(card.clone())));
             }
             goes
         });

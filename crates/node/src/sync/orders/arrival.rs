@@ -7,7 +7,7 @@ use super::Orders;
 use crate::peer::{Class, Part};
 use crate::replica::Interest;
 use crate::sync::Replicating;
-use crate::wire::{Message, Section};
+use crate::wire::{Remark, Section};
 
 /// On a device, from such a move until it has compared with a crew there.
 #[derive(Default)]
@@ -44,7 +44,7 @@ impl Replicating<'_> {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         if let Some(from) = arrival.untold_from.take() {
             let lasts = std::mem::take(&mut arrival.lasts);
-            exchange.outbox.post(self.now, Class::Orders, Message::Arrival { from, lasts });
+            exchange.outbox.post(self.now, Class::Orders, Remark::Arrival { from, lasts });
         }
     }
 

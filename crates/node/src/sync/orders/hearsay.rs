@@ -21,7 +21,7 @@ use crate::replica::signed_part;
 use crate::sync::Replicating;
 use crate::sync::comparison::probe::ANSWERS_MAX;
 use crate::sync::spread::FRESH_FOR;
-use crate::wire::{Backing, Item, Message, Section, Signed};
+use crate::wire::{Backing, Item, Remark, Section, Signed};
 
 /// A question or its answer can die with any relay, so one that an inbox waits for is asked again after this.
 const ASK_AGAIN_AFTER: Timer = Timer::new(2 * SECOND, 2);
@@ -248,9 +248,9 @@ impl Replicating<'_> {
 
     /// Returns whether there was room.
     fn post_question(&mut self, to: NodeId, stream: StreamId, numbers: &IdSet) -> bool {
-        let is_question = |message: &Message| matches!(message, Message::Doubted(..));
-        let has_room = |outbox: &Outbox| outbox.count_messages(is_question) < QUESTIONS_MAX;
-        self.peers.post(self.now, to, Class::Roster, Message::Doubted(stream, numbers.clone()), has_room)
+        let is_question = |remark: &Remark| matches!(remark, Remark::Doubted(..));
+        let has_room = |outbox: &Outbox| outbox.count_remarks(is_question) < QUESTIONS_MAX;
+        self.peers.post(self.now, to, Class::Roster, Remark::Doubted(stream, numbers.clone()), has_room)
     }
 
     /// A command that is not here comes with the asker's comparison, after which it asks again.
@@ -388,9 +388,9 @@ impl Replicating<'_> {
         if numbers.is_empty() {
             return;
         }
-        let is_answer = |message: &Message| matches!(message, Message::Standing { .. });
-        let has_room = |outbox: &Outbox| outbox.count_messages(is_answer) < ANSWERS_MAX;
+        let is_answer = |remark: &Remark| matches!(remark, Remark::Standing { .. });
+        let has_room = |outbox: &Outbox| outbox.count_remarks(is_answer) < ANSWERS_MAX;
         let numbers = numbers.runs().take(Item::RUNS_MAX).collect();
-        self.peers.post(self.now, to, Class::Roster, Message::Standing { stream, numbers, backing }, has_room);
+        self.peers.post(self.now, to, Class::Roster, Remark::Standing { stream, numbers, backing }, has_room);
     }
 }

@@ -16,7 +16,7 @@ use crate::period::{Period, Timer};
 use crate::replica::signed_part;
 use crate::signing::Statement;
 use crate::sync::Replicating;
-use crate::wire::{Item, Message, Section};
+use crate::wire::{Item, Remark, Section};
 
 /// Most commands that come out of order are a lost frame's, which is sent again sooner than this.
 const ASK_AFTER: Timer = Timer::new(SECOND, 1);
@@ -142,7 +142,7 @@ impl Replicating<'_> {
             Some(way) => {
                 let numbers = self.state.orders.missing.unasked(self.now, path, stream, numbers);
                 if !numbers.is_empty() {
-                    self.post_on_missing(way, Message::Missing(stream, numbers));
+                    self.post_on_missing(way, Remark::Missing(stream, numbers));
                 }
             }
             None => {
@@ -208,20 +208,20 @@ impl Replicating<'_> {
         for id in self.peers.keys().copied().filter(|&id| Some(id) != way).filter(has_asked).collect::<Vec<_>>() {
             self.post_on_missing(
                 id,
-                Message::OutOfReach(stream, numbers.runs().take(Item::RUNS_MAX).collect(), is_lost),
+                Remark::OutOfReach(stream, numbers.runs().take(Item::RUNS_MAX).collect(), is_lost),
             );
         }
     }
 
-    fn post_on_missing(&mut self, id: NodeId, message: Message) {
+    fn post_on_missing(&mut self, id: NodeId, remark: Remark) {
         // A turn on a net is too short to let a comparison's probes go first.
-        let class = if share_net(self.incident, self.me, id) && matches!(message, Message::Missing(..)) {
+        let class = if share_net(self.incident, self.me, id) && matches!(remark, Remark::Missing(..)) {
             Class::Orders
         } else {
             Class::Roster
         };
-        let is_new = |outbox: &Outbox| class == Class::Roster || outbox.count_messages(|other| *other == message) == 0;
+        let is_new = |outbox: &Outbox| class == Class::Roster || outbox.count_remarks(|other| *other == remark) == 0;
         self.peers
-            .post(self.now, id, class, message.clone(), |outbox| outbox.message_count() < QUEUED_MAX && is_new(outbox));
+            .post(self.now, id, class, remark.clone(), |outbox| outbox.remark_count() < QUEUED_MAX && is_new(outbox));
     }
 }

@@ -13,7 +13,7 @@ use crate::replica::{Interest, Replica};
 use crate::router::Route;
 use crate::sync::Replicating;
 use crate::sync::comparison::probe::ANSWERS_MAX;
-use crate::wire::{Item, Message, Section, Stock};
+use crate::wire::{Item, Remark, Section, Stock};
 
 /// With more streams than this, asking about them before the link is level would hold up the comparison.
 const EARLY_STREAMS_MAX: usize = 32;
@@ -83,20 +83,20 @@ impl Replicating<'_> {
         }
         if !self.is_device {
             self.offer_stray_receipts(id);
-            self.offer_stray_memos(id);
+            self.offer_stray_messages(id);
         }
     }
 
     /// And for their messages, and their receipts of others'.
-    fn offer_stray_memos(&mut self, upstream: NodeId) {
+    fn offer_stray_messages(&mut self, upstream: NodeId) {
         let Some(exchange) = self.peers.exchange_mut(upstream) else { return };
         let (replica, interest) = (&self.replica, &self.route.interest);
-        for memo in replica.memos.open.values().map(|filed| &filed.memo) {
-            if !interest.wants_memo(replica, memo) {
-                exchange.outbox.mark(Class::Repair, Key::Memo(memo.id));
+        for message in replica.messages.open.values().map(|filed| &filed.message) {
+            if !interest.wants_message(replica, message) {
+                exchange.outbox.mark(Class::Repair, Key::Message(message.id));
             }
-            if interest.share_of_memo(replica, memo, &memo.received) != memo.received {
-                exchange.outbox.mark(Class::Roster, Key::MemoReceipts(memo.id));
+            if interest.share_of_message(replica, message, &message.received) != message.received {
+                exchange.outbox.mark(Class::Roster, Key::MessageReceipts(message.id));
             }
         }
     }
@@ -158,7 +158,7 @@ impl Replicating<'_> {
             && let Some(stream) = strays.unasked.pop_first()
         {
             if strays.asked.insert(stream) {
-                exchange.outbox.post(self.now, Class::Roster, Message::AskStock(stream));
+                exchange.outbox.post(self.now, Class::Roster, Remark::AskStock(stream));
             }
         }
     }
@@ -179,7 +179,7 @@ impl Replicating<'_> {
             cancels: numbers(|entry| entry.cancel.is_some()).fitting(&mut room),
         };
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        if exchange.outbox.count_messages(|message| matches!(message, Message::Stock(..)))
+        if exchange.outbox.count_remarks(|remark| matches!(remark, Remark::Stock(..)))
             + exchange.resync.answers_waiting()
             > ANSWERS_MAX
         {
@@ -189,9 +189,9 @@ impl Replicating<'_> {
         // The asker may hold commands that were swept while it was off, and must drop them before it vouches for them.
         if self.replica.sweeps().contains_key(&stream) {
             exchange.outbox.mark(Class::Roster, Key::Sweep(stream));
-            exchange.resync.answer_after(Section::Orders, vec![Key::Sweep(stream)], Message::Stock(stream, stock));
+            exchange.resync.answer_after(Section::Orders, vec![Key::Sweep(stream)], Remark::Stock(stream, stock));
         } else {
-            exchange.outbox.post(self.now, Class::Roster, Message::Stock(stream, stock));
+            exchange.outbox.post(self.now, Class::Roster, Remark::Stock(stream, stock));
         }
     }
 

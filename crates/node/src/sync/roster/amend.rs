@@ -16,7 +16,7 @@ use crate::replica::NAME_WAIT;
 use crate::replica::{Interest, Replica};
 use crate::sync::Replicating;
 use crate::sync::spread::Way;
-use crate::wire::{Message, Section};
+use crate::wire::{Remark, Section};
 
 const ASK_PERIOD: Timer = Timer::new(2 * SECOND, 3);
 /// A peer that names many radios and acknowledges nothing must not fill our memory with questions.
@@ -137,18 +137,18 @@ impl Replicating<'_> {
     pub(in crate::sync) fn ask_name(&mut self, device: NodeId, source: Source) {
         let Some(peer) = source.filter(|_| self.replica.lacks_name(device)) else { return };
         let asked_at = self.replica.await_name(device, self.now);
-        let exchange = self.peers.exchange_mut(peer).filter(|to| to.outbox.message_count() < QUEUED_MAX);
+        let exchange = self.peers.exchange_mut(peer).filter(|to| to.outbox.remark_count() < QUEUED_MAX);
         if let Some(exchange) = exchange.filter(|to| self.now >= asked_at.saturating_add(ASK_PERIOD.at(to.period))) {
             *asked_at = self.now;
-            exchange.outbox.post(self.now, Class::Urgent, Message::WhoIs(device));
+            exchange.outbox.post(self.now, Class::Urgent, Remark::WhoIs(device));
         }
     }
 
     /// A reassignment can likewise overtake the addition of the crew that it leads to.
     pub(in crate::sync) fn ask_for_unit(&mut self, unit: NodeId, source: Source) {
         let Some(peer) = source.filter(|_| !self.incident.tree.is_placed(unit)) else { return };
-        if let Some(exchange) = self.peers.exchange_mut(peer).filter(|to| to.outbox.message_count() < QUEUED_MAX) {
-            exchange.outbox.post(self.now, Class::Urgent, Message::WhoIs(unit));
+        if let Some(exchange) = self.peers.exchange_mut(peer).filter(|to| to.outbox.remark_count() < QUEUED_MAX) {
+            exchange.outbox.post(self.now, Class::Urgent, Remark::WhoIs(unit));
         }
     }
 

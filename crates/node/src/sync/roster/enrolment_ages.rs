@@ -6,7 +6,7 @@ use echelon_incident::NodeId;
 
 use crate::peer::Class;
 use crate::sync::Replicating;
-use crate::wire::{Age, Message};
+use crate::wire::{Age, Remark};
 
 const TOLD_EVERY_S: Time = 5;
 
@@ -15,10 +15,10 @@ impl Replicating<'_> {
     pub fn tell_ages_of_doubted_enrolments(&mut self) {
         let other = self.incident.tree.other_post(self.me).filter(|_| self.now / SECOND % TOLD_EVERY_S == 0);
         let Some(to) = other.and_then(|post| self.peers.exchange_mut(post)) else { return };
-        if to.outbox.count_messages(|message| matches!(message, Message::EnrolledAgo(..))) == 0 {
+        if to.outbox.count_remarks(|remark| matches!(remark, Remark::EnrolledAgo(..))) == 0 {
             let (amendments, doubted) = (&self.replica.amendments, self.replica.amendments.maybe_revoked());
             for &(at, radio) in amendments.enrolled_here.iter().filter(|(_, radio)| doubted.contains(radio.0)) {
-                to.outbox.post(self.now, Class::Roster, Message::EnrolledAgo(radio, Age::at_most(self.now - at)));
+                to.outbox.post(self.now, Class::Roster, Remark::EnrolledAgo(radio, Age::at_most(self.now - at)));
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::peer::{Class, Outbox};
 use crate::replica::Replica;
 use crate::sync::Replicating;
 use crate::sync::spread::Way;
-use crate::wire::Message;
+use crate::wire::Remark;
 
 /// On one link. The rest wait with their sender.
 const QUEUED_MAX: usize = 32;
@@ -32,7 +32,7 @@ fn crews_kept_by(tree: &Topology, unit: NodeId) -> impl Iterator<Item = NodeId> 
 }
 
 fn count_queued(outbox: &Outbox) -> usize {
-    outbox.count_messages(|message| matches!(message, Message::HeardAt { .. }))
+    outbox.count_remarks(|remark| matches!(remark, Remark::HeardAt { .. }))
 }
 
 fn is_of_use(replica: &Replica, unit: NodeId, radio: NodeId) -> bool {
@@ -97,7 +97,7 @@ impl Replicating<'_> {
             false => last_heard_at(self.replica, self.saver, radio)?,
         };
         let class = if is_crew { Class::Archive } else { Class::Repair };
-        with.outbox.post(self.now, class, Message::HeardAt { to, radio, address });
+        with.outbox.post(self.now, class, Remark::HeardAt { to, radio, address });
         peer.wake();
         Some(())
     }
@@ -127,7 +127,7 @@ impl Replicating<'_> {
             };
             let goes = leads_there && count_queued(&exchange.outbox) < QUEUED_MAX;
             if goes {
-                exchange.outbox.post(now, Class::Repair, Message::HeardAt { to, radio, address: address.clone() });
+                exchange.outbox.post(now, Class::Repair, Remark::HeardAt { to, radio, address: address.clone() });
             }
             goes
         });

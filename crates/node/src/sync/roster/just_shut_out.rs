@@ -17,7 +17,7 @@ use crate::disk::Row;
 use crate::peer::{Class, Part, Source};
 use crate::period::Timer;
 use crate::sync::Replicating;
-use crate::wire::Message;
+use crate::wire::Remark;
 
 /// The promised time for a record to reach every unit.
 const SPREADS_WITHIN: Timer = Timer::new(60 * SECOND, 6);
@@ -98,7 +98,7 @@ impl Replicating<'_> {
             self.state.roster.shut_out_by.insert((radio, self.me));
             let above = self.peers.iter().filter(|&(&id, peer)| peer.is_alive && tree.tier(id) < tree.tier(self.me));
             for id in Vec::from_iter(above.map(|(&id, _)| id)) {
-                self.peers.post(self.now, id, Class::Urgent, Message::ShutOut(radio), |_| true);
+                self.peers.post(self.now, id, Class::Urgent, Remark::ShutOut(radio), |_| true);
             }
         }
     }

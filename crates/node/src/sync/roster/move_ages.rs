@@ -8,14 +8,14 @@ use crate::peer::{Class, Source};
 use crate::replica::{Interest, LastMove};
 use crate::sync::spread::Way;
 use crate::sync::{Origin, Replicating};
-use crate::wire::{Age, Message};
+use crate::wire::{Age, Remark};
 
 /// A link with this many messages waiting takes none of these. The device asks again for as long as its doubt lasts.
-const MESSAGES_MAX: usize = 32;
+const REMARKS_MAX: usize = 32;
 
 impl Replicating<'_> {
     pub(crate) fn ask_since_when(&mut self) {
-        let question = Message::SinceWhen(self.me, self.replica.card(self.me).crew.version);
+        let question = Remark::SinceWhen(self.me, self.replica.card(self.me).crew.version);
         self.post_onward(None, &question, |_, way, _| way == Way::Up);
     }
 
@@ -24,10 +24,10 @@ impl Replicating<'_> {
             return;
         }
         if self.knows_move(device, version) {
-            let answer = Message::Since(device, version, Age::at_most(self.now - self.replica.last_move(device).by));
+            let answer = Remark::Since(device, version, Age::at_most(self.now - self.replica.last_move(device).by));
             self.post_onward(None, &answer, |peer, _, _| peer == from);
         }
-        self.post_onward(Some(from), &Message::SinceWhen(device, version), |_, way, _| way == Way::Up);
+        self.post_onward(Some(from), &Remark::SinceWhen(device, version), |_, way, _| way == Way::Up);
     }
 
     pub(in crate::sync) fn receive_since(&mut self, device: NodeId, version: u64, age: Age, origin: Origin) {
@@ -39,7 +39,7 @@ impl Replicating<'_> {
             self.replica.note_move(device, LastMove::by(by));
             self.changes.push_back(Change::DateWaitEnded);
         }
-        let answer = Message::Since(device, version, Age::at_most(self.now - by));
+        let answer = Remark::Since(device, version, Age::at_most(self.now - by));
         self.post_onward(Some(origin.peer), &answer, |peer, way, side| {
             way == Way::Down && (peer == device || side.serves(device))
         });
@@ -51,12 +51,12 @@ impl Replicating<'_> {
         card.crew.version == version && (version > 0 || card.last_move().is_some())
     }
 
-    fn post_onward(&mut self, source: Source, message: &Message, leads: impl Fn(NodeId, Way, &Interest) -> bool) {
+    fn post_onward(&mut self, source: Source, remark: &Remark, leads: impl Fn(NodeId, Way, &Interest) -> bool) {
         let now = self.now;
         self.each_onward(source, |_, peer, way, exchange| {
-            let goes = leads(peer, way, &exchange.interest) && exchange.outbox.message_count() < MESSAGES_MAX;
+            let goes = leads(peer, way, &exchange.interest) && exchange.outbox.remark_count() < REMARKS_MAX;
             if goes {
-                exchange.outbox.post(now, Class::Roster, message.clone());
+                exchange.outbox.post(now, Class::Roster, remark.clone());
             }
             goes
         });

@@ -76,7 +76,7 @@ impl Exchange {
     }
 
     fn has_records_waiting(&self) -> bool {
-        let is_record = |key: Key| !(key.is_periodic() || matches!(key, Key::Advert | Key::Message(_) | Key::Card(_)));
+        let is_record = |key: Key| !(key.is_periodic() || matches!(key, Key::Advert | Key::Remark(_) | Key::Card(_)));
         let classes = &Class::ALL[..=Class::Roster as usize];
         classes.iter().any(|&class| self.outbox.owes_criticals(class) || self.outbox.waiting(class).any(is_record))
     }

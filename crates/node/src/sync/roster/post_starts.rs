@@ -10,7 +10,7 @@ use crate::DiskError;
 use crate::disk::Row;
 use crate::peer::{Class, Outbox};
 use crate::sync::Replicating;
-use crate::wire::Message;
+use crate::wire::Remark;
 
 /// A post that asks and acknowledges nothing must not fill our memory with answers.
 const QUEUED_MAX: usize = 128;
@@ -77,8 +77,8 @@ impl Replicating<'_> {
         let mut witnesses = tree.relays_under_posts().into_iter().chain(tree.other_post(self.me));
         *has_all_answers = witnesses.all(|unit| answers.contains_key(&unit));
         for unit in awaited {
-            let question = Message::AskStartOrder(starts);
-            let is_new = |outbox: &Outbox| outbox.count_messages(|queued| *queued == question) == 0;
+            let question = Remark::AskStartOrder(starts);
+            let is_new = |outbox: &Outbox| outbox.count_remarks(|queued| *queued == question) == 0;
             self.peers.post(self.now, unit, Class::Urgent, question.clone(), is_new);
         }
     }
@@ -87,9 +87,8 @@ impl Replicating<'_> {
         if self.incident.tree.is_post(post) {
             let times = starts.map(|start| self.when_heard(start));
             self.counters.disk_errors += u64::from(times.iter().any(Result::is_err));
-            let answer =
-                Message::StartOrder(starts, matches!(times, [Ok(Some(first)), Ok(Some(next))] if first < next));
-            self.peers.post(self.now, post, Class::Urgent, answer, |outbox| outbox.message_count() < QUEUED_MAX);
+            let answer = Remark::StartOrder(starts, matches!(times, [Ok(Some(first)), Ok(Some(next))] if first < next));
+            self.peers.post(self.now, post, Class::Urgent, answer, |outbox| outbox.remark_count() < QUEUED_MAX);
         }
     }
 

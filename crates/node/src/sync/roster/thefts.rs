@@ -24,7 +24,7 @@ use crate::peer::{Class, Cue, Source};
 use crate::replica::{Call, is_mayday};
 use crate::signing::{Statement, is_cancelled_by_thief};
 use crate::sync::Replicating;
-use crate::wire::{Evidence, Forgery, Message, Signed};
+use crate::wire::{Evidence, Forgery, Remark, Signed};
 
 /// An alarm outlasts the longest wait between two comparisons.
 const SHOWN_FOR: Time = 900 * SECOND;
@@ -92,7 +92,7 @@ impl Replicating<'_> {
     pub(in crate::sync) fn answer_refused_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
         let evidence = Evidence::new(&self.replica.incident, Forgery::Clearing(id, clearing));
         if let Some(peer) = source.filter(|_| evidence.relay.is_some()) {
-            self.peers.post(self.now, peer, Class::Roster, Message::Forgery(evidence.into()), evidence::has_room);
+            self.peers.post(self.now, peer, Class::Roster, Remark::Forgery(evidence.into()), evidence::has_room);
         }
     }
 

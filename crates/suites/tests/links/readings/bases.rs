@@ -1,7 +1,7 @@
 //! Each end of a link keeps the readings that the next ones are coded against. They must stay alike, and not pile up.
 
 use echelon_api::{Request, body_of};
-use echelon_node::wire::{Item, Message};
+use echelon_node::wire::{Item, Remark};
 use echelon_sim::{Cluster, SECOND};
 use echelon_suites::*;
 
@@ -45,6 +45,6 @@ fn readings_that_can_not_be_read_are_not_acknowledged_and_their_sender_is_told_t
     radio.link(&mut cluster, CREW);
     assert!(!radio.is_acknowledged(&mut cluster, CREW, &encode(&Item::Readings(vec![0x5a; 8]))));
     radio.expect(&mut cluster, "the crew's answer", |radio, _| {
-        radio.heard.iter().any(|(_, item)| matches!(item, Item::Message { message: Message::ForgetBases, .. }))
+        radio.heard.iter().any(|(_, item)| matches!(item, Item::Remark { remark: Remark::ForgetBases, .. }))
     });
 }

@@ -218,8 +218,8 @@ fn no_device_moves_a_caller_by_a_move_that_it_never_made() {
     for (serial, tag) in (0..).zip([None, Some([1; 4])]) {
         let mut card = echelon_crdt::Card { tag, ..echelon_crdt::Card::at_home(cluster.id(CREW), Default::default()) };
         card.crew.version = 5_000;
-        let message = echelon_node::wire::Message::LostMove(cluster.id(CALLER), Box::new(card));
-        mate.say(&mut cluster, CREW, &[Item::Message { serial, message }]);
+        let remark = echelon_node::wire::Remark::LostMove(cluster.id(CALLER), Box::new(card));
+        mate.say(&mut cluster, CREW, &[Item::Remark { serial, remark }]);
     }
     mate.run_for(&mut cluster, 30 * SECOND);
     assert_eq!(cluster.at(CALLER).counter("signatures_refused"), 2);

@@ -1,6 +1,6 @@
 //! What a captured radio or relay can do with leaders' calls.
 
-use echelon_node::wire::{Call, CallProof, Hop, Item, Leg, Message, RelayTime, Statement};
+use echelon_node::wire::{Call, CallProof, Hop, Item, Leg, RelayTime, Remark, Statement};
 
 use super::*;
 
@@ -30,10 +30,10 @@ impl Radio {
     fn send(&mut self, cluster: &mut Cluster, to: &str, hop: Hop) -> Option<RelayTime> {
         self.serial += 1;
         self.captured.heard.clear();
-        self.captured.say(cluster, to, &[Item::Message { serial: self.serial, message: Message::Leader(hop.into()) }]);
+        self.captured.say(cluster, to, &[Item::Remark { serial: self.serial, remark: Remark::Leader(hop.into()) }]);
         self.captured.run_for(cluster, 10 * SECOND);
         self.captured.heard.iter().find_map(|(_, item)| match item {
-            Item::Message { message: Message::Leader(hop), .. } if let Leg::Back(response, _) = &hop.leg => {
+            Item::Remark { remark: Remark::Leader(hop), .. } if let Leg::Back(response, _) = &hop.leg => {
                 Some(response.now)
             }
             _ => None,

@@ -9,12 +9,12 @@ use crate::sync::Replicating;
 use crate::sync::comparison::repair::MANY_STARTS;
 use crate::sync::probe::{ANSWERS_MAX, Probe, mark_of};
 use crate::sync::shared::{Record, shared};
-use crate::wire::{Asker, Message, Section};
+use crate::wire::{Asker, Remark, Section};
 
 impl Replicating<'_> {
     pub(super) fn receive_probe(&mut self, id: NodeId, serial: u32, asker: Asker, probe: Probe) {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        let queued = exchange.outbox.count_messages(|message| matches!(message, Message::Verdict(_)));
+        let queued = exchange.outbox.count_remarks(|remark| matches!(remark, Remark::Verdict(_)));
         if exchange.resync.answers_waiting() + queued > ANSWERS_MAX {
             self.counters.items_unauthorised += 1;
             return;
@@ -119,7 +119,7 @@ impl Replicating<'_> {
                 }
             }
             pass_queued_roster(&mut exchange.outbox, &awaited);
-            exchange.resync.answer_after(probe.section, awaited, Message::Verdict(verdict));
+            exchange.resync.answer_after(probe.section, awaited, Remark::Verdict(verdict));
         }
     }
 
@@ -160,7 +160,7 @@ impl Replicating<'_> {
             && let Some(section) =
                 exchange.with_resync(|resync, rest| resync.marks.next_due(|keys| rest.drop_delivered(keys)))
         {
-            let mark = Message::Mark(section, mark_of(&self.shared_with(id, section)));
+            let mark = Remark::Mark(section, mark_of(&self.shared_with(id, section)));
             self.peers.post(self.now, id, Class::Roster, mark, |_| true);
         }
     }

@@ -33,7 +33,7 @@ use crate::period::{Period, Timer};
 use crate::sync::probe::Probe;
 use crate::sync::roster::OwedCards;
 use crate::sync::shared::Record;
-use crate::wire::{Asker, Item, Message, Readiness, Section, Verdict};
+use crate::wire::{Asker, Item, Readiness, Remark, Section, Verdict};
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
 /// On a net a round costs each station several turns. So each that finds nothing doubles the period, up to so many times.
@@ -151,7 +151,7 @@ pub struct Resync {
     /// How many units were at the top of the peer's side when we last looked.
     tops: usize,
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
-    answers: Vec<(Section, Message, Vec<Key>)>,
+    answers: Vec<(Section, Remark, Vec<Key>)>,
 
     // On both.
     /// The devices whose clearings the peer may lack, and the disk has failed to list.
@@ -435,13 +435,13 @@ impl Resync {
     }
 
     /// Holds an answer until those records have crossed.
-    pub fn answer_after(&mut self, section: Section, keys: Vec<Key>, answer: Message) {
+    pub fn answer_after(&mut self, section: Section, keys: Vec<Key>, answer: Remark) {
         self.answers.push((section, answer, keys));
     }
 
     /// The answers that need wait no longer. `drop_delivered` is as for [`Upstream`].
-    pub fn release_answers(&mut self, drop_delivered: impl Fn(&mut Vec<Key>)) -> Vec<Message> {
-        let is_ready = |(section, _, owed): &mut (Section, Message, Vec<Key>)| {
+    pub fn release_answers(&mut self, drop_delivered: impl Fn(&mut Vec<Key>)) -> Vec<Remark> {
+        let is_ready = |(section, _, owed): &mut (Section, Remark, Vec<Key>)| {
             if self.owed_cards.holds_up(*section) {
                 return false;
             }
@@ -455,7 +455,7 @@ impl Resync {
     pub fn verdicts_if(&self, has: impl Fn(Key) -> bool) -> impl Iterator<Item = Verdict> {
         self.answers.iter().filter_map(move |(section, answer, owed)| match *answer {
             _ if self.owed_cards.holds_up(*section) => None,
-            Message::Verdict(verdict) if self.unlisted.is_empty() && owed.iter().rev().all(|&key| has(key)) => {
+            Remark::Verdict(verdict) if self.unlisted.is_empty() && owed.iter().rev().all(|&key| has(key)) => {
                 Some(verdict)
             }
             _ => None,

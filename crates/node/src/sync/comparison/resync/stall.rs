@@ -4,7 +4,7 @@
 use echelon_crdt::{MILLISECOND, SECOND, Time};
 
 use crate::period::{Period, Timer};
-use crate::wire::{Item, Message};
+use crate::wire::{Item, Remark};
 
 /// Far more than a question and its answer take on a link that has nothing else to do.
 const PATIENCE: Timer = Timer::new(20 * SECOND, 12);
@@ -25,7 +25,7 @@ impl Stall {
     /// For each item that the peer sends.
     pub fn note(&mut self, item: &Item) {
         match item {
-            Item::Message { message: Message::Verdict(_) | Message::Stock(..), .. } => self.since = None,
+            Item::Remark { remark: Remark::Verdict(_) | Remark::Stock(..), .. } => self.since = None,
             Item::Advert { .. }
             | Item::Crew { .. }
             | Item::Presence(_)

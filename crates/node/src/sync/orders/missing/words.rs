@@ -9,7 +9,7 @@ use echelon_incident::NodeId;
 use crate::peer::{Class, Key, Part};
 use crate::period::Timer;
 use crate::sync::Replicating;
-use crate::wire::Message;
+use crate::wire::Remark;
 
 /// Also how long the words have to come unasked.
 const ASK_PERIOD: Timer = Timer::new(4 * SECOND, 3);
@@ -55,8 +55,8 @@ impl Replicating<'_> {
         let Some(way) = self.way_to(id.issuer()).filter(|&way| Some(way) != asker) else { return };
         let asked = &mut self.state.orders.words_asked.commands;
         if asked.len() < ASKED_MAX && asked.insert(id) {
-            let is_same = |queued: &Message| matches!(queued, Message::AskWords(other) if *other == id);
-            self.peers.post(self.now, way, Class::Roster, Message::AskWords(id), |to| to.count_messages(is_same) == 0);
+            let is_same = |queued: &Remark| matches!(queued, Remark::AskWords(other) if *other == id);
+            self.peers.post(self.now, way, Class::Roster, Remark::AskWords(id), |to| to.count_remarks(is_same) == 0);
         }
     }
 }

@@ -8,7 +8,7 @@ use echelon_incident::NodeId;
 
 use super::{HELD_MAX, Replicating, SHOWN_FOR};
 use crate::peer::{Class, Outbox, Source};
-use crate::wire::{Evidence, Message};
+use crate::wire::{Evidence, Remark};
 
 /// Each hop can add this to the wait between two comparisons, and an alarm must outlast the sum.
 const REPEATED_AFTER: Time = 120 * SECOND;
@@ -23,7 +23,7 @@ pub(super) struct Passing {
 }
 
 pub(super) fn has_room(outbox: &Outbox) -> bool {
-    outbox.count_messages(|it| matches!(it, Message::Forgery(_))) < QUEUED_MAX
+    outbox.count_remarks(|it| matches!(it, Remark::Forgery(_))) < QUEUED_MAX
 }
 
 impl Replicating<'_> {
@@ -51,7 +51,7 @@ impl Replicating<'_> {
                 let is_due =
                     known_to.get(&way).is_none_or(|&(told, at)| told != start || *came_at - at > REPEATED_AFTER);
                 if is_due
-                    && self.peers.post(now, way, Class::Roster, Message::Forgery(evidence.clone().into()), has_room)
+                    && self.peers.post(now, way, Class::Roster, Remark::Forgery(evidence.clone().into()), has_room)
                 {
                     known_to.insert(way, (start, now));
                 }

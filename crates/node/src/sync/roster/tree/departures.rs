@@ -92,7 +92,9 @@ impl Replicating<'_> {
             self.offer_cards_of(&self.replica.unheard.radios().minus(&known));
             let orders = Vec::from_iter(self.replica.evacuations().map(|(id, _)| id));
             orders.into_iter().for_each(|id| self.weigh_departures_from(id));
-            Vec::from_iter(self.replica.memos.open.keys().copied()).into_iter().for_each(|id| self.follow_unheard(id));
+            Vec::from_iter(self.replica.messages.open.keys().copied())
+                .into_iter()
+                .for_each(|id| self.follow_unheard(id));
         }
     }
 

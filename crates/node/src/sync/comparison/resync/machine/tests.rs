@@ -46,7 +46,7 @@ impl Upstream for Link {
     }
 
     fn ask(&mut self, probe: &Probe) -> u32 {
-        let Message::Probe { section, leaf, from, ranges, .. } = probe.to_wire(Asker::default()) else {
+        let Remark::Probe { section, leaf, from, ranges, .. } = probe.to_wire(Asker::default()) else {
             panic!("it is no probe")
         };
         self.probes_sent += 1;
@@ -331,8 +331,8 @@ fn an_answer_waits_for_its_records_and_for_clearings_that_the_disk_could_not_lis
     let (mut resync, device) = (Resync::default(), NodeId(5));
     let [card, clearing] = [Key::Card(device), Key::Cleared(device, None)];
     let deliver = |resync: &mut Resync, key| resync.release_answers(|owed| owed.retain(|&other| other != key)).len();
-    resync.answer_after(Section::Orders, vec![card], Message::WhoIs(device));
-    resync.answer_after(Section::Roster, vec![card], Message::WhoIs(device));
+    resync.answer_after(Section::Orders, vec![card], Remark::WhoIs(device));
+    resync.answer_after(Section::Roster, vec![card], Remark::WhoIs(device));
     assert_eq!(deliver(&mut resync, Key::Advert), 0);
     resync.await_listing(device);
     assert_eq!(deliver(&mut resync, card), 1);
@@ -345,7 +345,7 @@ fn an_answer_waits_for_its_records_and_for_clearings_that_the_disk_could_not_lis
 fn a_verdict_may_ride_only_with_all_its_records() {
     let (mut resync, cards) = (Resync::default(), [1, 2].map(|device| Key::Card(NodeId(device))));
     let verdict = Verdict { probe: 0, differs: 1, empty: 0, is_early: false };
-    resync.answer_after(Section::Roster, cards.into(), Message::Verdict(verdict));
+    resync.answer_after(Section::Roster, cards.into(), Remark::Verdict(verdict));
     assert_eq!([1, 2].map(|sent| resync.verdicts_if(|key| cards[..sent].contains(&key)).count()), [0, 1]);
     resync.await_listing(NodeId(1));
     assert_eq!(resync.verdicts_if(|_| true).count(), 0);

@@ -1,16 +1,16 @@
 //! Checks a client's message, and adds it to a draft.
 
 use echelon_api::{ApiError, ErrorCode, MESSAGE_BYTES_MAX, Message, NewMessage};
-use echelon_crdt::{IdSet, Memo, MemoId};
+use echelon_crdt::{IdSet, MessageId};
 use echelon_incident::Tier;
 
 use super::{Draft, Drafting};
 use crate::client::{Outcome, bad_request, check_length};
-use crate::disk::{Effect, put_memo};
-use crate::replica::{Filed, LogPoint, OPEN_MEMOS_MAX};
+use crate::disk::{Effect, put_message};
+use crate::replica::{Filed, LogPoint, OPEN_MESSAGES_MAX};
 
 impl Drafting<'_> {
-    pub(super) fn draft_memo(&self, draft: &mut Draft, message: &NewMessage) -> Outcome<Message> {
+    pub(super) fn draft_message(&self, draft: &mut Draft, message: &NewMessage) -> Outcome<Message> {
         check_length("text", &message.text, MESSAGE_BYTES_MAX)?;
         if message.text.trim().is_empty() {
             return Err(bad_request("the message has no text"));
@@ -29,17 +29,20 @@ impl Drafting<'_> {
         let crew = self.replica.unit_of(self.me);
         let is_direct = self.is_device && tree.host_of(crew) == to && tree.tier(to) < Tier::Strike;
         let to = if is_direct { tree.division_of(crew) } else { to };
-        let drafted = draft.own.effects.iter().filter(|effect| matches!(effect, Effect::Memo(_))).count();
-        if self.replica.memos.open_of(self.me).count() + drafted >= OPEN_MEMOS_MAX {
+        let drafted = draft.own.effects.iter().filter(|effect| matches!(effect, Effect::Message(_))).count();
+        if self.replica.messages.open_of(self.me).count() + drafted >= OPEN_MESSAGES_MAX {
             let refusal = format!(
-                "{OPEN_MEMOS_MAX} of this node's messages are still being passed on, which lasts at least an hour after each \
+                "{OPEN_MESSAGES_MAX} of this node's messages are still being passed on, which lasts at least an hour after each \
                  reaches a command post; nothing was saved. Use voice"
             );
             return Err(ApiError::new(ErrorCode::Forbidden, refusal));
         }
-        let id =
-            MemoId { from: self.me, start: self.incarnation, number: self.replica.memos.sent + 1 + drafted as u32 };
-        let mut memo = Memo {
+        let id = MessageId {
+            from: self.me,
+            start: self.incarnation,
+            number: self.replica.messages.sent + 1 + drafted as u32,
+        };
+        let mut message = echelon_crdt::Message {
             id,
             to,
             is_direct,
@@ -48,13 +51,14 @@ impl Drafting<'_> {
             received: IdSet::default(),
             rulings: Default::default(),
         };
-        memo.rulings.spared = self.replica.departures_followed_by(&memo).iter().map(|(known, _)| known.id()).collect();
+        message.rulings.spared =
+            self.replica.departures_followed_by(&message).iter().map(|(known, _)| known.id()).collect();
         let (point, start, since) = (LogPoint::default(), self.incarnation, self.now);
         let filed =
-            Filed { memo, point, start, since, is_shown: true, is_closed: false, spared_crews: IdSet::default() };
-        let reply = self.show_memo(&filed.memo);
-        draft.own.writes.extend(put_memo(&filed));
-        draft.own.effects.push(Effect::Memo(filed.memo));
+            Filed { message, point, start, since, is_shown: true, is_closed: false, spared_crews: IdSet::default() };
+        let reply = self.show_message(&filed.message);
+        draft.own.writes.extend(put_message(&filed));
+        draft.own.effects.push(Effect::Message(filed.message));
         Ok(reply)
     }
 }

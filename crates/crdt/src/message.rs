@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 use crate::{IdSet, Incarnation, Join, Time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MemoId {
+pub struct MessageId {
     pub from: NodeId,
     pub start: Incarnation,
     pub number: u32,
 }
 
-impl MemoId {
+impl MessageId {
     pub fn all_of(from: NodeId) -> RangeInclusive<Self> {
         Self { from, start: [0; 4], number: 0 }..=Self { from, start: [u8::MAX; 4], number: u32::MAX }
     }
@@ -23,8 +23,8 @@ impl MemoId {
 
 /// Its words never change, and its receipts only grow.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Memo {
-    pub id: MemoId,
+pub struct Message {
+    pub id: MessageId,
     pub to: NodeId,
     /// Whether its sender worked directly for `to`, and that is a division.
     pub is_direct: bool,
@@ -66,7 +66,7 @@ impl Rulings {
     }
 }
 
-impl Memo {
+impl Message {
     /// Whether each device of its unit gets it.
     pub fn is_for_devices(&self, tree: &Topology) -> bool {
         tree.is_device(self.id.from) && (self.is_direct || tree.tier(self.to) >= Tier::Strike)
