@@ -2,9 +2,12 @@
 
 mod alarm;
 mod caller;
+mod escorts;
+mod mate;
 mod rest;
 mod roll_call;
 mod station;
+mod stray;
 mod transfers;
 
 use echelon_incident::{NetSettings, NodeId, Role};
@@ -13,10 +16,13 @@ use rand_chacha::ChaCha8Rng;
 
 use self::alarm::Alarms;
 use self::caller::{HUSHED_FOR, REST};
+use self::mate::Carrying;
 use self::roll_call::Asking;
 pub use self::roll_call::Seat;
 use self::station::BLIND_KNOCK_PERIOD;
+use self::stray::Straying;
 use crate::burst::Burst;
+use crate::errands::Errands;
 use crate::floor::{Floor, caller_name, skips};
 use crate::frame::{Frame, Initial, Letter};
 use crate::incidents::{Incidents, Mark};
@@ -200,6 +206,12 @@ pub struct Access {
     /// calling the roll for it.
     head_started_at: Time,
     is_covering: bool,
+
+    /// Whether it is a device, which crew-mates carry when it hears no caller.
+    may_carry: bool,
+    straying: Straying,
+    carrying: Carrying,
+    errands: Errands,
 }
 
 impl Access {
@@ -270,6 +282,10 @@ impl Access {
             asking: None,
             head_started_at: if role == Role::Head { now } else { LONG_AGO },
             is_covering: false,
+            may_carry: false,
+            straying: Straying::new(now),
+            carrying: Carrying::default(),
+            errands: Errands::default(),
             random,
         }
     }
@@ -459,12 +475,19 @@ impl Access {
     ) -> Option<Heard> {
         let (frame, is_of_incident) = self.incidents.read(bytes)?;
         let (has_left, is_heeded) = (now > self.leaves_at, is_of_incident && !is_replaced(frame.from, frame.initial));
-        if self.role == Role::Child && frame.call.is_some() && is_heeded && (frame.net == self.home || has_left) {
-            let net = if may_serve(frame.net) { frame.net } else { self.net };
-            if std::mem::replace(&mut self.net, net) != net {
-                (self.turn_had_at, self.knocks, self.rounds_without_head) = (LONG_AGO, 0, 0);
-                (self.head_start, self.beside_at) = (None, LONG_AGO);
-            }
+        let frame = match frame.via {
+            Some(via) => match self.hear_carried(now, frame, via, is_heeded) {
+                Ok(frame) => frame,
+                Err(heard) => return is_of_incident.then_some(heard),
+            },
+            None => frame,
+        };
+        let may_move = self.role == Role::Child && frame.call.is_some() && is_heeded && may_serve(frame.net);
+        if may_move && frame.net != self.net && (frame.net == self.home || has_left) {
+            self.move_to(frame.net);
+        }
+        if is_heeded && frame.via.is_none() {
+            self.hear_straight(now, &frame, may_serve);
         }
         // A head leaves alone those who follow its successor, but not those who have yet to hear of it.
         let may_be_ours = || frame.net_initial == self.initial || is_replaced(frame.net, frame.net_initial);
@@ -576,6 +599,11 @@ impl Access {
         is_of_incident.then_some(Heard { from: frame.from, letters: letters.collect(), is_from_child, has_restarted })
     }
 
+    fn move_to(&mut self, net: NodeId) {
+        (self.net, self.turn_had_at, self.knocks, self.rounds_without_head) = (net, LONG_AGO, 0, 0);
+        (self.head_start, self.beside_at) = (None, LONG_AGO);
+    }
+
     fn name(&self) -> NodeId {
         caller_name(&self.frame())
     }
@@ -584,18 +612,19 @@ impl Access {
     pub fn due(&self) -> Time {
         let turn = self.turn.filter(|&(at, size, _)| size.is_some() || self.wants_door(at)).map(|(at, ..)| at);
         let other = if self.is_lost { self.blind_knock_at } else { self.round_at().unwrap_or(Time::MAX) };
-        turn.into_iter().chain(self.alarm_at()).fold(other, Time::min)
+        [turn, self.alarm_at(), self.plea_at(), self.carry_at()].into_iter().flatten().fold(other, Time::min)
     }
 
     pub fn grant(&mut self, now: Time) -> Option<Grant> {
         self.polled_at = now;
-        let is_alarm = self.alarm_at().is_some_and(|at| at <= now);
+        let is_plea = self.begin_plea(now);
+        let is_alarm = self.alarm_at().is_some_and(|at| at <= now) || (is_plea && self.need >= Need::Urgent);
         let (caller, size) = match self.turn.take_if(|&mut (at, ..)| at <= now) {
             // Too late a start would spoil the next turn too.
             Some((at, Some(size), caller)) if now - at < self.timing.scaled(40 * MILLISECOND) => {
                 (Some(caller), Some(size))
             }
-            _ if is_alarm => (Some(self.caller), None),
+            _ if is_alarm || is_plea => (Some(self.caller), None),
             Some((at, None, caller)) if now - at < self.timing.door() && self.knocks_now(at) => (Some(caller), None),
             _ if self.round_at().is_some_and(|at| at <= now) => return Some(self.grant_burst(now)),
             _ if self.is_lost && self.blind_knock_at <= now => (None, None),
@@ -648,6 +677,7 @@ impl Access {
             is_lost: self.is_lost,
             is_first: false,
             taken: 0,
+            via: self.straying.via(),
             call: None,
             letters: Vec::new(),
         }

@@ -9,6 +9,8 @@ use crate::timing::Size;
 
 /// In place of its role.
 const LOST_CHILD: u8 = 3;
+/// No child calls. So that role with the bit for a call says that a [`Via`] follows, with the true ones.
+const CARRIED: u8 = LOST_CHILD | 1 << 2;
 
 /// What tells one of a unit's relays from the others, as one that was replaced may run on beside its successor. A unit's first relay
 /// has none, and nor has a device.
@@ -54,6 +56,14 @@ pub(crate) struct Call {
     pub initials: Vec<Initial>,
 }
 
+/// On a frame to or from a stray.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Via {
+    pub mate: NodeId,
+    /// Whether it is the mate that sends this copy.
+    pub is_repeat: bool,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Frame {
     /// The head of the sender's net.
@@ -72,6 +82,7 @@ pub(crate) struct Frame {
     pub is_first: bool,
     /// How long the round lasts from when this frame is heard, in steps.
     pub taken: u8,
+    pub via: Option<Via>,
     pub call: Option<Call>,
     pub letters: Vec<(Letter, Option<Part>)>,
 }
@@ -166,10 +177,13 @@ impl Frame {
     fn unpadded(&self) -> Vec<u8> {
         // With an odd first byte, no modem takes it for AX.25.
         let role = if self.is_lost { LOST_CHILD } else { self.role as u8 };
-        let first = 1 | role << 1 | u8::from(self.call.is_some()) << 3 | self.wish.0 << 4;
+        let kind = role | u8::from(self.call.is_some()) << 2;
+        let first = 1 | if self.via.is_some() { CARRIED } else { kind } << 1 | self.wish.0 << 4;
         let flags = (self.need.min(Need::Urgent) as u64) << 1 | u64::from(self.is_first);
         let mut bytes = vec![first];
         put(&mut bytes, (u64::from(self.net.0) << 3 | flags, self.from, self.taken));
+        let via = |via: Via| u64::from(via.mate.0) << 4 | u64::from(via.is_repeat) << 3 | u64::from(kind);
+        self.via.into_iter().for_each(|it| put(&mut bytes, via(it)));
         self.call.iter().for_each(|call| call.write(&mut bytes));
         self.letters.iter().for_each(|(letter, part)| letter.write(*part, &mut bytes));
         let mut initials = vec![self.net_initial, self.initial];
@@ -207,8 +221,11 @@ impl Frame {
         let (first, flags, from, taken): (u8, u64, _, _) = take(&mut bytes)?;
         let (net, is_first) = (NodeId((flags >> 3) as u32), flags & 1 == 1);
         let need = [Need::None, Need::Spare, Need::Soon, Need::Urgent][(flags >> 1 & 3) as usize];
-        let [is_ours, has_call] = [0, 3].map(|bit| first >> bit & 1 == 1);
-        let role = is_ours.then_some(first >> 1 & 3)?;
+        let kind = (first & 1 == 1).then_some(first >> 1 & 7)?;
+        let via: Option<u64> = if kind == CARRIED { Some(take(&mut bytes)?) } else { None };
+        let kind = via.map_or(kind, |via| via as u8 & 7);
+        let via = via.map(|via| Via { mate: NodeId((via >> 4) as u32), is_repeat: via & 8 == 8 });
+        let (role, has_call) = (kind & 3, kind & 4 == 4);
         let (is_lost, role) = (role == LOST_CHILD, *Role::ALL.get(usize::from(role)).unwrap_or(&Role::Child));
         let mut call = if has_call { Some(Call::read(&mut bytes)?) } else { None };
         let mut letters = Vec::new();
@@ -219,6 +236,6 @@ impl Frame {
         let mut next_initial = || u8::try_from(take::<u16>(&mut bytes)?.checked_sub(1)?).ok();
         let (net_initial, initial, wish) = (next_initial(), next_initial(), Size(first >> 4));
         call.iter_mut().for_each(|call| call.initials = call.turns.iter().map(|_| next_initial()).collect());
-        Some(Self { net, from, net_initial, initial, role, wish, need, is_lost, is_first, taken, call, letters })
+        Some(Self { net, from, net_initial, initial, role, wish, need, is_lost, is_first, taken, via, call, letters })
     }
 }

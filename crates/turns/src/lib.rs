@@ -9,6 +9,7 @@
 
 mod access;
 mod burst;
+mod errands;
 mod floor;
 mod frame;
 mod incidents;

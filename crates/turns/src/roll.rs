@@ -36,6 +36,8 @@ pub(crate) const ROUTINE_MAX: Time = 7 * SECOND;
 /// How far apart the turns of a resting station are. Each proves it present for a minute, which leaves time for a loss and for the
 /// way up.
 pub(crate) const REST: Time = 15 * SECOND;
+/// A stray's turn takes the air of five, as it is sent twice over each of two hops.
+pub(crate) const CARRIED_ROUTINE: Time = 7 * SECOND;
 /// The most turns for old telemetry in one round of a crowded net.
 const SPARE_TURNS_MAX: usize = 2;
 /// A frame with an acknowledgment, and one with a short record too.
@@ -86,6 +88,8 @@ struct Station {
     wish: Size,
     need: Need,
     is_lost: bool,
+    /// Whether it was last heard through a crew-mate.
+    is_carried: bool,
     /// Whether it has been heard in this round's doors.
     has_knocked: bool,
     /// The reply that it owes.
@@ -106,6 +110,7 @@ impl Station {
 
     /// How far apart its routine turns are, on a net where those of busy stations are `routine` apart.
     fn routine(&self, routine: Time) -> Time {
+        let routine = if self.is_carried { routine.max(CARRIED_ROUTINE) } else { routine };
         if self.rests && self.owes <= Some(Reply::AtLeisure) { routine.max(REST) } else { routine }
     }
 
@@ -183,6 +188,7 @@ impl Roll {
                 wish: Size::FRAME,
                 need: Need::None,
                 is_lost: false,
+                is_carried: false,
                 has_knocked: false,
                 owes: None,
                 served_at: LONG_AGO,
@@ -248,6 +254,7 @@ impl Roll {
         let wish =
             if frame.wish == Size::RESTING { self.timing.size_for(SHORT_LETTER_BYTES, false) } else { frame.wish };
         (station.wish, station.need, station.is_lost) = (wish, frame.need, frame.is_lost);
+        station.is_carried = frame.via.is_some();
         let began_at = now - self.timing.key_up - self.timing.air(length);
         let late_by = station.turn_at.filter(|_| frame.is_first).map(|at| began_at - at);
         late_by.into_iter().for_each(|late_by| self.lag.hear_turn(late_by));

@@ -96,6 +96,8 @@ impl Framing<'_> {
         for place in 0..nets.all.len() {
             let (before, [net, after @ ..]) = nets.all.split_at_mut(place) else { unreachable!("it is one of them") };
             self.review_net(net);
+            let repeats = net.access.carry(now);
+            self.put_on_air(net.role, repeats);
             if let Some(grant) = net.access.grant(now) {
                 let peers = self.peers_on(net, Some(grant.caller));
                 self.fill_grant(Sending {
@@ -113,6 +115,11 @@ impl Framing<'_> {
         }
         self.endpoint.set_period(nets.radio, nets.all.iter().map(|net| net.access.period()).max().unwrap_or(0));
         self.peers.nets = Some(nets);
+    }
+
+    fn put_on_air(&mut self, role: Role, frames: Vec<Vec<u8>>) {
+        self.counters.frames_sent += frames.len() as u64;
+        self.outputs.extend(frames.into_iter().map(|bytes| Output::Frame { role, bytes }));
     }
 
     fn review_net(&mut self, net: &mut Net) {
@@ -185,6 +192,8 @@ impl Framing<'_> {
             {
                 false
             }
+            // A mate carries only what the caller says.
+            Role::Child if net.access.is_astray() && id != head => id == net.access.caller(),
             Role::Child if Some(id) == standby && caller != standby && self.peers[&id].is_upstream => {
                 net.access.is_lost() || net.access.is_head_silent()
             }
@@ -273,8 +282,7 @@ impl Framing<'_> {
             self.need_of_net(net, slot == Slot::Answer).max(if lacks_acknowledgment { Need::Soon } else { Need::None });
         net.access.set_need(need);
         let frames = net.access.send(self.now, grant, has_rest);
-        self.counters.frames_sent += frames.len() as u64;
-        self.outputs.extend(frames.into_iter().map(|bytes| Output::Frame { role: net.role, bytes }));
+        self.put_on_air(net.role, frames);
         for id in peers {
             let due = self.endpoint.session(id).and_then(|session| session.fate_due());
             self.peers.get_mut(&id).zip(due).into_iter().for_each(|(peer, due)| peer.wake_at = peer.wake_at.min(due));

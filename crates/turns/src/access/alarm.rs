@@ -77,6 +77,6 @@ impl Access {
     pub(super) fn alarm_at(&self) -> Option<Time> {
         let Alarms { doors: (first, last), raised, has_gone } = self.alarms;
         let is_wanted = self.role == Role::Child && self.need >= Need::Urgent && raised < ALARMS_MAX && !has_gone;
-        Some(first.max(self.sent_until).max(self.polled_at)).filter(|&at| is_wanted && at <= last)
+        Some(first.max(self.sent_until).max(self.polled_at)).filter(|&at| is_wanted && !self.is_astray() && at <= last)
     }
 }

@@ -189,7 +189,9 @@ impl Access {
         self.is_covering &= self.is_calling_roll();
         (self.turn, self.slipped) = (None, 0);
         let packed = self.burst.next(&timing, grant.load.into_frames(), grant.turns.is_some(), self.asking.is_some());
+        self.note_for_mates(now, &packed);
         if let Some(turns) = grant.turns {
+            let turns = self.add_escorts(now, turns);
             return self.call(now, packed, turns, hole);
         }
         let frames = Vec::from_iter(packed.into_iter().map(|letters| Frame { letters, ..self.frame() }));

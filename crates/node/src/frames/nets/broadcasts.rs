@@ -134,7 +134,12 @@ impl Framing<'_> {
         }
     }
 
+    /// A stray's mate would have to repeat all of a broadcast, so only a roll call's short one is for strays too.
     fn can_share(&self, sending: &Sending, id: NodeId) -> bool {
+        self.can_ask(sending, id) && sending.net.access.carrier_of(id).is_none()
+    }
+
+    pub(super) fn can_ask(&self, sending: &Sending, id: NodeId) -> bool {
         sending.net.access.misses(id).is_some() && self.endpoint.can_broadcast_to(self.now, id)
     }
 

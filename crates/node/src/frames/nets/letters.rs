@@ -138,7 +138,10 @@ impl Framing<'_> {
             || (self.has_fresh(id, Class::Backfill) && self.letter_at(id) < self.now))
             && !(is_calling && Class::ALL.into_iter().any(|class| exchange.outbox.has_waiting(class)));
         let takes_all = has_readings || !(is_calling || self.is_held_in_reserve(sending.net, id)) || role.is_upstream;
-        if session.awaited() >= AWAITED_MAX || session.is_in_doubt() {
+        // An escort takes about one letter to a stray.
+        let is_laden = sending.net.access.carrier_of(id).is_some()
+            && (self.letter_at(id) == self.now || sending.net.access.is_mate_laden(id));
+        if session.awaited() >= AWAITED_MAX || session.is_in_doubt() || is_laden {
             return false;
         }
         let has_records = match takes_all {

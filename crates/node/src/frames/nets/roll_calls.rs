@@ -65,7 +65,8 @@ impl Framing<'_> {
             numbers.iter().next_back().into_iter().for_each(|last| self.offer(id, round.question.stream.command(last)));
         }
 
-        let listeners = self.listeners(sending);
+        let mut listeners = Vec::from_iter(sending.peers.iter().copied().filter(|&id| self.can_ask(sending, id)));
+        listeners.sort_unstable();
         let seat = |&id: &NodeId| {
             let answering = sending.net.roll_call.answering(id);
             let usual = ANSWER_OVERHEAD_BYTES + if self.incident.tree.is_unit(id) { CREW_SAYS_BYTES } else { 0 };
