@@ -5,6 +5,8 @@
 //! breadth first by where each node is born, with the deputy right after `ic`. With no deputy and no additions they are the
 //! ids that `init` gives. Otherwise a driver has to map them to the nodes' own, which it can do by name.
 //!
+//! Repeaters are no part of the tree. They are *stations* and *relays* but not nodes or units, and have the last slots.
+//!
 //! `ic` is three things, which the deputy sets apart:
 //!
 //! | | is |
@@ -14,6 +16,7 @@
 //! | [the post in charge](Chart::post_in_charge) | where measures are taken |
 
 mod changes;
+mod repeaters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -33,6 +36,7 @@ pub struct Chart {
     /// Every node but the deputy, under the unit in which it is born.
     births: Arc<Tree>,
     has_deputy: bool,
+    repeaters: u32,
     /// For each node that is added, the highest unit of those that come with it.
     added: Arc<BTreeMap<NodeId, NodeId>>,
     /// Those that have yet to come, and those that have gone.
@@ -49,7 +53,7 @@ pub struct Chart {
 impl From<Tree> for Chart {
     fn from(tree: Tree) -> Self {
         let (added, absent, moved, old_parents, numbers) = Default::default();
-        Self { births: Arc::new(tree), has_deputy: false, added, absent, moved, old_parents, numbers }
+        Self { births: Arc::new(tree), has_deputy: false, repeaters: 0, added, absent, moved, old_parents, numbers }
     }
 }
 
@@ -103,8 +107,11 @@ impl Chart {
         NodeId(born.0 + u32::from(self.has_deputy && born != TOP))
     }
 
-    /// Both posts give the top.
+    /// Both posts give the top, and so does a repeater.
     fn born(&self, slot: NodeId) -> NodeId {
+        if self.is_repeater(slot) {
+            return TOP;
+        }
         NodeId(slot.0 - u32::from(self.has_deputy && slot != TOP))
     }
 
@@ -138,8 +145,9 @@ impl Chart {
         self.slots(self.births.ids_below(TOP, tier))
     }
 
+    /// A repeater stands as high as a division.
     pub fn tier(&self, node: NodeId) -> Tier {
-        self.births.tier(self.born(node))
+        if self.is_repeater(node) { Tier::Division } else { self.births.tier(self.born(node)) }
     }
 
     pub fn is_unit(&self, node: NodeId) -> bool {
@@ -147,7 +155,7 @@ impl Chart {
     }
 
     pub fn is_device(&self, node: NodeId) -> bool {
-        !self.is_unit(node)
+        !self.is_unit(node) && !self.is_repeater(node)
     }
 
     pub fn is_crew(&self, node: NodeId) -> bool {
@@ -181,7 +189,11 @@ impl Chart {
     }
 
     pub fn name(&self, node: NodeId) -> String {
-        if self.deputy() == Some(node) { DEPUTY_NAME.to_owned() } else { self.births.name(self.born(node)) }
+        match self.repeater_name(node) {
+            Some(name) => name,
+            None if self.deputy() == Some(node) => DEPUTY_NAME.to_owned(),
+            None => self.births.name(self.born(node)),
+        }
     }
 
     /// An added unit is found by its code too, as a node may hear of it before it has its name.
@@ -190,6 +202,7 @@ impl Chart {
             .find(name)
             .map(|born| self.slot(born))
             .or(self.deputy().filter(|_| name == DEPUTY_NAME))
+            .or_else(|| self.repeaters().find(|&repeater| self.name(repeater) == name))
             .or_else(|| self.added_by_code(name))
     }
 
@@ -212,7 +225,11 @@ impl Chart {
 
     /// The slots of those that are born in a unit.
     pub fn natives(&self, unit: NodeId) -> impl DoubleEndedIterator<Item = NodeId> + use<> {
-        let born = if self.deputy() == Some(unit) { 0..0 } else { self.births.child_ids(self.born(unit)) };
+        let born = if self.deputy() == Some(unit) || self.is_repeater(unit) {
+            0..0
+        } else {
+            self.births.child_ids(self.born(unit))
+        };
         self.slots(born).map(NodeId)
     }
 
@@ -301,6 +318,9 @@ impl Chart {
     /// The far end of each link of which this unit is the lower end. Without `neighbours` there are no ring or standby
     /// links, except those to the deputy.
     pub fn uppers(&self, unit: NodeId, neighbours: bool) -> Vec<NodeId> {
+        if self.is_repeater(unit) {
+            return self.posts().collect();
+        }
         if self.is_post(unit) || !self.exists(unit) {
             return Vec::from_iter((self.deputy() == Some(unit)).then_some(TOP));
         }

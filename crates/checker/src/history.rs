@@ -167,6 +167,21 @@ pub enum Entry {
         #[serde(alias = "crews")]
         units: Vec<String>,
     },
+    /// From now on the two hear each other, whatever is recorded of their link. Or that ends. One is a relay or a repeater.
+    Bridge {
+        between: [String; 2],
+        up: bool,
+    },
+    /// From now on the device hears these other devices on its net's channel.
+    Mates {
+        node: String,
+        mates: Vec<String>,
+    },
+    /// From now on the device is out of range of its net's head and standby, or back. Record those links as down too.
+    Strays {
+        node: String,
+        astray: bool,
+    },
     /// Packets from one node to another meet these conditions from now on, while that direction is up.
     Conditions {
         from: String,
@@ -183,6 +198,9 @@ pub struct Header {
     /// Whether `ic2` exists.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deputy: bool,
+    /// How many there are. Each has a link to each post.
+    #[serde(default)]
+    pub repeaters: u32,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub additions: Vec<Addition>,
     /// Whether ring and standby links exist.

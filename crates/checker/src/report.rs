@@ -96,6 +96,15 @@ pub struct OrderSpreads {
     /// From a "safe" until the issuer also shows what came with it.
     #[serde(default)]
     pub detailed_ms: Spread,
+    #[serde(default)]
+    pub via: ViaSpreads,
+}
+
+/// Of those whose first path led over a bridge or through a crew-mate. Times count from the order, or from that path's start.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct ViaSpreads {
+    pub applied_ms: Spread,
+    pub confirmed_ms: Spread,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

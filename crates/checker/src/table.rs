@@ -34,6 +34,8 @@ impl Report {
                 ("late_confirmed_ms", spreads.late_confirmed_ms),
                 ("answered_ms", spreads.answered_ms),
                 ("detailed_ms", spreads.detailed_ms),
+                ("via.applied_ms", spreads.via.applied_ms),
+                ("via.confirmed_ms", spreads.via.confirmed_ms),
             ]
             .map(|(name, spread)| (format!("{label}: {name}"), spread))
         });

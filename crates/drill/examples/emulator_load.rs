@@ -39,7 +39,7 @@ fn main() -> anyhow::Result<()> {
     let conditions = LinkConditions { kbps: 1000.0, loss: 0.0, queue_bytes: 100_000, ..LinkConditions::default() };
     let mut ways: Vec<(NodeId, NodeId)> = Vec::new();
     for (lower, upper) in tree.nodes().filter_map(|node| Some((node, tree.parent(node)?))) {
-        emulator.set_link(LinkEnds { lower, upper }, Some(LinkState { conditions, cut_up: false, cut_down: false }));
+        emulator.set_link(LinkEnds { lower, upper }, Some(LinkState::whole(conditions)));
         ways.extend([(lower, upper), (upper, lower)]);
     }
 

@@ -128,11 +128,13 @@ pub struct LinkState {
     pub conditions: LinkConditions,
     pub cut_up: bool,
     pub cut_down: bool,
+    /// So it is on a bridge. On any other link only the lower end dials.
+    pub either_dials: bool,
 }
 
 impl LinkState {
-    pub(crate) fn whole(conditions: LinkConditions) -> Self {
-        Self { conditions, cut_up: false, cut_down: false }
+    pub fn whole(conditions: LinkConditions) -> Self {
+        Self { conditions, cut_up: false, cut_down: false, either_dials: false }
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub neighbours: bool,
     /// Whether `ic2` exists.
     pub deputy: bool,
+    /// How many there are. They are named `r1`, `r2` and so on.
+    pub repeaters: u32,
     /// The rate of the link between the posts.
     pub posts_kbps: f64,
     /// The rate of each uplink in a tier, in place of `link`'s.
@@ -107,6 +109,8 @@ struct TopLevel {
     neighbours: Option<bool>,
     #[serde(default)]
     deputy: bool,
+    #[serde(default)]
+    repeaters: u32,
     posts_kbps: Option<f64>,
     #[serde(default)]
     uplink_kbps: BTreeMap<Tier, f64>,
@@ -137,6 +141,11 @@ impl Scenario {
 
     pub(crate) fn plan(&self) -> Plan {
         Plan::new(self).expect("the scenario was validated")
+    }
+
+    /// It decides the losses and delays, and which pairs on a net are hidden.
+    pub fn air_seed(&self) -> u64 {
+        self.seed ^ u64::from(self.redraw) << 32
     }
 
     pub fn start_up(&self) -> Micros {
@@ -191,12 +200,13 @@ impl Scenario {
 
     /// The first record of a history, for nodes with this setting.
     pub fn header(&self, telemetry_cap_kib: u32) -> Header {
-        let (&Self { shape, deputy, neighbours, seed, .. }, additions) = (self, self.plan().additions);
+        let (&Self { shape, deputy, repeaters, neighbours, seed, .. }, additions) = (self, self.plan().additions);
         let (link, catalogue) = (goodput_terms(&self.link), self.settings().catalogue);
         let nets = self.net.as_ref().map(Nets::terms);
         Header {
             shape,
             deputy,
+            repeaters,
             additions,
             neighbours,
             link,
@@ -213,6 +223,7 @@ impl Scenario {
         within("duration_s", self.duration_s, SECONDS).map_err(Error::Scenario)?;
         within("quiet_s", self.quiet_s, QUIET_S_MIN..=*SECONDS.end()).map_err(Error::Scenario)?;
         within("startup_s", self.startup_s, SECONDS).map_err(Error::Scenario)?;
+        within("repeaters", self.repeaters.into(), 0.0..=u64::BITS.into()).map_err(Error::Scenario)?;
         let link =
             self.link.validate().and_then(|()| Settings { radio: self.link.radio(), ..Settings::default() }.validate());
         link.map_err(|error| Error::Scenario(format!("[link]: {error}")))?;
@@ -266,6 +277,7 @@ impl FromStr for Scenario {
             redraw: top.redraw.unwrap_or(0),
             neighbours: top.neighbours.unwrap_or(true),
             deputy: top.deputy,
+            repeaters: top.repeaters,
             uplink_kbps: top.uplink_kbps,
             posts_kbps: top.posts_kbps.unwrap_or_else(|| Settings::default().posts_kbps),
             link: top.link,

@@ -1,5 +1,7 @@
 //! Which pairs of nodes have a link right now, and in what state.
 
+mod bridges;
+mod mates;
 mod nets;
 mod overhearing;
 
@@ -8,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use echelon_checker::chart::{Chart, Groundwork};
 use echelon_incident::{NodeId, Tier, uplinks};
 use echelon_radio::{LinkConditions, RadioId, Sides, Tuning};
+
+pub use bridges::REPEATER_ROLE;
 
 use crate::{Fault, HostId, LinkEnds, LinkState, Nets, Share, Whereabouts};
 
@@ -64,11 +68,19 @@ pub struct LinkGraph {
     tunings: BTreeMap<RadioId, Tuning>,
     /// Those that have yet to be given out.
     retuned: Vec<(RadioId, Tuning)>,
-    /// By channel: the heads' and standbys' radios that are tuned to it.
-    serving_radios: BTreeMap<u32, BTreeSet<RadioId>>,
+    /// By channel: the radios that are tuned to it.
+    tuned_radios: BTreeMap<u32, BTreeSet<RadioId>>,
     /// By node: the units that it can hear on its net's channel, beside its head and that one's standby.
     overheard: BTreeMap<NodeId, Vec<NodeId>>,
     newly_overheard: Vec<(NodeId, Vec<NodeId>)>,
+    /// The channels on which a radio has come, gone or changed since `mates` was worked out.
+    stirred_channels: BTreeSet<u32>,
+    mates: BTreeMap<NodeId, Vec<NodeId>>,
+    /// By its fault and its node, the far end of each.
+    bridges: BTreeMap<(FaultId, NodeId), NodeId>,
+    /// As they were last given out: the pairs that bridges join, and those of them that have a link for that.
+    bridged: BTreeSet<LinkEnds>,
+    bridged_links: BTreeSet<LinkEnds>,
 }
 
 impl LinkGraph {
@@ -79,7 +91,7 @@ impl LinkGraph {
     }
 
     pub(crate) fn shared(share: Share, tree: Chart, neighbours: bool, conditions: LinkConditions) -> Self {
-        let nodes = tree.node_count() as usize;
+        let nodes = tree.station_count() as usize;
         let (faults, given) = (vec![Vec::new(); nodes], vec![Vec::new(); nodes]);
         let whereabouts = Whereabouts::new(tree);
         let planned = (!share.is_whole()).then(|| whereabouts.clone());
@@ -104,9 +116,14 @@ impl LinkGraph {
             shared_channels,
             tunings,
             retuned,
-            serving_radios: BTreeMap::new(),
+            tuned_radios: BTreeMap::new(),
             overheard: BTreeMap::new(),
             newly_overheard: Vec::new(),
+            stirred_channels: BTreeSet::new(),
+            mates: BTreeMap::new(),
+            bridges: BTreeMap::new(),
+            bridged: BTreeSet::new(),
+            bridged_links: BTreeSet::new(),
         }
     }
 
@@ -132,13 +149,17 @@ impl LinkGraph {
 
     /// As they were last given out.
     pub(crate) fn links(&self) -> impl Iterator<Item = (LinkEnds, LinkState)> + '_ {
-        let nodes = self.whereabouts.tree().nodes().zip(&self.given);
+        let nodes = self.whereabouts.tree().stations().zip(&self.given);
         nodes.flat_map(|(lower, links)| links.iter().map(move |&(upper, state)| (LinkEnds { lower, upper }, state)))
     }
 
     /// Whether the pair was among the links that were last given out.
     pub(crate) fn has_link(&self, ends: LinkEnds) -> bool {
-        self.given[ends.lower.0 as usize].iter().any(|&(upper, _)| upper == ends.upper)
+        self.given_state(ends).is_some()
+    }
+
+    fn given_state(&self, ends: LinkEnds) -> Option<LinkState> {
+        self.given[ends.lower.0 as usize].iter().find(|&&(upper, _)| upper == ends.upper).map(|&(_, state)| state)
     }
 
     pub(crate) fn share(&self) -> &Share {
@@ -193,12 +214,17 @@ impl LinkGraph {
             self.stays.entry(node).or_insert(self.whereabouts.unit(node));
         } else if fault == (Fault::ShareChannel {}) {
             self.shared_channels.entry(id).or_default().push(node);
+        } else if let Fault::Bridge { to } = fault
+            && to != node
+        {
+            self.bridges.insert((id, node), to);
         }
     }
 
     pub fn end(&mut self, node: NodeId, id: FaultId) {
         self.faults[node.0 as usize].retain(|&(other, _)| other != id);
         self.shared_channels.remove(&id);
+        self.bridges.remove(&(id, node));
         if !self.faults(node).any(|fault| fault == Fault::Stay {}) {
             self.stays.remove(&node);
         }
@@ -292,7 +318,7 @@ impl LinkGraph {
     /// The far ends of the links of which this node is the lower end.
     fn uppers(&self, lower: NodeId) -> Vec<NodeId> {
         let tree = self.whereabouts.tree();
-        if tree.is_unit(lower) {
+        if !tree.is_device(lower) {
             return tree.uppers(lower, self.neighbours);
         }
         if !tree.exists(lower) {
@@ -313,8 +339,8 @@ impl LinkGraph {
             [lower, upper].map(|end| self.tree().tier(end)).map(|tier| (tier, self.uplink_kbps.get(&tier).copied()));
         let of_uplink = uplinks::link_kbps(ends, self.conditions.kbps).unwrap_or(self.conditions.kbps);
         let kbps = if self.tree().is_post(lower) { self.posts_kbps } else { of_uplink };
-        let mut state =
-            LinkState { conditions: LinkConditions { kbps, ..self.conditions }, cut_up: cut, cut_down: cut };
+        let whole = LinkState::whole(LinkConditions { kbps, ..self.conditions });
+        let mut state = LinkState { cut_up: cut, cut_down: cut, ..whole };
         for fault in self.faults(lower).filter(|_| self.whereabouts.parent(lower) == Some(upper)) {
             match fault {
                 Fault::CutUplink { direction } => {

@@ -28,7 +28,7 @@ pub use echelon_checker::chart::{Addition, Chart, Groundwork, TreeChange};
 pub use echelon_checker::history::{ChannelUsage, Micros, NetUsage, Outcome, Phase, TreeOutcome, Usage};
 pub use echelon_checker::{Promise, Report};
 pub use file::{Load, Scenario};
-pub use graph::{FaultId, LinkChange, LinkGraph};
+pub use graph::{FaultId, LinkChange, LinkGraph, REPEATER_ROLE};
 pub use ids::Ids;
 pub use net_reading::NetReading;
 pub use nets::Nets;

@@ -83,6 +83,9 @@ pub(crate) fn validate_fault(nets: Option<&Nets>, fault: &Fault, tier: Tier) -> 
         Fault::ShareChannel {} | Fault::Busy(_) if !nets.is_some_and(|nets| nets.runs(tier)) => {
             Err(format!("nodes has one of tier {}, which runs no net; name units of the tiers in [net]", tier.name()))
         }
+        Fault::Stray {} if !nets.is_some_and(|nets| nets.runs(Tier::Crew)) => {
+            Err("only a device on a net can stray; give \"crew\" among the tiers in [net]".to_owned())
+        }
         Fault::Link(changes @ LinkOverride { loss, fade_ms, .. })
             if nets.is_some_and(|nets| nets.carries(tier))
                 && changes != (LinkOverride { loss, fade_ms, ..LinkOverride::default() }) =>

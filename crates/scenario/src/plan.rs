@@ -11,7 +11,9 @@ use echelon_incident::{NodeId, Tier};
 use rand::seq::IndexedRandom;
 
 use crate::file::in_step;
-use crate::{ANY, Deed, Error, Generator, Micros, Nodes, SECOND, Scenario, TreeStep, TreeVerb, generator, micros};
+use crate::{
+    ANY, Deed, Draw, Error, Generator, Micros, Nodes, SECOND, Scenario, TreeStep, TreeVerb, generator, micros,
+};
 
 /// Planning takes time by the square of the count.
 const CHANGES_MAX: usize = 500;
@@ -47,6 +49,7 @@ impl Plan {
         }
         rounds.sort_by_key(|&(at, index, round, ..)| (at, index, round));
         let chart = Chart::new(scenario.shape, scenario.deputy, &[]).map_err(Error::Scenario)?;
+        let chart = chart.with_repeaters(scenario.repeaters);
         let (additions, changes, named_at) = Default::default();
         let plan = Self { chart: chart.clone(), additions, changes, named_at };
         let mut draft = Draft { scenario, plan, paper: chart, done: Vec::new() };
@@ -105,6 +108,9 @@ impl Draft<'_> {
         // An addition renumbers the slots, so only names last.
         let names = match nodes {
             Nodes::Named(names) => names.clone(),
+            Nodes::Drawn(Draw { in_each: Some(_), .. }) => {
+                return Err("a change to the tree takes no `in_each`".to_owned());
+            }
             Nodes::Drawn(draw) => {
                 let under = draw.under.as_ref().map_or(Ok(TOP), |name| self.find("under", name, at))?;
                 let mut units = self.paper.below(under, draw.tier);
@@ -164,7 +170,8 @@ impl Draft<'_> {
     fn add(&mut self, addition: Addition) -> Result<String, String> {
         let parent = addition.parent.clone();
         self.plan.additions.push(addition);
-        self.plan.chart = Chart::new(self.scenario.shape, self.scenario.deputy, &self.plan.additions)?;
+        self.plan.chart = Chart::new(self.scenario.shape, self.scenario.deputy, &self.plan.additions)?
+            .with_repeaters(self.scenario.repeaters);
         self.paper = self.plan.chart.clone();
         self.done.iter().try_for_each(|work| self.paper.apply(work))?;
         let unit = self.paper.find(&parent).and_then(|parent| self.paper.natives(parent).next_back());

@@ -25,7 +25,7 @@ impl Share {
 
     /// The same, with those that are added later.
     pub fn whole_chart(chart: &Chart) -> Self {
-        Self { host: 0, hosts: 1, owners: chart.nodes().map(|_| 0).collect() }
+        Self { host: 0, hosts: 1, owners: chart.stations().map(|_| 0).collect() }
     }
 
     /// For an incident with no deputy.

@@ -1,7 +1,7 @@
 //! A `[[step]]`: something that happens during the load.
 
 use echelon_api::{CommandKind, EventClass, TEXT_BYTES_MAX};
-use echelon_incident::Tier;
+use echelon_incident::{NodeId, Tier};
 use echelon_radio::{LinkOverride, Voice};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -40,6 +40,8 @@ pub struct Draw {
     pub count: usize,
     /// Devices go by where they are at the time.
     pub under: Option<String>,
+    /// The count is then drawn from each unit of this tier.
+    pub in_each: Option<Tier>,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -54,6 +56,7 @@ pub enum Deed {
         first_side: usize,
         for_s: Option<f64>,
     },
+    Bridge(BridgeStep),
     Command(CommandStep),
     Move(MoveStep),
     Burst(BurstStep),
@@ -87,6 +90,13 @@ pub enum Fault {
     Busy(Voice),
     /// The radio stays where it stands, whichever crew it joins.
     Stay {},
+    /// The radio hears neither its net's head nor the standby.
+    Stray {},
+    /// The node has a link to this relay or repeater, whatever lies between them.
+    #[serde(skip)]
+    Bridge {
+        to: NodeId,
+    },
     Kill {
         #[serde(default)]
         disk: DiskFate,
@@ -180,6 +190,13 @@ impl Default for CommandStep {
             label: None,
         }
     }
+}
+
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BridgeStep {
+    pub to: String,
+    pub for_s: Option<f64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Deserialize)]
@@ -308,9 +325,10 @@ impl Step {
             Value::Table(draw) => parse(draw).map(Nodes::Drawn),
             names => parse(names).map(Nodes::Named),
         };
-        let nodes =
-            nodes.map_err(|error| format!("nodes: {error}; give a name, a list, or {{ tier, count, under }}"))?;
+        let nodes = nodes
+            .map_err(|error| format!("nodes: {error}; give a name, a list, or {{ tier, count, under, in_each }}"))?;
         let deed = match verb.as_str() {
+            "bridge" => Deed::Bridge(parse(keys)?),
             "command" => Deed::Command(parse(keys)?),
             "move" => Deed::Move(parse(keys)?),
             "burst" => Deed::Burst(parse(keys)?),
@@ -321,14 +339,14 @@ impl Step {
             "clear" => Deed::Clear(parse(keys)?),
             "replace" => Deed::Replace(parse(keys)?),
             "add_unit" | "move_unit" | "replace_relay" | "retire" => Deed::Tree(TreeStep::from_keys(verb, keys)?),
-            "cut" | "cut_uplink" | "link" | "share_channel" | "busy" | "stay" | "kill" | "pause" | "clock"
-            | "disk_full" | "disk_unreadable" => {
+            "cut" | "cut_uplink" | "link" | "share_channel" | "busy" | "stay" | "stray" | "kill" | "pause"
+            | "clock" | "disk_full" | "disk_unreadable" => {
                 let for_s = take(&mut keys, "for_s")?;
                 Deed::Fault { fault: parse(Table::from_iter([(verb, keys.into())]))?, for_s }
             }
             _ => {
                 return Err(format!(
-                    "do = {verb:?} is unknown; give cut, cut_uplink, partition, link, share_channel, busy, stay, kill, pause, clock, \
+                    "do = {verb:?} is unknown; give cut, cut_uplink, partition, link, share_channel, busy, stay, stray, bridge, kill, pause, clock, \
                      disk_full, disk_unreadable, command, move, burst, duty, say, answer, account, clear, replace, add_unit, move_unit, replace_relay or retire"
                 ));
             }
@@ -364,7 +382,9 @@ impl Step {
     pub(crate) fn validate(&self, plan: &Plan, nets: Option<&Nets>, duration_s: f64) -> Result<(), String> {
         let names = Names { plan, at: self.rounds(micros(duration_s)).last().map_or(0, |(_, at)| at) };
         let tiers = self.nodes.tiers(names, matches!(self.deed, Deed::Clear(_)))?;
+        self.validate_repeaters(names)?;
         match &self.deed {
+            Deed::Bridge(bridge) => bridge.validate(names, nets, &tiers),
             Deed::Fault { fault, for_s } => {
                 for_s.iter().try_for_each(|&for_s| within("for_s", for_s, SECONDS))?;
                 tiers.iter().try_for_each(|&tier| validate_fault(nets, fault, tier))?;
@@ -384,7 +404,9 @@ impl Step {
             },
             Deed::Answer(answer) => within("over_s", answer.over_s, SECONDS),
             Deed::Account(AccountStep { by, .. }) => match by {
-                Some(by) if names.tier("by", by)? == Tier::Device => Err(format!("by {by} is a device; give a unit")),
+                Some(by) if names.refuse_repeater("by", by).and(names.tier("by", by))? == Tier::Device => {
+                    Err(format!("by {by} is a device; give a unit"))
+                }
                 _ => Ok(()),
             },
             // Making the plan has tried each change.
@@ -393,6 +415,33 @@ impl Step {
                 revoked_for_s.iter().try_for_each(|&for_s| within("revoked_for_s", for_s, SECONDS))?;
                 only_devices(&tiers, "are replaced")
             }
+        }
+    }
+}
+
+impl Step {
+    /// A repeater has no members, no uplink and no clients.
+    fn validate_repeaters(&self, names: Names) -> Result<(), String> {
+        let Nodes::Named(all) = &self.nodes else { return Ok(()) };
+        let may_name_one = match self.deed {
+            Deed::Fault { fault, .. } => !matches!(fault, Fault::CutUplink { .. } | Fault::Link(_)),
+            _ => matches!(self.deed, Deed::Partition { .. } | Deed::Bridge(_)),
+        };
+        all.iter().filter(|_| !may_name_one).try_for_each(|name| names.refuse_repeater("nodes", name))
+    }
+}
+
+impl BridgeStep {
+    fn validate(&self, names: Names, nets: Option<&Nets>, tiers: &[Tier]) -> Result<(), String> {
+        let Self { to, for_s } = self;
+        for_s.iter().try_for_each(|&for_s| within("for_s", for_s, SECONDS))?;
+        let is_on_net = tiers.contains(&Tier::Device) && nets.is_some_and(|nets| nets.carries(Tier::Device));
+        if names.tier("to", to)? == Tier::Device {
+            Err(format!("to: {to} is a device; give a relay or a repeater"))
+        } else if is_on_net && !names.is_repeater(to) {
+            Err(format!("to: {to} is no repeater, and only a repeater's radio can join the net of these devices"))
+        } else {
+            Ok(())
         }
     }
 }
@@ -417,6 +466,9 @@ impl Nodes {
             Self::Drawn(Draw { tier, under: Some(under), .. }) if names.tier("under", under)? > *tier => {
                 Err(format!("there is no {} under {under}; give a lower tier or a higher unit", tier.name()))
             }
+            Self::Drawn(Draw { tier, in_each: Some(each), .. }) if each >= tier => {
+                Err(format!("in_each must be a tier above {}", tier.name()))
+            }
             Self::Drawn(draw) => Ok(vec![draw.tier]),
         }
     }
@@ -431,12 +483,14 @@ impl Fault {
             Self::Link(changes) => changes.validate().map_err(|error| error.0),
             Self::Busy(voice) => voice.validate().map_err(|error| error.0),
             Self::Kill { old_by_s, .. } => within("old_by_s", old_by_s, SECONDS),
+            Self::Stray {} => only_devices(tiers, "stray"),
             Self::Stay {} => only_devices(tiers, "stay"),
             Self::DiskUnreadable { share } => within("share", share, 0.0..=1.0),
             Self::Clock { offset_s } => within("offset_s", offset_s as f64, -1e10..=1e10),
             Self::Cut {}
             | Self::CutUplink { .. }
             | Self::Side { .. }
+            | Self::Bridge { .. }
             | Self::ShareChannel {}
             | Self::Pause {}
             | Self::DiskFull {} => Ok(()),
@@ -501,7 +555,7 @@ impl CommandStep {
             }
         }
         if let Some(unit) = &self.watched_on
-            && names.tier("watched_on", unit)? == Tier::Device
+            && names.refuse_repeater("watched_on", unit).and(names.tier("watched_on", unit))? == Tier::Device
         {
             return Err(format!("watched_on {unit} is a device; only units have roll calls"));
         }
@@ -527,7 +581,21 @@ impl Names<'_> {
     }
 
     fn tier_of_writer(self, key: &str, name: &str) -> Result<Tier, String> {
+        self.refuse_repeater(key, name)?;
         Ok(self.plan.chart.tier(self.plan.find_writer(key, name, self.at)?))
+    }
+
+    fn is_repeater(self, name: &str) -> bool {
+        self.plan.chart.find(name).is_some_and(|node| self.plan.chart.is_repeater(node))
+    }
+
+    fn refuse_repeater(self, key: &str, name: &str) -> Result<(), String> {
+        match self.is_repeater(name) {
+            true => Err(format!(
+                "{key}: {name} is a repeater, which can only be bridged, cut off or given a fault of its machine"
+            )),
+            false => Ok(()),
+        }
     }
 }
 

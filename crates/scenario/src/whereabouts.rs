@@ -12,7 +12,7 @@ pub struct Whereabouts {
 
 impl Whereabouts {
     pub(crate) fn new(tree: Chart) -> Self {
-        Self { crews: tree.nodes().map(|node| tree.home(node).filter(|_| tree.is_device(node))).collect(), tree }
+        Self { crews: tree.stations().map(|node| tree.home(node).filter(|_| tree.is_device(node))).collect(), tree }
     }
 
     pub fn tree(&self) -> &Chart {

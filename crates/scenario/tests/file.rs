@@ -35,7 +35,7 @@ fn nodes_are_told_the_radios_of_a_net_which_default_to_the_links() {
 fn steps_have_their_defaults() {
     let step = |keys| with_step(keys).parse::<Scenario>().unwrap().steps.remove(0);
     let kill = step("do = 'kill', nodes = { tier = 'crew' }");
-    assert_eq!(kill.nodes, Nodes::Drawn(Draw { tier: Tier::Crew, count: 1, under: None }));
+    assert_eq!(kill.nodes, Nodes::Drawn(Draw { tier: Tier::Crew, count: 1, under: None, in_each: None }));
     assert_eq!(kill.deed, Deed::Fault { fault: Fault::Kill { disk: DiskFate::Kept, old_by_s: 60.0 }, for_s: None });
     let cut = step("do = 'cut_uplink', nodes = ['d1', 'd2'], for_s = 2.5");
     assert_eq!(cut.deed, Deed::Fault { fault: Fault::CutUplink { direction: CutDirection::Both }, for_s: Some(2.5) });

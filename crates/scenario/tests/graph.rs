@@ -116,7 +116,7 @@ fn faults_of_an_uplink_add_up_and_follow_the_device() {
     mirror.set(device, 1, Some(Fault::CutUplink { direction: CutDirection::Up }));
     mirror.set(device, 2, Some(Fault::Link(LinkOverride { kbps: Some(2.0), ..Default::default() })));
     mirror.set(device, 3, Some(Fault::Link(LinkOverride { loss: Some(0.9), ..Default::default() })));
-    let whole = LinkState { conditions: LinkConditions::default(), cut_up: false, cut_down: false };
+    let whole = LinkState::whole(LinkConditions::default());
     let faulty =
         LinkState { conditions: LinkConditions { kbps: 2.0, loss: 0.9, ..whole.conditions }, cut_up: true, ..whole };
     assert_eq!([mirror.state(device, "d1-s1-c1"), mirror.state(device, "d1-s1-c2")], [faulty, whole]);

@@ -110,7 +110,7 @@ impl Air {
         };
         let direction = match (from == *lower, dialled) {
             (true, _) => Direction::Up,
-            (false, true) if !echelon_link::is_summons(&bytes) => return,
+            (false, true) if !state.either_dials && !echelon_link::is_summons(&bytes) => return,
             (false, _) => Direction::Down,
         };
         let arrivals = link.send(&state.conditions, direction, at, bytes).into_iter().flatten();
@@ -130,7 +130,7 @@ mod tests {
     #[test]
     fn bytes_stay_with_the_end_that_dialled_when_they_were_sent() {
         let (mut air, one, other) = (Air::new(1), NodeId(1), NodeId(2));
-        let state = LinkState { conditions: Default::default(), cut_up: false, cut_down: false };
+        let state = LinkState::whole(Default::default());
         let mut dial = |from, to, len| {
             air.change(LinkEnds { lower: from, upper: to }, Some(state));
             air.send(Packet { at: 0, from, to, dialled: true, bytes: vec![0; len] });

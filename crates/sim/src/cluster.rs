@@ -72,11 +72,18 @@ impl Cluster {
 
     /// The same on shared nets, which are given as a scenario's `[net]` table.
     pub fn ready_on_nets(shape: &str, net: &str, seed: u64) -> Self {
-        let scenario: Scenario = format!("shape = '{shape}'\nduration_s = 1\n[net]\n{net}").parse().expect("bad nets");
-        let (tree, settings) = (Tree::from_shape(shape.parse().expect("bad shape")), scenario.settings());
-        let (chart, cap_kib) = (Chart::from(tree.clone()), settings.telemetry_cap_kib);
-        let graph =
-            LinkGraph::new(chart.clone(), settings.neighbours, scenario.link).with_nets(scenario.net.clone(), seed);
+        Self::ready_as(&format!("shape = '{shape}'\n[net]\n{net}"), seed)
+    }
+
+    /// The same for the incident that a scenario sets up, with its repeaters, deputy, links and nets. Leave out `duration_s`.
+    pub fn ready_as(scenario: &str, seed: u64) -> Self {
+        let scenario: Scenario = format!("duration_s = 1\n{scenario}").parse().expect("bad scenario");
+        let (tree, settings) = (scenario.tree(), scenario.settings());
+        let (chart, cap_kib) = (scenario.chart(), settings.telemetry_cap_kib);
+        let graph = LinkGraph::new(chart.clone(), settings.neighbours, scenario.link)
+            .with_nets(scenario.net.clone(), seed)
+            .with_posts_kbps(settings.posts_kbps)
+            .with_uplink_kbps(settings.uplink_kbps.clone());
         let mut world = World::new(tree, chart, settings, cap_kib, seed, seed).expect("bad settings");
         scenario.net.into_iter().for_each(|nets| world.add_nets(nets, seed));
         let mut cluster = Self { world, graph, faults: BTreeMap::new(), outcomes: BTreeMap::new(), serial: 0 };
@@ -138,7 +145,7 @@ impl Cluster {
     #[track_caller]
     pub fn run_until_ready(&mut self) {
         let chart = self.chart().clone();
-        for node in chart.nodes().filter(|&node| chart.exists(node)) {
+        for node in chart.stations().filter(|&node| chart.exists(node)) {
             let name = chart.name(node);
             let is_ready = |cluster: &mut Self| {
                 let reply = cluster.call(&name, Request::Status);
@@ -189,6 +196,16 @@ impl Cluster {
     pub fn change_uplink(&mut self, node: &str, changes: LinkOverride) -> FaultId {
         changes.validate().expect("bad link conditions");
         self.begin_fault(node, Fault::Link(changes))
+    }
+
+    /// The node has a link to a relay or a repeater, whatever is cut. For a device on a net, a repeater's radio joins that net.
+    pub fn bridge(&mut self, node: &str, to: &str) -> FaultId {
+        self.begin_fault(node, Fault::Bridge { to: self.slot(to) })
+    }
+
+    /// A device on a net hears neither its head nor the standby, and keeps its crew-mates.
+    pub fn stray(&mut self, device: &str) -> FaultId {
+        self.begin_fault(device, Fault::Stray {})
     }
 
     /// Parts two sides, as a scenario's step does, until [`heal`](Self::heal).
@@ -329,8 +346,7 @@ impl Cluster {
     }
 
     fn change_links(&mut self, changes: Vec<LinkChange>) {
-        changes.into_iter().for_each(|(ends, state)| self.apply(Action::Link { ends, state }));
-        self.graph.retunings().into_iter().for_each(|(radio, tuning)| self.apply(Action::Tune { radio, tuning }));
+        self.graph.actions(changes).into_iter().for_each(|action| self.apply(action));
     }
 
     fn apply(&mut self, action: Action) {

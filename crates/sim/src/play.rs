@@ -90,7 +90,7 @@ fn play(
     let key_seed = if matches!(disks, Disks::From(_)) { FOUNDING_SEED } else { scenario.seed };
     let settings = Settings { telemetry_cap_kib, ..settings };
     let mut world = World::new(tree, scenario.chart(), settings, upper_cap_kib, key_seed, scenario.seed)?;
-    let air_seed = scenario.seed ^ u64::from(scenario.redraw) << 32;
+    let air_seed = scenario.air_seed();
     world.seed_links(air_seed);
     scenario.net.iter().for_each(|nets| world.add_nets(nets.clone(), air_seed));
     world.provision.retrees = options.retrees;

@@ -30,9 +30,9 @@ impl Seating {
         let teams = tree.ids(Tier::Strike);
         let teams_per_shard = (teams.len() as u32).div_ceil(TEAM_SHARDS);
         let mut seating = Self { seats: Vec::new(), shards: Vec::new() };
-        for node in tree.nodes() {
+        for node in tree.stations() {
             let shard = match tree.ancestor(node, Tier::Strike) {
-                _ if tree.node_count() < PARALLEL_NODES_MIN => 0,
+                _ if tree.node_count() < PARALLEL_NODES_MIN || tree.is_repeater(node) => 0,
                 Some(team) => teams.start + (team.0 - teams.start) / teams_per_shard,
                 None => node.0,
             };

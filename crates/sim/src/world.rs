@@ -76,6 +76,9 @@ impl World {
             incident = incident.founded_with_deputy(&authority);
             ids.learn(incident.tree.deputy_id(), deputy);
         }
+        if chart.repeaters().next().is_some() {
+            return Err(echelon_scenario::Error::Scenario("the node has no repeaters yet".to_owned()).into());
+        }
         let mut upper_incident = incident.clone();
         upper_incident.settings.telemetry_cap_kib = upper_cap_kib;
         let shard = |nodes: &Vec<NodeId>| Shard::new(nodes.iter().map(|&id| Station::new(id, seed)).collect(), seed);
@@ -97,7 +100,7 @@ impl World {
             seating,
             captured: None,
         };
-        let first = chart.nodes().filter(|&node| chart.exists(node));
+        let first = chart.stations().filter(|&node| chart.exists(node));
         first.for_each(|node| world.schedule(0, node, Event::Start(StartDisk::Kept)));
         Ok(world)
     }
@@ -236,7 +239,7 @@ impl World {
 
     /// For each node, the air bytes so far up and down the links of which it is the lower end.
     pub(crate) fn air_bytes(&self) -> Vec<[u64; 2]> {
-        let mut totals = vec![[0; 2]; self.chart().node_count() as usize];
+        let mut totals = vec![[0; 2]; self.chart().station_count() as usize];
         let airs = self.shards.iter().map(|shard| &shard.air).chain([&self.air]);
         for (lower, [up, down]) in airs.flat_map(Air::air_bytes) {
             let total = &mut totals[lower.0 as usize];

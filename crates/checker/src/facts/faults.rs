@@ -33,6 +33,11 @@ pub struct NodeFaults {
     pub gone: Option<Micros>,
     /// Each unit that it has heard on its uplink's channel, with no link to it, and when.
     pub overheard: BTreeMap<NodeId, Spans>,
+    /// The far end of each of its bridges, and when.
+    pub bridges: BTreeMap<NodeId, Spans>,
+    /// Each other device that a device has heard on its net's channel, and when.
+    pub mates: BTreeMap<NodeId, Spans>,
+    pub astray: Spans,
 }
 
 impl NodeFaults {
@@ -111,6 +116,11 @@ pub struct Faults {
     least_usual: f64,
 }
 
+fn hear_only(heard: &mut BTreeMap<NodeId, Spans>, at: Micros, nodes: &[NodeId]) {
+    heard.values_mut().for_each(|when| when.switch(at, false));
+    nodes.iter().for_each(|&node| heard.entry(node).or_default().switch(at, true));
+}
+
 /// Bytes a second that get through, headers included.
 pub fn goodput(link: LinkConditions) -> f64 {
     link.kbps * 125.0 * (1.0 - link.loss) * (1.0 - link.corrupt)
@@ -121,7 +131,7 @@ impl Faults {
         let usual = header.link;
         let least_usual = header.nets.iter().map(|nets| goodput(nets.link)).fold(goodput(usual), f64::min);
         let dead = |node| Spans::of(if tree.exists(node) { NEVER } else { 0 }, NEVER);
-        let nodes = tree.nodes().map(|node| NodeFaults { dead: dead(node), ..NodeFaults::default() }).collect();
+        let nodes = tree.stations().map(|node| NodeFaults { dead: dead(node), ..NodeFaults::default() }).collect();
         Self { nodes, links: FxHashMap::default(), usual, least_usual }
     }
 
@@ -189,15 +199,36 @@ impl Faults {
     }
 
     pub(super) fn overhear(&mut self, node: NodeId, at: Micros, units: &[NodeId]) {
-        let overheard = &mut self.nodes[node.0 as usize].overheard;
-        overheard.values_mut().for_each(|when| when.switch(at, false));
-        units.iter().for_each(|&unit| overheard.entry(unit).or_default().switch(at, true));
+        hear_only(&mut self.nodes[node.0 as usize].overheard, at, units);
     }
 
-    /// When nothing could pass, by a link or by a shared channel.
+    pub(super) fn set_mates(&mut self, device: NodeId, at: Micros, mates: &[NodeId]) {
+        hear_only(&mut self.nodes[device.0 as usize].mates, at, mates);
+    }
+
+    pub(super) fn stray(&mut self, device: NodeId, at: Micros, astray: bool) {
+        self.nodes[device.0 as usize].astray.switch(at, astray);
+    }
+
+    pub(super) fn bridge(&mut self, [a, b]: [NodeId; 2], at: Micros, up: bool) {
+        for (near, far) in [(a, b), (b, a)] {
+            self.nodes[near.0 as usize].bridges.entry(far).or_default().switch(at, up);
+        }
+    }
+
+    /// When both ran and a bridge joined them.
+    pub fn bridged(&self, a: NodeId, b: NodeId) -> Spans {
+        let both_ran = |when: &Spans| self.of(a).running().and(&self.of(b).running()).and(when);
+        self.of(a).bridges.get(&b).map(both_ran).unwrap_or_default()
+    }
+
+    /// When nothing could pass, by a link, a bridge or a shared channel.
     fn sealed(&self, from: NodeId, to: NodeId) -> Spans {
         let shared = self.of(from).overheard.get(&to).or(self.of(to).overheard.get(&from));
-        shared.into_iter().fold(self.blocked(from, to), |blocked, shared| blocked.minus(shared))
+        shared
+            .into_iter()
+            .chain(self.of(from).bridges.get(&to))
+            .fold(self.blocked(from, to), |blocked, shared| blocked.minus(shared))
     }
 
     pub(super) fn steal(&mut self, unit: NodeId, at: Micros) {
@@ -205,7 +236,7 @@ impl Faults {
         *stolen = Spans::of(at, NEVER).or(stolen);
     }
 
-    /// When both nodes ran and packets passed both ways.
+    /// When both nodes ran and their link passed packets both ways.
     pub fn two_way(&self, a: NodeId, b: NodeId) -> Spans {
         self.of(a).running().and(&self.of(b).running()).minus(&self.blocked(a, b).or(&self.blocked(b, a)))
     }

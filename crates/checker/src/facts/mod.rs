@@ -113,7 +113,8 @@ impl Facts {
             return Err(HistoryError(format!("the header has more than {} readings", Catalogue::ENTRIES_MAX)));
         }
         let tree = Chart::new(header.shape, header.deputy, &header.additions).map_err(HistoryError)?;
-        let nodes = tree.node_count() as usize;
+        let tree = tree.with_repeaters(header.repeaters);
+        let nodes = tree.station_count() as usize;
         Ok(Self {
             load: NEVER,
             heal: NEVER,
@@ -206,6 +207,21 @@ impl Facts {
                 }
                 self.faults.overhear(listener, at, &units);
             }
+            Entry::Bridge { between: [one, other], up } => {
+                let ends = [node(one)?, node(other)?];
+                if ends.iter().all(|&end| self.setup.tree.is_device(end)) {
+                    return Err(HistoryError(format!("no bridge can join the devices {one} and {other}")));
+                }
+                self.faults.bridge(ends, at, *up);
+            }
+            Entry::Mates { node: name, mates } => {
+                let device = |name: &String| {
+                    self.setup.device(name).ok_or_else(|| HistoryError(format!("{name} is no device, so has no mates")))
+                };
+                let mates: Vec<_> = mates.iter().map(device).collect::<Result<_, _>>()?;
+                self.faults.set_mates(device(name)?, at, &mates);
+            }
+            Entry::Strays { node: name, astray } => self.faults.stray(node(name)?, at, *astray),
             Entry::Conditions { from, to, link } => self.faults.set_conditions(node(from)?, node(to)?, at, *link),
             Entry::Usage(usage) => self.usage.push((node(&usage.node)?, usage.clone())),
         }

@@ -1,6 +1,7 @@
 //! That critical events reached the post in charge in time and ended up at every ancestor, and how long they took.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use echelon_api::EventClass;
 use echelon_incident::NodeId;
@@ -47,7 +48,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
                 truth.tree.posts().for_each(|post| event.judge_arrival(post, findings));
                 event.judge_holders(findings);
 
-                let path = truth.path_to_command(device);
+                let path = truth.while_in_charge(|post| event.path(post));
                 match passage(&path, detail.due, truth.seen_in_command(key), event.lost().min(truth.facts.now)) {
                     Passage::Direct(wait) => {
                         direct.push(wait);
@@ -71,6 +72,14 @@ impl Critical<'_> {
         format!("critical event {number} of {device}'s log {log}, sent at {sent},")
     }
 
+    /// Mates carry only maydays.
+    fn path(&self, post: NodeId) -> Arc<Spans> {
+        match self.flow {
+            Flow::Maydays(_) => self.truth.urgent_path(self.device, post),
+            _ => self.truth.path(self.device, post),
+        }
+    }
+
     fn lost(&self) -> Micros {
         let faults = self.truth.facts.faults.of(self.device);
         faults.lost_at(faults.over_by(self.sample.sent, self.sample.done()))
@@ -80,8 +89,10 @@ impl Critical<'_> {
     fn judge_arrival(&self, post: NodeId, findings: &mut Findings) {
         let (truth, seen) = (self.truth, self.truth.facts.shown.seen_at(post, self.key));
         let path = match post {
-            TOP => Spans::clone(&truth.path(self.device, TOP)),
-            _ if post == truth.post_in_charge(self.sample.sent) => truth.path_to_deputy(self.device),
+            TOP => Spans::clone(&self.path(TOP)),
+            _ if post == truth.post_in_charge(self.sample.sent) => {
+                self.path(post).and(&truth.facts.faults.of(TOP).dead)
+            }
             _ => return,
         };
         let able = path.minus(&truth.facts.faults.of(post).disk_full);

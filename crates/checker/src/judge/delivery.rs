@@ -1,6 +1,7 @@
 //! That commands and their cancellations reached inboxes in time, and how long they took.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use echelon_api::{CommandKind, EntryType};
 use echelon_incident::NodeId;
@@ -11,12 +12,12 @@ use crate::facts::commands::Id;
 use crate::facts::inbox::Appearance;
 use crate::findings::{Breach, Findings};
 use crate::history::Micros;
-use crate::report::{Direction, OrderSpreads, Promise, Report};
+use crate::report::{Direction, OrderSpreads, Promise, Report, ViaSpreads};
 use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, SETTLING, Secs};
 use crate::truth::Truth;
 use crate::truth::orders::{End, Order};
-use crate::waits::Waits;
+use crate::waits::{Waits, wait};
 
 pub(super) const POOLED_LABEL: &str = "all";
 
@@ -28,6 +29,8 @@ struct OrderWaits {
     last_confirmed: HashMap<Id, Micros>,
     late_applied: Waits,
     late_confirmed: Waits,
+    applied_via: Waits,
+    confirmed_via: Waits,
 }
 
 /// One command, and one device that it may have bound.
@@ -98,6 +101,7 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
             last_confirmed_ms: waits.last_confirmed.into_values().collect::<Waits>().spread(),
             late_applied_ms: waits.late_applied.spread(),
             late_confirmed_ms: waits.late_confirmed.spread(),
+            via: ViaSpreads { applied_ms: waits.applied_via.spread(), confirmed_ms: waits.confirmed_via.spread() },
             ..OrderSpreads::default()
         };
         report.orders.insert(label.to_owned(), spreads);
@@ -111,10 +115,18 @@ fn first_ready(truth: &Truth) -> HashMap<NodeId, Micros> {
 }
 
 impl Errand<'_> {
+    /// Mates carry only evacuations.
+    fn path(&self, unit: NodeId) -> Arc<Spans> {
+        match self.order.issue.command.kind {
+            CommandKind::Evacuate => self.truth.urgent_path(self.device, unit),
+            _ => self.truth.path(self.device, unit),
+        }
+    }
+
     /// By when something that `source` held throughout `held` had to be in the inbox.
     fn deadline(&self, source: NodeId, held: &Spans) -> Option<Micros> {
         let truth = self.truth;
-        let able = truth.path(self.device, source).minus(&truth.facts.faults.of(self.device).disk_full);
+        let able = self.path(source).minus(&truth.facts.faults.of(self.device).disk_full);
         truth.deadline(&able.and(&self.bound).and(held), self.device, source, Direction::Down)
     }
 
@@ -201,12 +213,21 @@ impl Errand<'_> {
         let Self { truth, device, order, seen, confirmed, .. } = *self;
         // Just before the issue, as a `reassign` puts the device's place in doubt from then on.
         let Some((_, left)) = self.bound.around(order.sent.saturating_sub(1)) else { return };
-        let (path, due) = (truth.path(device, order.issuer), order.issue.due);
+        let (path, due) = (self.path(order.issuer), order.issue.due);
         let owed_until = order.stands_until().min(order.lost).min(truth.facts.now);
         let is_in_area = self.in_area.covers(order.sent, seen.min(due + GRACE));
         // No client can poll the roll call of a command whose id it never got.
-        let confirmation = (order.issue.id.is_some() && confirmed.is_none_or(|confirmed| confirmed.timed))
-            .then(|| passage(&path, due, confirmed.map_or(NEVER, |confirmed| confirmed.at), owed_until));
+        let named = (order.issue.id.is_some() && confirmed.is_none_or(|confirmed| confirmed.timed))
+            .then(|| confirmed.map_or(NEVER, |confirmed| confirmed.at));
+        let confirmation = named.map(|named| passage(&path, due, named, owed_until));
+        let reached = truth.first_reached_via(device, order.issuer, &path, due).filter(|_| is_in_area);
+        if let Some(reached) = reached.filter(|&reached| reached <= seen && reached < owed_until.min(left)) {
+            // However short the path was, the wait runs on until the order has come.
+            let counts = |at: Micros| at != NEVER || reached + GRACE <= owed_until.min(left);
+            for (waits, at) in [(&mut waits.applied_via, Some(seen)), (&mut waits.confirmed_via, named)] {
+                at.into_iter().filter(|&at| counts(at)).for_each(|at| waits.push(wait(reached, at)));
+            }
+        }
         if is_in_area
             && due >= self.came
             && order.issue.command.kind == CommandKind::Evacuate

@@ -192,7 +192,7 @@ impl Look<'_> {
     /// The stretch of the reader's present start in which `source` had held something since `from`, and could pass it on.
     fn windows(&self, source: NodeId, from: Micros) -> Spans {
         let (truth, Read { node, sent, at, .. }) = (self.truth, self.list.read);
-        let through = |unit| truth.path(source, unit).and(&truth.path(node, unit));
+        let through = |unit| truth.urgent_path(source, unit).and(&truth.path(node, unit));
         let meeting = if truth.tree.is_unit(node) { node } else { truth.placements.of(node).crews_at(at)[0] };
         let started = truth.facts.faults.of(node).last_start(at).unwrap_or(0);
         through(meeting)

@@ -27,7 +27,7 @@ impl<'a> Presence<'a> {
     pub fn required(&self, device: NodeId) -> Option<bool> {
         let (truth, read) = (self.truth, self.read);
         let since = read.sent.checked_sub(GRACE)?;
-        if truth.path(device, read.node).covers(since, read.at) {
+        if truth.urgent_path(device, read.node).covers(since, read.at) {
             let congested = truth
                 .congestions(device, read.node, Direction::Up)
                 .iter()

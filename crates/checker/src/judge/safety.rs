@@ -225,7 +225,7 @@ impl Case<'_> {
             return;
         }
         let until = until.min(faults.lost_at(call.done)).min(self.order.stands_until());
-        for (from, until) in truth.path(call.node, self.reader).within(call.done, until).iter() {
+        for (from, until) in truth.urgent_path(call.node, self.reader).within(call.done, until).iter() {
             let Some(due) = truth.deadline(&Spans::of(from, until), call.node, self.reader, Direction::Up) else {
                 continue;
             };
@@ -327,7 +327,7 @@ impl Case<'_> {
 
     /// Only an answer that changes what is shown can be timed.
     fn measure(&self, [answered, detailed]: &mut [Waits; 2]) {
-        let (answers, path) = (&self.calls.answers, self.truth.path(self.device, self.reader));
+        let (answers, path) = (&self.calls.answers, self.truth.urgent_path(self.device, self.reader));
         for place in (0..answers.len()).filter(|&place| is_sure(answers, place) && !self.was_replaced()) {
             let (call, answer) = answers[place];
             let is_safe = answer.reply == Answer::Safe;

@@ -7,6 +7,7 @@ pub mod chains;
 mod following;
 mod hearsay;
 pub mod latest;
+mod mates;
 pub mod members;
 pub mod network;
 pub mod orders;
@@ -136,7 +137,7 @@ impl<'a> Truth<'a> {
     }
 
     fn path_with(&self, node: NodeId, unit: NodeId, certainty: Certainty) -> Arc<Spans> {
-        if self.tree.is_unit(node) {
+        if !self.tree.is_device(node) {
             self.network.unit_path(node, unit)
         } else {
             self.network.device_path(node, self.placements.of(node), unit, certainty)
@@ -155,17 +156,23 @@ impl<'a> Truth<'a> {
         since <= self.news(from, to, at).saturating_add(FAULT_LAG_MAX)
     }
 
+    /// One crew-mate may carry it at each end.
     fn last_carried(&self, from: NodeId, to: NodeId, at: Micros) -> Micros {
         let contacts = |device| self.network.contacts(device, self.placements.of(device));
         let latest = if from == to {
             Some(at)
         } else if self.tree.is_device(to) {
-            contacts(to)
-                .iter()
-                .filter_map(|(crew, linked)| Some(self.last_carried(from, *crew, linked.latest(at)?)))
-                .max()
+            self.or_through_mates(to, at, |device, heard| {
+                let by = heard.latest(at)?;
+                let carried =
+                    |(crew, linked): &(NodeId, Spans)| Some(self.last_carried(from, *crew, linked.latest(by)?));
+                if device == from { Some(by) } else { contacts(device).iter().filter_map(carried).max() }
+            })
         } else if self.tree.is_device(from) {
-            contacts(from).iter().filter_map(|(crew, linked)| linked.latest(self.last_carried(*crew, to, at))).max()
+            self.or_through_mates(from, at, |device, heard| {
+                let carried = |(crew, linked): &(NodeId, Spans)| linked.latest(self.last_carried(*crew, to, at));
+                heard.latest(contacts(device).iter().filter_map(carried).max()?)
+            })
         } else {
             Some(self.network.news_of_unit(from, to, at))
         };
@@ -179,15 +186,23 @@ impl<'a> Truth<'a> {
 
     /// The last moment at which a frame could have reached a device whose answer made one of these departures.
     pub fn last_answered(&self, device: NodeId, departures: &[Micros]) -> Option<Micros> {
-        let (faults, contacts) = (&self.facts.faults, self.network.contacts(device, self.placements.of(device)));
-        let answers = contacts
-            .iter()
-            .filter_map(|(crew, linked)| faults.one_way(device, *crew).and(linked).latest(departures[crew.0 as usize]));
-        let answered = answers.max()?;
-        let frames =
-            contacts.iter().filter_map(|(crew, linked)| faults.one_way(*crew, device).and(linked).latest(answered));
+        let faults = &self.facts.faults;
+        let contacts = |device| self.network.contacts(device, self.placements.of(device));
+        let answered = self.or_through_mates(device, NEVER, |sender, heard| {
+            let departure = |(crew, linked): &(NodeId, Spans)| {
+                faults.one_way(sender, *crew).and(linked).latest(departures[self.tree.relay_place(*crew)])
+            };
+            heard.minus(&faults.of(device).paused).latest(contacts(sender).iter().filter_map(departure).max()?)
+        })?;
+        let reached = self.or_through_mates(device, answered, |taker, heard| {
+            let by = heard.latest(answered)?;
+            contacts(taker)
+                .iter()
+                .filter_map(|(crew, linked)| faults.one_way(*crew, taker).and(linked).latest(by))
+                .max()
+        });
         // What waits in a paused device's socket reaches it when it wakes.
-        frames.max().map(|at| faults.of(device).paused.around(at).map_or(at, |(_, woke)| woke.min(answered)))
+        reached.map(|at| faults.of(device).paused.around(at).map_or(at, |(_, woke)| woke.min(answered)))
     }
 
     /// Whether a node may have heard any other in `from..=to`.
@@ -198,7 +213,8 @@ impl<'a> Truth<'a> {
         };
         let teams = || self.chains().parents(node).into_iter();
         match self.tree.tier(node) {
-            Tier::Device => heard(node),
+            Tier::Device => heard(node) || self.mates_in_earshot(node).any(|(_, when)| when.touches(from, to)),
+            _ if self.facts.faults.of(node).bridges.values().any(|when| when.touches(from, to)) => true,
             Tier::Crew if teams().any(|team| self.placements.visitors(&team).iter().copied().any(heard)) => true,
             _ => self.network.in_earshot(node).touches(from, to),
         }

@@ -20,10 +20,11 @@ use crate::time::GRACE;
 /// The label of a unit that is not running.
 const OFF: u32 = u32::MAX;
 
-/// How the units fell into connected groups over time. Devices never relay, so they have no part in it.
-struct Epochs {
+/// How the relays fell into connected groups over time. No device joins two of them, so devices have no part in it.
+struct Epochs<'a> {
+    tree: &'a Chart,
     starts: Vec<Micros>,
-    /// For each epoch and unit, the lowest id in its group.
+    /// For each epoch and relay, the lowest place in its group.
     labels: Vec<Vec<u32>>,
 }
 
@@ -42,18 +43,18 @@ fn shut_out(facts: &Facts, [unit, other]: [NodeId; 2], path: impl Fn(NodeId) -> 
     unknown.fold(facts.faults.of(unit).dead.clone(), |dead, unknown| dead.minus(&unknown))
 }
 
-impl Epochs {
-    /// `usable` gives when a link counts and, for a unit and itself, when that unit does.
-    fn new(tree: &Chart, links: &[Link], usable: impl Fn(NodeId, NodeId) -> Spans) -> Self {
-        let links: Vec<_> =
-            links.iter().map(|(unit, upper, when)| (unit.0, upper.0, usable(*unit, *upper).and(when))).collect();
-        let running: Vec<_> = tree.units().map(|unit| usable(unit, unit)).collect();
+impl<'a> Epochs<'a> {
+    /// Each link comes with when it counts, and `running` gives when a relay does.
+    fn new(tree: &'a Chart, links: impl Iterator<Item = Link>, running: impl Fn(NodeId) -> Spans) -> Self {
+        let place = |relay| tree.relay_place(relay) as u32;
+        let links: Vec<_> = links.map(|(unit, upper, when)| (place(unit), place(upper), when)).collect();
+        let running: Vec<_> = tree.relays().map(running).collect();
         let mut edges: Vec<_> =
             links.iter().map(|link| &link.2).chain(&running).flat_map(Spans::edges).chain([0]).collect();
         edges.sort_unstable();
         edges.dedup();
 
-        let mut epochs = Self { starts: Vec::new(), labels: Vec::new() };
+        let mut epochs = Self { tree, starts: Vec::new(), labels: Vec::new() };
         for at in edges {
             let mut groups = UnionFind::new(running.len());
             for (unit, upper, _) in links.iter().filter(|link| link.2.contains(at)) {
@@ -78,7 +79,8 @@ impl Epochs {
     }
 
     fn joined(&self, a: NodeId, b: NodeId) -> Spans {
-        let is_joined = |labels: &[u32]| labels[a.0 as usize] != OFF && labels[a.0 as usize] == labels[b.0 as usize];
+        let [a, b] = [a, b].map(|relay| self.tree.relay_place(relay));
+        let is_joined = |labels: &[u32]| labels[a] != OFF && labels[a] == labels[b];
         let epochs = (0..self.starts.len()).filter(|&epoch| is_joined(&self.labels[epoch]));
         epochs.map(|epoch| (self.starts[epoch], self.end(epoch))).collect()
     }
@@ -93,7 +95,7 @@ impl Epochs {
     /// way. Zero if there is none.
     fn news(&self, to: NodeId, epoch: usize) -> Vec<Micros> {
         let mut latest = vec![0; self.labels[0].len()];
-        latest[to.0 as usize] = NEVER;
+        latest[self.tree.relay_place(to)] = NEVER;
         for (earlier, labels) in self.labels[..=epoch].iter().enumerate().rev() {
             let mut informs = vec![false; labels.len()];
             for (&label, _) in labels.iter().zip(&latest).filter(|&(&label, &at)| label != OFF && at > 0) {
@@ -124,7 +126,7 @@ fn over_time(facts: &Facts, related: impl Fn(&Chart, NodeId) -> Vec<NodeId>) -> 
         }
         Vec::from_iter(all)
     };
-    facts.setup.tree.units().map(of).collect()
+    facts.setup.tree.relays().map(of).collect()
 }
 
 /// Each thread has its own, so that none waits for another.
@@ -148,13 +150,15 @@ impl<K: Hash + Eq + Send, V: Send + Sync> Message<K, V> {
 
 pub struct Network<'a> {
     facts: &'a Facts,
-    /// All that can carry news: the links, and the channels that units share.
+    /// All that can carry news: the links, the bridges, and the channels that units share.
     links: Vec<Link>,
     /// By crew: the crews that a device in it had links to, and when.
     teams: Vec<Vec<(NodeId, Spans)>>,
-    two_way: Epochs,
+    two_way: Epochs<'a>,
+    /// The same without bridges, if there are any.
+    unbridged: Option<Epochs<'a>>,
     /// A link that works one way is no path, but news can cross it.
-    any_way: Epochs,
+    any_way: Epochs<'a>,
     /// By unit: each unit that has a link to it, and when that one's packets could get to it.
     senders: OnceLock<Vec<Vec<(NodeId, Spans)>>>,
     unit_paths: Message<(NodeId, NodeId), Spans>,
@@ -189,19 +193,33 @@ impl Certainty {
 impl<'a> Network<'a> {
     pub fn new(facts: &'a Facts) -> Self {
         let tree = &facts.setup.tree;
-        let uppers = tree.units().zip(over_time(facts, |tree, unit| tree.uppers(unit, facts.setup.header.neighbours)));
+        let uppers = tree.relays().zip(over_time(facts, |tree, unit| tree.uppers(unit, facts.setup.header.neighbours)));
         let mut links: Vec<Link> =
             uppers.flat_map(|(unit, all)| all.into_iter().map(move |(upper, when)| (unit, upper, when))).collect();
-        let two_way = Epochs::new(tree, &links, |a, b| facts.faults.two_way(a, b));
+        let faults = &facts.faults;
+        let bridges_of = |unit: NodeId| {
+            let others =
+                faults.of(unit).bridges.iter().filter(move |&(&other, _)| other < unit && !tree.is_device(other));
+            others.map(move |(&other, when)| (unit, other, when.clone()))
+        };
+        let bridges = Vec::from_iter(tree.relays().flat_map(bridges_of));
+        let paths = |bridges: &[Link]| {
+            let links = links.iter().map(|&(a, b, ref when)| (a, b, faults.two_way(a, b).and(when)));
+            let bridges = bridges.iter().map(|&(a, b, _)| (a, b, faults.bridged(a, b)));
+            Epochs::new(tree, links.chain(bridges), |unit| faults.of(unit).running())
+        };
+        let (two_way, unbridged) = (paths(&bridges), (!bridges.is_empty()).then(|| paths(&[])));
+        links.extend(bridges);
         for unit in tree.units() {
             links.extend(facts.faults.of(unit).overheard.iter().map(|(&other, when)| (unit, other, when.clone())));
         }
+        let open =
+            |&(a, b, ref when): &Link| (a, b, two_way.unless_shut_out(facts, [a, b], faults.any_way(a, b)).and(when));
         Self {
             facts,
-            any_way: Epochs::new(tree, &links, |a, b| {
-                two_way.unless_shut_out(facts, [a, b], facts.faults.any_way(a, b))
-            }),
+            any_way: Epochs::new(tree, links.iter().map(open), |unit| faults.any_way(unit, unit)),
             two_way,
+            unbridged,
             links,
             teams: over_time(facts, |tree, unit| if tree.is_crew(unit) { tree.team(unit) } else { Vec::new() }),
             senders: OnceLock::new(),
@@ -218,19 +236,46 @@ impl<'a> Network<'a> {
     }
 
     pub fn device_path(&self, device: NodeId, placement: &Placement, unit: NodeId, certainty: Certainty) -> Arc<Spans> {
-        let through = |relay| self.facts.faults.two_way(device, relay).and(&self.unit_path(relay, unit));
+        self.device_paths.get((device, unit, certainty), || {
+            let faults = &self.facts.faults;
+            let over_bridge = |&relay: &NodeId| faults.bridged(device, relay).and(&self.unit_path(relay, unit));
+            let bridged = faults.of(device).bridges.keys().map(over_bridge);
+            bridged.fold(self.team_path(device, placement, unit, certainty), |all, one| all.or(&one))
+        })
+    }
+
+    /// The part of a device's path that begins at a crew of its team.
+    pub fn team_path(&self, device: NodeId, placement: &Placement, unit: NodeId, certainty: Certainty) -> Spans {
+        self.through_team(device, placement, certainty, |crew| self.unit_path(crew, unit))
+    }
+
+    /// When a device may have had a path that crosses no bridge.
+    pub fn unbridged_path(&self, device: NodeId, placement: &Placement, unit: NodeId) -> Spans {
+        let onward = |crew| match &self.unbridged {
+            Some(unbridged) => unbridged.joined(crew, unit).into(),
+            None => self.unit_path(crew, unit),
+        };
+        self.through_team(device, placement, Certainty::Maybe, onward)
+    }
+
+    fn through_team(
+        &self,
+        device: NodeId,
+        placement: &Placement,
+        certainty: Certainty,
+        onward: impl Fn(NodeId) -> Arc<Spans>,
+    ) -> Spans {
+        let through = |relay| self.facts.faults.two_way(device, relay).and(&onward(relay));
         let from = |crew: NodeId| {
             self.teams[crew.0 as usize]
                 .iter()
                 .fold(Spans::default(), |all, (relay, when)| all.or(&through(*relay).and(when)))
         };
-        self.device_paths.get((device, unit, certainty), || {
-            let stays = self.facts.stays.of(device).iter();
-            stays.fold(certainty.over(&placement.timeline, from), |all, (crew, when)| all.or(&from(*crew).and(when)))
-        })
+        let stays = self.facts.stays.of(device).iter();
+        stays.fold(certainty.over(&placement.timeline, from), |all, (crew, when)| all.or(&from(*crew).and(when)))
     }
 
-    /// Each crew that a device may have had a link to, and when anything could cross it.
+    /// Each relay that a device may have had a link to, and when anything could cross it.
     pub fn contacts(&self, device: NodeId, placement: &Placement) -> Arc<Vec<(NodeId, Spans)>> {
         self.contacts.get(device, || {
             let mut contacts = Vec::new();
@@ -249,30 +294,31 @@ impl<'a> Network<'a> {
             }
             self.facts.stays.of(device).iter().for_each(|(crew, when)| stand(*crew, when));
             let faults = &self.facts.faults;
-            let overheard = faults.of(device).overheard.iter();
+            let overheard = faults.of(device).overheard.iter().chain(&faults.of(device).bridges);
             contacts.extend(overheard.map(|(&crew, when)| (crew, faults.any_way(device, crew).and(when))));
             contacts
         })
     }
 
-    /// For each unit, the last moment at which it could have sent something that is at `to` by `at`, going hop by hop
+    /// For each relay, the last moment at which it could have sent something that is at `to` by `at`, going hop by hop
     /// and each link's own way. Zero if there is none.
     pub fn departures(&self, to: NodeId, at: Micros) -> Vec<Micros> {
         let (tree, faults) = (&self.facts.setup.tree, &self.facts.faults);
         let senders = self.senders.get_or_init(|| {
-            let mut senders = vec![Vec::new(); tree.unit_count() as usize];
+            let mut senders = vec![Vec::new(); tree.relays().count()];
             for &(unit, upper, ref when) in &self.links {
                 let when = &self.two_way.unless_shut_out(self.facts, [unit, upper], when.clone());
-                senders[upper.0 as usize].push((unit, faults.one_way(unit, upper).and(when)));
-                senders[unit.0 as usize].push((upper, faults.one_way(upper, unit).and(when)));
+                senders[tree.relay_place(upper)].push((unit, faults.one_way(unit, upper).and(when)));
+                senders[tree.relay_place(unit)].push((upper, faults.one_way(upper, unit).and(when)));
             }
             senders
         });
         let (mut latest, mut frontier) = (vec![0; senders.len()], BinaryHeap::from([(at, to)]));
         while let Some((by, unit)) = frontier.pop() {
-            if latest[unit.0 as usize] < by {
-                latest[unit.0 as usize] = by;
-                let senders = senders[unit.0 as usize].iter();
+            let place = tree.relay_place(unit);
+            if latest[place] < by {
+                latest[place] = by;
+                let senders = senders[place].iter();
                 frontier.extend(senders.filter_map(|(sender, open)| Some((open.latest(by)?, *sender))));
             }
         }
@@ -281,17 +327,18 @@ impl<'a> Network<'a> {
 
     /// When a unit could hear any other unit.
     pub fn in_earshot(&self, unit: NodeId) -> Arc<Spans> {
-        let others = self.facts.setup.tree.units().filter(|&other| other != unit);
+        let others = self.facts.setup.tree.relays().filter(|&other| other != unit);
         self.earshot.get(unit, || others.fold(Spans::default(), |all, other| all.or(&self.any_way.joined(unit, other))))
     }
 
     /// The latest moment of unit `from` that unit `to` can know of at `at`.
     pub fn news_of_unit(&self, from: NodeId, to: NodeId, at: Micros) -> Micros {
         let epoch = self.any_way.starts.partition_point(|&start| start <= at) - 1;
-        let [from_group, to_group] = [from, to].map(|unit| self.any_way.labels[epoch][unit.0 as usize]);
+        let place = |relay| self.facts.setup.tree.relay_place(relay);
+        let [from_group, to_group] = [from, to].map(|unit| self.any_way.labels[epoch][place(unit)]);
         if from_group == to_group && to_group != OFF {
             return at;
         }
-        self.news.get((to, epoch), || self.any_way.news(to, epoch))[from.0 as usize].min(at)
+        self.news.get((to, epoch), || self.any_way.news(to, epoch))[place(from)].min(at)
     }
 }

@@ -1,5 +1,7 @@
 //! Where measures are taken: at `ic`, or at the deputy while `ic` is dead.
 
+use std::sync::Arc;
+
 use echelon_incident::NodeId;
 
 use super::Truth;
@@ -29,17 +31,15 @@ impl Truth<'_> {
         Some(read.node) == self.tree.deputy() && !self.is_measured(read)
     }
 
-    /// When a node had a path to the deputy, with `ic` dead.
-    pub fn path_to_deputy(&self, node: NodeId) -> Spans {
-        self.tree
-            .deputy()
-            .map(|deputy| self.path(node, deputy).and(&self.facts.faults.of(TOP).dead))
-            .unwrap_or_default()
+    /// Of each post's `path`, the time for which that post was in charge.
+    pub fn while_in_charge(&self, path: impl Fn(NodeId) -> Arc<Spans>) -> Spans {
+        let of_deputy = self.tree.deputy().map(|deputy| path(deputy).and(&self.facts.faults.of(TOP).dead));
+        of_deputy.unwrap_or_default().or(&path(TOP))
     }
 
-    /// When it had a path to the post in charge.
+    /// When a node had a path to the post in charge.
     pub fn path_to_command(&self, node: NodeId) -> Spans {
-        self.path_to_deputy(node).or(&self.path(node, TOP))
+        self.while_in_charge(|post| self.path(node, post))
     }
 
     /// When the post in charge had first shown a critical event.

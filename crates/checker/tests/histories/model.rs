@@ -131,6 +131,7 @@ pub fn story(plot: Plot) -> Vec<Record> {
     let shape = SHAPE.parse().unwrap();
     let (link, catalogue) = (LinkConditions::default(), Catalogue::default());
     let header = Header {
+        repeaters: 0,
         shape,
         deputy: plot.ic_dead.is_some(),
         additions: plot.additions.clone(),

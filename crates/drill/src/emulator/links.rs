@@ -55,7 +55,7 @@ impl Links {
         let mut entries = self.entries.write();
         let entry = entries.entry(ends).or_insert_with(fresh).get_mut();
         entry.conditions = state.map(|state| state.conditions);
-        if let Some(LinkState { conditions, cut_up, cut_down }) = state {
+        if let Some(LinkState { conditions, cut_up, cut_down, .. }) = state {
             self.least_delay_us.fetch_min((conditions.delay_ms * 1e3) as u64, Ordering::Relaxed);
             entry.link.set_cut(Direction::Up, cut_up);
             entry.link.set_cut(Direction::Down, cut_down);
@@ -88,7 +88,7 @@ impl Links {
                 return None;
             }
             if !self.joins(from, to) {
-                let state = LinkState { conditions: *conditions, cut_up: false, cut_down: false };
+                let state = LinkState::whole(*conditions);
                 self.set(LinkEnds { lower: from, upper: to }, Some(state));
             }
         }
@@ -126,7 +126,7 @@ mod tests {
     fn an_uplinks_own_rate_takes_the_place_of_the_radios() {
         let (links, ends) = (Links::new(1), LinkEnds { lower: NodeId(1), upper: NodeId::IC });
         let conditions = LinkConditions { loss: 0.0, delay_ms: 0.0, ..LinkConditions::default() };
-        links.set(ends, Some(LinkState { conditions, cut_up: false, cut_down: false }));
+        links.set(ends, Some(LinkState::whole(conditions)));
         // With its headers, the packet has 2,000 bits.
         let crossing = |at| links.carry(ends.upper, ends.lower, at, &[0; 222]).unwrap().next().unwrap().at - at;
         assert_eq!(crossing(0), 100_000);

@@ -26,7 +26,7 @@ struct Bench {
 impl Bench {
     fn new(conditions: LinkConditions) -> Self {
         let emulator = Emulator::with_shards(3, 1, 2).unwrap();
-        emulator.set_link(UPLINK, Some(LinkState { conditions, cut_up: false, cut_down: false }));
+        emulator.set_link(UPLINK, Some(LinkState::whole(conditions)));
         let nodes = [0, 1, 2].map(|id| Port::bind(emulator.addresses().own(NodeId(id))).unwrap());
         Self { emulator, nodes }
     }
@@ -113,7 +113,7 @@ fn only_a_link_that_exists_and_is_not_cut_passes_packets() {
     stranger.send_to(b"hello", bench.emulator.addresses().proxy(NodeId(0))).unwrap();
     assert_eq!(bench.settle(1).lost, 1);
 
-    bench.emulator.set_link(UPLINK, Some(LinkState { conditions: fast(0.0), cut_up: true, cut_down: false }));
+    bench.emulator.set_link(UPLINK, Some(LinkState { cut_up: true, ..LinkState::whole(fast(0.0)) }));
     assert!(!passes(1, 0) && passes(0, 1));
     bench.emulator.set_link(UPLINK, None);
     assert!(!passes(1, 0) && !passes(0, 1));

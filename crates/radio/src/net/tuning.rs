@@ -28,6 +28,11 @@ pub struct Tuning {
     pub uplink: Uplink,
     /// The same for all radios on a channel.
     pub voice: Option<Voice>,
+    /// A child that neither hears nor is heard by its net's head or standby.
+    pub is_stray: bool,
+    /// A repeater hears only the radios that have a bit of `bridges` in common with it, and those over any ridge.
+    pub is_repeater: bool,
+    pub bridges: u64,
 }
 
 /// For each of the two sides of a partition, a bit for every partition in which a station is on that side.
@@ -53,12 +58,16 @@ pub struct Uplink {
 impl Tuning {
     /// On a channel of the net's own, with no fault.
     pub fn to(net: u32) -> Self {
-        Self { net, channel: net, ridge: None, sides: Sides::default(), uplink: Uplink::default(), voice: None }
+        let (ridge, sides, uplink, voice) = Default::default();
+        Self { net, channel: net, ridge, sides, uplink, voice, is_stray: false, is_repeater: false, bridges: 0 }
     }
 
-    /// Whether a cut or a partition lies between them.
-    pub(super) fn is_apart_from(&self, other: &Self) -> bool {
-        self.ridge != other.ridge || self.sides.are_opposite(other.sides)
+    /// Whether a cut or a partition lies between them, or one is a repeater that is out of the other's range.
+    pub fn is_apart_from(&self, other: &Self) -> bool {
+        match (self.is_repeater, other.is_repeater) {
+            (false, false) => self.ridge != other.ridge || self.sides.are_opposite(other.sides),
+            _ => self.bridges & other.bridges == 0,
+        }
     }
 }
 
@@ -116,8 +125,13 @@ fn uplink_between(one: &Tuned, other: &Tuned) -> Uplink {
 impl Terrain {
     /// For two radios on one channel: whether the second hears and senses the first.
     pub(super) fn carries(&self, from: &Tuned, to: &Tuned) -> bool {
+        if from.1.is_repeater || to.1.is_repeater {
+            return !from.1.is_apart_from(&to.1);
+        }
         let uplink = uplink_between(from, to);
-        let is_cut = if from.0.role == Role::Child { uplink.cut_up } else { uplink.cut_down };
+        let has_strayed = |one: &Tuned, other: &Tuned| one.1.is_stray && other.0.role != Role::Child;
+        let is_cut = if from.0.role == Role::Child { uplink.cut_up } else { uplink.cut_down }
+            || (from.1.net == to.1.net && (has_strayed(from, to) || has_strayed(to, from)));
         !from.1.is_apart_from(&to.1) && !is_cut && !self.conditions.is_hidden(self.seed, from.0, to.0)
     }
 

@@ -34,6 +34,7 @@ pub(super) struct Health {
     unreadable: f64,
     offset_s: i64,
     stays_beside: Option<NodeId>,
+    is_stray: bool,
     paused_writes: u32,
 }
 
@@ -132,17 +133,25 @@ impl Conductor {
                 Fault::DiskUnreadable { share } => unreadable = share.max(unreadable),
                 Fault::Clock { offset_s: more } => offset_s += more,
                 Fault::Cut {} | Fault::CutUplink { .. } | Fault::Link(_) | Fault::Stay {} => {}
-                Fault::Side { .. } | Fault::ShareChannel {} | Fault::Busy(_) => {}
+                Fault::Side { .. }
+                | Fault::ShareChannel {}
+                | Fault::Busy(_)
+                | Fault::Stray {}
+                | Fault::Bridge { .. } => {}
             }
         }
         let paused = paused && !killed;
         let stays_beside = self.graph.stays_beside(node);
+        let is_stray = self.graph.is_stray(node);
         let beside = stays_beside.map(|crew| self.name(crew));
         let Contact { name, health, disks, .. } = &mut self.contacts[node.0 as usize];
         let name = || name.clone();
         let mut changes = Vec::new();
         if stays_beside != health.stays_beside {
             changes.push((Entry::Stays { node: name(), beside }, None));
+        }
+        if is_stray != health.is_stray {
+            changes.push((Entry::Strays { node: name(), astray: is_stray }, None));
         }
         if full != health.disk_full {
             changes.push((Entry::DiskFull { node: name(), full }, Some(Action::DiskFull { node, full })));
@@ -184,6 +193,7 @@ impl Conductor {
             unreadable,
             offset_s,
             stays_beside,
+            is_stray,
             boot: health.boot + u32::from(dies),
             ..*health
         };

@@ -61,7 +61,8 @@ impl Conductor {
     /// A larger incident is read more nodes at a time, so that the check takes under a minute or so. More would
     /// hold gigabytes of replies at once.
     pub(super) fn begin_finals(&mut self) {
-        self.finals.waiting = self.share().nodes().filter(|&node| self.tree().exists(node)).collect();
+        let is_read = |&node: &NodeId| self.tree().exists(node) && !self.tree().is_repeater(node);
+        self.finals.waiting = self.share().nodes().filter(is_read).collect();
         let least = if self.share().is_whole() { 32 } else { SHARE_NODES_AT_ONCE };
         (0..(self.own_nodes / 256).max(least)).for_each(|_| self.begin_next_node());
         self.finals.last_outcome = self.now;

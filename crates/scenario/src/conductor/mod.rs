@@ -190,7 +190,8 @@ impl Conductor {
         scenario.validate()?;
         let (&Scenario { neighbours, link, load, seed, .. }, Plan { chart, changes, .. }) = (scenario, scenario.plan());
         let share = if share.is_whole() { Share::whole_chart(&chart) } else { share };
-        let graph = LinkGraph::shared(share, chart, neighbours, link).with_nets(scenario.net.clone(), seed);
+        let graph =
+            LinkGraph::shared(share, chart, neighbours, link).with_nets(scenario.net.clone(), scenario.air_seed());
         let graph = graph.with_uplink_kbps(scenario.uplink_kbps.clone());
         let mut conductor =
             Self::begin(graph.with_posts_kbps(scenario.posts_kbps), Some(load), seed, now, scenario.start_up());
@@ -237,7 +238,7 @@ impl Conductor {
             errands: HashMap::new(),
             // Ids differ between hosts, and from those of a host's earlier conductors.
             serial: (u64::from(share.host()) << 52) + (now << 4),
-            contacts: tree.nodes().map(|node| Contact { name: tree.name(node), ..Contact::default() }).collect(),
+            contacts: tree.stations().map(|node| Contact { name: tree.name(node), ..Contact::default() }).collect(),
             traffic: load.map(|load| Traffic::new(tree, share, load, seed)),
             graph,
             script: None,
@@ -404,18 +405,29 @@ impl Conductor {
     }
 
     fn change_links(&mut self, at: Micros, changes: Vec<LinkChange>) {
-        for (ends, state) in changes {
+        for &(ends, state) in &changes {
             if let (Some(recorder), Some(state)) = (&mut self.recorder, state) {
                 recorder.record_link(at, self.graph.whereabouts().tree(), ends, state);
             }
-            if !self.graph.is_on_net(ends) {
-                self.actions.push_back(Action::Link { ends, state });
-            }
         }
-        self.actions.extend(self.graph.retunings().into_iter().map(|(radio, tuning)| Action::Tune { radio, tuning }));
+        self.actions.extend(self.graph.actions(changes));
+        self.record_reach(at);
         for (node, units) in self.graph.overhearings() {
             let units = units.into_iter().map(|unit| self.name(unit)).collect();
             self.record(at, Entry::Overhears { node: self.name(node), units });
+        }
+    }
+
+    /// Who has come to hear whom, beside the links of the tree.
+    fn record_reach(&mut self, at: Micros) {
+        let Some(recorder) = &mut self.recorder else { return };
+        let name = |node: NodeId| self.contacts[node.0 as usize].name.clone();
+        for (ends, up) in self.graph.bridgings() {
+            recorder.record_in_turn(at, Entry::Bridge { between: [ends.lower, ends.upper].map(name), up });
+        }
+        for (node, mates) in self.graph.mate_changes() {
+            let mates = mates.into_iter().map(name).collect();
+            recorder.record_in_turn(at, Entry::Mates { node: name(node), mates });
         }
     }
 
@@ -423,6 +435,7 @@ impl Conductor {
     fn begin_recording(&mut self, mut recorder: Recorder) {
         self.graph.links().for_each(|(ends, state)| recorder.record_link(self.now, self.tree(), ends, state));
         self.recorder = Some(recorder);
+        self.record_reach(self.now);
     }
 
     fn record(&mut self, at: Micros, entry: Entry) {

@@ -132,7 +132,7 @@ impl Conductor {
 
     /// For a node that was killed, this comes just before its start.
     pub(super) fn watch_return(&mut self, node: NodeId) {
-        if self.script.is_none() || !self.tree().exists(node) {
+        if self.script.is_none() || !self.tree().exists(node) || self.tree().is_repeater(node) {
             return;
         }
         if self.contact(node).health.killed {

@@ -69,6 +69,12 @@ impl Recorder {
         self.held.insert(place, (at_us, Box::new(Record { at_us, entry })));
     }
 
+    /// For a record that is a difference from an earlier one, which it must not pass.
+    pub(super) fn record_in_turn(&mut self, at: Micros, entry: Entry) {
+        self.last_link_at = self.last_link_at.max(at);
+        self.record(self.last_link_at, entry);
+    }
+
     /// Records how a link differs from what the history last said of that pair.
     pub(super) fn record_link(&mut self, at: Micros, tree: &Chart, ends: LinkEnds, new: LinkState) {
         let old =
@@ -77,18 +83,16 @@ impl Recorder {
         if old == new {
             return;
         }
-        // Each record is a difference from the one before, so they must not pass each other.
-        self.last_link_at = self.last_link_at.max(at);
         let LinkEnds { lower, upper } = ends;
         let link = goodput_terms(&new.conditions);
         for (from, to, was_cut, cut) in
             [(lower, upper, old.cut_up, new.cut_up), (upper, lower, old.cut_down, new.cut_down)]
         {
             if link != goodput_terms(&old.conditions) {
-                self.record(self.last_link_at, Entry::Conditions { from: tree.name(from), to: tree.name(to), link });
+                self.record_in_turn(at, Entry::Conditions { from: tree.name(from), to: tree.name(to), link });
             }
             if cut != was_cut {
-                self.record(self.last_link_at, Entry::Link { from: tree.name(from), to: tree.name(to), up: !cut });
+                self.record_in_turn(at, Entry::Link { from: tree.name(from), to: tree.name(to), up: !cut });
             }
         }
     }

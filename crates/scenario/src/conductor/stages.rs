@@ -39,7 +39,7 @@ impl Conductor {
             }
             // A roster gives its own capabilities.
             let is_listed = self.tree().is_listed();
-            self.contact(node).equipped = self.traffic.is_none() || self.tree().is_unit(node) || is_listed;
+            self.contact(node).equipped = self.traffic.is_none() || !self.tree().is_device(node) || is_listed;
             self.schedule(self.now, Task::Greet(node));
         }
         self.schedule(self.now + if self.is_ready() { 0 } else { at_most }, Task::StartUpOver);

@@ -126,7 +126,10 @@ impl Conductor {
             (Some(name), _) | (None, Deed::Command(CommandStep { issuer: name, .. })) => find(self.tree(), name),
             (None, _) => TOP,
         };
-        self.graph.planned().below(under, draw.tier).choose_multiple(rng, draw.count).copied().collect()
+        let ground = self.graph.planned();
+        let units = draw.in_each.filter(|&tier| tier > self.tree().tier(under)).map(|tier| ground.below(under, tier));
+        let drawn = |unit| Vec::from_iter(ground.below(unit, draw.tier).choose_multiple(rng, draw.count).copied());
+        units.unwrap_or(vec![under]).into_iter().flat_map(drawn).collect()
     }
 
     pub(super) fn play(&mut self, due: Micros, round: Round) {
@@ -134,6 +137,10 @@ impl Conductor {
         self.with_step(round.step, |this, step, rng| match &step.deed {
             &Deed::Fault { fault, for_s } => {
                 this.begin_fault(fault, &round.nodes, for_s.map(|s| due + micros(s)));
+            }
+            Deed::Bridge(bridge) => {
+                let to = find(this.tree(), &bridge.to);
+                this.begin_fault(Fault::Bridge { to }, &round.nodes, bridge.for_s.map(|s| due + micros(s)));
             }
             &Deed::Partition { first_side, for_s } => {
                 let earlier = this.script().steps[..round.step].iter().filter(|(step, _)| step.is_partition());

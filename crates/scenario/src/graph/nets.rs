@@ -35,17 +35,23 @@ impl LinkGraph {
         let head = nets.runs(self.whereabouts.tree().tier(node)).then_some(node);
         let standby = head.and_then(|head| self.standby_of(head)).map(|next| (radio(next, Role::Standby), node));
         for (id, head) in below.into_iter().chain(head.map(|head| (radio(head, Role::Head), head))).chain(standby) {
-            let tuning = self.tuning(id, head);
-            let old = self.tunings.insert(id, tuning);
-            if old == Some(tuning) {
-                continue;
-            }
-            self.retuned.push((id, tuning));
-            if id.role != Role::Child {
-                self.serving_radios.entry(old.unwrap_or(tuning).channel).or_default().remove(&id);
-                self.serving_radios.entry(tuning.channel).or_default().insert(id);
-            }
+            self.give_tuning(id, self.tuning(id, head));
         }
+    }
+
+    pub(super) fn give_tuning(&mut self, id: RadioId, tuning: Tuning) {
+        let old = self.tunings.insert(id, tuning);
+        if old != Some(tuning) {
+            self.retuned.push((id, tuning));
+            let channels @ [left, joined] = [old.unwrap_or(tuning).channel, tuning.channel];
+            self.tuned_radios.entry(left).or_default().remove(&id);
+            self.tuned_radios.entry(joined).or_default().insert(id);
+            self.stirred_channels.extend(channels);
+        }
+    }
+
+    pub(crate) fn is_stray(&self, device: NodeId) -> bool {
+        self.faults(device).any(|fault| fault == Fault::Stray {})
     }
 
     /// What a net makes of the link that a pair would otherwise have. `None` if that link stays.
@@ -53,12 +59,12 @@ impl LinkGraph {
         let (nets, head) = (self.nets.as_ref()?, self.net_of(lower)?);
         let stands_by = |head| self.standby_of(head) == Some(upper);
         let is_hidden = || nets.conditions.is_hidden(self.seed, radio(lower, Role::Child), radio(upper, Role::Standby));
-        let net = if upper == head || stands_by(head) && !is_hidden() {
+        let net = if (upper == head || stands_by(head) && !is_hidden()) && !self.is_stray(lower) {
             head
         } else if nets.runs(self.whereabouts.tree().tier(lower)) && stands_by(lower) {
             lower
         } else {
-            return Some(LinkState { conditions: nets.as_link(None), cut_up: true, cut_down: true });
+            return Some(LinkState { cut_up: true, cut_down: true, ..LinkState::whole(nets.as_link(None)) });
         };
         let Uplink { loss, fade_ms, .. } = if upper == head { self.uplink(lower, head) } else { Uplink::default() };
         let conditions = nets.as_link(self.voice(net)).with(&LinkOverride { loss, fade_ms, ..LinkOverride::default() });
@@ -85,6 +91,9 @@ impl LinkGraph {
             sides,
             uplink: if id.role == Role::Child { self.uplink(node, head) } else { Uplink::default() },
             voice: self.voice(head),
+            is_stray: self.is_stray(node),
+            is_repeater: false,
+            bridges: self.repeaters_over(node),
         }
     }
 

@@ -19,10 +19,10 @@ impl LinkGraph {
         let is_overheard = |radio: &&RadioId| {
             let (unit, other) = (NodeId(radio.station), self.tunings[*radio]);
             let has_link = other.net == head.0 && (unit == head || self.standby_of(head) == Some(unit));
-            let is_behind_a_ridge = own.ridge != other.ridge || own.sides.are_opposite(other.sides);
-            !has_link && !is_behind_a_ridge && self.tree().tier(unit) == self.tree().tier(head)
+            let serves = radio.role != Role::Child && !other.is_repeater;
+            serves && !has_link && !own.is_apart_from(&other) && self.tree().tier(unit) == self.tree().tier(head)
         };
-        let radios = self.serving_radios.get(&own.channel).into_iter().flatten();
+        let radios = self.tuned_radios.get(&own.channel).into_iter().flatten();
         let mut units = Vec::from_iter(radios.filter(is_overheard).map(|radio| NodeId(radio.station)));
         units.dedup();
         if self.overheard.insert(node, units.clone()).unwrap_or_default() != units {
