@@ -13,6 +13,9 @@ pub struct NewUnit {
     /// `strike` or `crew`, for one that works directly for a higher unit. By default it is of the tier below its parent's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tier: Option<String>,
+    /// It is a relay for an aircraft, a drone or a hilltop, with no members. It takes no parent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repeater: bool,
     /// Where its relay is dialled, such as `192.0.2.7:17000`. Several have commas between them.
     pub address: Option<String>,
     /// The rate of its uplink, if that is not the radios'.
@@ -79,7 +82,7 @@ pub struct UnitRetired {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Unit {
     pub name: String,
-    /// `ic`, `division`, `strike` or `crew`.
+    /// `ic`, `division`, `strike`, `crew` or `repeater`.
     pub tier: String,
     /// Null for a command post.
     pub parent: Option<String>,

@@ -104,11 +104,16 @@ fn read_roster(file: &Path, catalogue: &Catalogue, port: u16, has_nets: bool, is
     let is_local = addresses.values().all(|address| address.ip().is_loopback());
     let is_unplaced = |unit: &NodeId| !is_local && !addresses.contains_key(unit) && !tree.is_hosted(*unit);
     let unplaced = tree.units().filter(is_unplaced).map(|unit| tree.name(unit));
-    let notes: [(&str, &[String]); 4] = [
+    let undialled = roster.repeaters.iter().filter(|row| !is_local && row.repeater.address.is_none());
+    let notes: [(&str, &[String]); 5] = [
         ("New capabilities", &roster.catalogue.capabilities[catalogue.capabilities.len()..]),
         ("Columns left out (to count one, give --capability NAME)", &roster.unused_columns),
         ("Units that share a name, and so take their parent's first", &roster.qualified),
         ("Units on loopback (to place one, give it a row of kind `relay`)", &unplaced.collect::<Vec<_>>()),
+        (
+            "Repeaters with no address, which no one can dial",
+            &undialled.map(|row| row.repeater.name.clone()).collect::<Vec<_>>(),
+        ),
     ];
     output::lines(roster_file::notes(notes))?;
     Ok(roster)
@@ -124,6 +129,7 @@ pub fn run(args: InitArgs) -> Result<()> {
     catalogue.capabilities.extend(args.capabilities);
     args.readings.iter().for_each(|reading| reading.apply(catalogue));
 
+    let mut repeaters = Vec::new();
     let (tree, mut addresses, named) = match (args.shape, &args.roster) {
         (Some(shape), _) => (Tree::from_shape(shape), BTreeMap::new(), BTreeMap::new()),
         (None, file) => {
@@ -141,6 +147,7 @@ pub fn run(args: InitArgs) -> Result<()> {
             if let Some(net) = &mut settings.net {
                 net.channels = roster.channels;
             }
+            repeaters.extend(roster.repeaters.into_iter().map(|row| row.repeater));
             (roster.tree, roster.addresses, roster.named)
         }
     };
@@ -162,10 +169,13 @@ pub fn run(args: InitArgs) -> Result<()> {
     }
     let waits = settings.net.as_ref().map(|net| net.check_room(&tree)).transpose()?.flatten();
     settings.check_units(&tree)?;
-    let dir = IncidentDir::init_by_names(&args.dir, tree, &addresses, named, settings, args.base_port)?;
+    let dir = IncidentDir::init_by_names(&args.dir, tree, &addresses, named, repeaters, settings, args.base_port)?;
     let (tree, path, ic) = (&dir.incident().founding, args.dir.to_string_lossy(), dir.node(NodeId::IC));
     let named = tree.units().filter(|&unit| !tree.is_hosted(unit)).count();
-    let (units, devices) = (named + usize::from(args.deputy.is_some()), tree.device_count());
+    let (units, devices) = (
+        named + usize::from(args.deputy.is_some()) + dir.incident().tree.repeaters().len() as usize,
+        tree.device_count(),
+    );
     let plural = if devices == 1 { "" } else { "s" };
     output::line(format_args!("Made {path} with {units} units and {devices} device{plural}."))?;
     waits.iter().try_for_each(|waits| output::line(format_args!("{waits}")))?;

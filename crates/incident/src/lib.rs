@@ -16,6 +16,7 @@ mod listings;
 pub mod name;
 mod nets;
 mod ranges;
+mod repeaters;
 mod roster;
 mod settings;
 mod shape;
@@ -38,7 +39,8 @@ pub use leaders::LEADERS_MAX;
 pub use listings::{Amounts, Listing, Listings};
 pub use nets::{NetSettings, Role, Waits};
 pub use ranges::Ranges;
-pub use roster::Roster;
+pub use repeaters::{FirstRepeater, REPEATER};
+pub use roster::{RepeaterRow, Roster};
 pub use settings::{Duplex, Radio, SettingError, Settings, within};
 pub use shape::Shape;
 pub use topology::{Addressed, Held, Rank, Topology};
@@ -52,6 +54,8 @@ pub struct Incident {
     pub tree: Topology,
     /// The tree as `init` numbered it, for what makes an incident or tests one.
     pub founding: Arc<Tree>,
+    /// The changes that add the repeaters that it began with, which `tree` has too.
+    pub first_repeaters: Arc<[Arc<TreeChange>]>,
     pub settings: Settings,
     pub keys: Arc<PublicKeys>,
     /// Whether the roster has capabilities by their places, and its file does not say what those stood for.
@@ -71,6 +75,7 @@ impl Incident {
         Self {
             tree: Topology::from(founding.clone()).with_keys(keys.clone()),
             founding,
+            first_repeaters: Arc::default(),
             settings,
             keys,
             has_unnamed_capabilities: false,

@@ -211,7 +211,7 @@ impl Topology {
     /// The next unit under the same parent, round the ring. An only child has none, and the top's is the deputy.
     ///
     /// A retired unit is no one's next. One that is moved keeps its old place until it has saved the move, as its links do.
-    /// A hosted unit is in no ring. Whoever stands by for its host does so for it, unless it is a crew.
+    /// A hosted unit is in no ring. Whoever stands by for its host does so for it, unless it is a crew. Nor is a repeater in one.
     pub fn ring_next(&self, unit: NodeId) -> Option<NodeId> {
         if self.is_post(unit) {
             return self.deputy().filter(|&deputy| deputy != unit);
@@ -219,7 +219,7 @@ impl Topology {
         if self.is_hosted(unit) {
             return self.ring_next(self.host_of(unit)).filter(|_| !self.is_crew(unit));
         }
-        let parent = self.parent_on_ground(unit).filter(|_| self.is_unit(unit))?;
+        let parent = self.parent_on_ground(unit).filter(|_| self.is_unit(unit) && !self.is_repeater(unit))?;
         let mut ring = self.child_set(parent);
         for &(moved, from) in &self.overlay.in_transit {
             if from == parent { _ = ring.insert(moved.0) } else { ring.remove(moved.0) }
@@ -306,7 +306,8 @@ impl Topology {
     }
 
     pub fn are_units(&self, ids: &IdSet) -> bool {
-        let units = || [0..self.founding.unit_count(), self.added_unit_ids()].into_iter().collect();
+        let units =
+            || [0..self.founding.unit_count(), self.added_unit_ids(), self.repeater_ids()].into_iter().collect();
         ids.is_within(0..self.founding.unit_count())
             || ids.minus(&IdSet::of(self.deputy_id().0)).minus(&units()).is_empty()
     }

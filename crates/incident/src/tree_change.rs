@@ -359,6 +359,7 @@ impl TreeChange {
         let is_above = |parent| {
             tree.is_unit(parent)
                 && tree.place(parent) == parent
+                && (!tree.is_repeater(parent) || self.adds_to_berth())
                 && tree.tier(parent).below() == Some(tree.tier(self.unit))
         };
         let fits = match &self.act {
@@ -366,9 +367,11 @@ impl TreeChange {
                 let is_first = tree.deputy_key().is_none() && *parent == tree.top();
                 return is_first && name == DEPUTY_NAME && address.iter().all(is_address);
             }
+            Act::Move { .. } | Act::Leaders(_) if tree.is_repeater(self.unit) => false,
             Act::Add { parent, .. } if self.adds_to_berth() => {
                 self.seen.is_empty() && tree.fits_berth(self.by, self.unit, *parent)
             }
+            Act::Add { name, .. } if name.is_empty() && tree.is_repeater(self.unit) => false,
             Act::Add { name, address, .. } => {
                 tree.is_added(self.unit) && name::check(name).is_ok() && address.iter().all(is_address)
             }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use echelon_api::{NewUnit, NodeState, Request, Retirement, Unit, UnitAdded, UnitChange, UnitRetired};
 use echelon_daemon::folder::{NodeFolder, SharedFiles, SpareFolder};
-use echelon_incident::{Credentials, name};
+use echelon_incident::{Credentials, REPEATER, name};
 
 use super::KeyArg;
 use super::enrol::{FolderPlace, require_same_incident};
@@ -19,7 +19,7 @@ pub enum UnitVerb {
     /// Add a unit to the running incident, and make its relay's folder
     Add {
         /// The unit that it joins. It is of the next tier down, unless --tier says otherwise
-        #[arg(long, value_name = "PARENT", required_unless_present = "deputy")]
+        #[arg(long, value_name = "PARENT", required_unless_present_any = ["deputy", "repeater"])]
         under: Option<String>,
         /// For a strike team or a crew that works directly for a higher unit
         #[arg(long, requires = "under", value_parser = ["division", "strike", "crew"])]
@@ -27,6 +27,9 @@ pub enum UnitVerb {
         /// It is the second command post, whose name is ic2
         #[arg(long, conflicts_with = "under")]
         deputy: bool,
+        /// It is a relay for an aircraft, a drone or a hilltop, which carries for whoever is cut off
+        #[arg(long, conflicts_with_all = ["under", "deputy"])]
+        repeater: bool,
         /// The rate of its uplink [default: the radios']
         #[arg(long, conflicts_with = "deputy", value_parser = parse::finite)]
         kbps: Option<f64>,
@@ -108,8 +111,8 @@ pub struct RelayArgs {
 pub fn unit(verb: UnitVerb) -> Result<()> {
     match verb {
         UnitVerb::Add { deputy: true, relay, unit, .. } => super::posts::add_deputy(&unit.name, relay, &unit.session),
-        UnitVerb::Add { under, tier, kbps, relay, unit, .. } => {
-            add(NewUnit { parent: under, tier, kbps, ..NewUnit::default() }, relay, unit)
+        UnitVerb::Add { under, tier, repeater, kbps, relay, unit, .. } => {
+            add(NewUnit { parent: under, tier, repeater, kbps, ..NewUnit::default() }, relay, unit)
         }
         UnitVerb::Replace { stolen, relay, unit } => {
             add(NewUnit { replace: true, stolen, ..NewUnit::default() }, relay, unit)
@@ -137,6 +140,7 @@ fn add(new: NewUnit, relay: RelayArgs, args: UnitArgs) -> Result<()> {
         line(match tier.as_str() {
             _ if replaces => format!("{unit} has a new relay. The old one is shut out wherever the news reaches."),
             "ic" => format!("Added {unit} as the deputy."),
+            REPEATER => format!("Added {unit} as a repeater."),
             _ => format!("Added {unit} under {parent}."),
         })?;
         let start = command(&["node", &folder.path().to_string_lossy()])?;

@@ -6,6 +6,7 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use echelon_incident::layout::{self, Decode};
 use echelon_incident::{Credentials, Incident, Settings, Tree};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -36,6 +37,8 @@ const LISTED: u8 = 2;
 const WITH_DEPUTY: u8 = 3;
 /// A directory with hosted or empty units, which an earlier release would misread. It too has another version and its body.
 const UNEVEN: u8 = 4;
+/// A directory that has the signed additions of repeaters, and then one of the other versions and its body.
+const WITH_REPEATERS: u8 = 5;
 
 /// A file or folder that can't be read, written or used.
 #[derive(Debug, thiserror::Error)]
@@ -98,8 +101,11 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FolderError> {
 }
 
 pub fn write_binary(path: &Path, mode: u32, version: u8, value: &impl Serialize) -> Result<(), FolderError> {
-    let body = postcard::to_stdvec(value).at(path)?;
-    write_new(path, mode, [MAGIC, &[version], blake3::hash(&body).as_bytes(), &body].concat())
+    write_body(path, mode, version, &postcard::to_stdvec(value).at(path)?)
+}
+
+fn write_body(path: &Path, mode: u32, version: u8, body: &[u8]) -> Result<(), FolderError> {
+    write_new(path, mode, [MAGIC, &[version], blake3::hash(body).as_bytes(), body].concat())
 }
 
 /// `decode` is given the version and the body of a file that is whole.
@@ -107,9 +113,9 @@ fn read_versioned<T>(path: &Path, decode: impl FnOnce(u8, &[u8]) -> postcard::Re
     let damaged = || FolderError::new(path, "the file is damaged; copy it again from where `echelon init` ran");
     let bytes = fs::read(path).at(path)?;
     let (&version, rest) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
-    if !(PLAIN..=UNEVEN).contains(&version) {
+    if !(PLAIN..=WITH_REPEATERS).contains(&version) {
         let problem = format!(
-            "the file has format {version} and this program reads up to {UNEVEN}; use the release that made it"
+            "the file has format {version} and this program reads up to {WITH_REPEATERS}; use the release that made it"
         );
         return Err(FolderError::new(path, problem));
     }
@@ -155,30 +161,35 @@ pub fn name_capabilities(folder: &Path, incident: &Incident) -> Result<(), Folde
 }
 
 fn write_directory_to(path: &Path, incident: &Incident) -> Result<(), FolderError> {
-    fn write(path: &Path, incident: &Incident, version: u8, body: impl Serialize) -> Result<(), FolderError> {
-        let Incident { tree, founding, .. } = incident;
-        match (founding.units().any(|unit| tree.is_hosted(unit) || tree.began_empty(unit)), tree.deputy_key()) {
-            (true, Some(key)) => write_binary(path, PUBLIC, UNEVEN, &(WITH_DEPUTY, key, version, body)),
-            (true, None) => write_binary(path, PUBLIC, UNEVEN, &(version, body)),
-            (false, Some(key)) => write_binary(path, PUBLIC, WITH_DEPUTY, &(key, version, body)),
-            (false, None) => write_binary(path, PUBLIC, version, &body),
-        }
-    }
-    let Incident { founding, keys, settings, .. } = incident;
-    let tree = &**founding;
-    match tree.listings() {
+    let Incident { tree, founding, keys, settings, first_repeaters, .. } = incident;
+    let (mut version, body) = match founding.listings() {
         Some(listings) => {
             let names = &settings.catalogue.capabilities[..listings.places_used()];
-            write(path, incident, LISTED, (tree, keys, listings, names))
+            (LISTED, postcard::to_stdvec(&(founding, keys, listings, names)))
         }
-        None => write(path, incident, PLAIN, (tree, keys)),
+        None => (PLAIN, postcard::to_stdvec(&(founding, keys))),
+    };
+    let is_uneven = founding.units().any(|unit| tree.is_hosted(unit) || tree.began_empty(unit));
+    let prefixes = [
+        (WITH_DEPUTY, tree.deputy_key().map(Vec::from)),
+        (UNEVEN, is_uneven.then(Vec::new)),
+        (WITH_REPEATERS, (!first_repeaters.is_empty()).then(|| layout::to_bytes::<()>(first_repeaters))),
+    ];
+    let mut body = body.at(path)?;
+    for (outer, prefix) in prefixes.into_iter().filter_map(|(outer, prefix)| Some((outer, prefix?))) {
+        (version, body) = (outer, [prefix, vec![version], body].concat());
     }
+    write_body(path, PUBLIC, version, &body)
 }
 
 /// Reads the shared files, from an incident's directory or a node's folder alike.
 pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
-    let mut deputy = None;
+    let (mut deputy, mut repeaters) = (None, Vec::new());
     let (tree, keys, names): (_, _, Vec<String>) = read_versioned(&folder.join(DIRECTORY), |mut version, mut body| {
+        if version == WITH_REPEATERS {
+            repeaters = Decode::<()>::decode(&mut body)?;
+            (version, body) = postcard::take_from_bytes(body)?;
+        }
         if version == UNEVEN {
             (version, body) = postcard::take_from_bytes(body)?;
         }
@@ -207,7 +218,8 @@ pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
     let has_unnamed_capabilities = tree.listings().is_some_and(|listings| listings.places_used() > names.len());
     let mut incident = Incident::from_parts(tree, settings, keys);
     incident.has_unnamed_capabilities = has_unnamed_capabilities;
-    Ok(deputy.map(|key| incident.with_tree(incident.tree.with_deputy(key))).unwrap_or(incident))
+    let incident = deputy.map(|key| incident.with_tree(incident.tree.with_deputy(key))).unwrap_or(incident);
+    Ok(incident.with_first_repeaters(repeaters))
 }
 
 pub fn random_bytes() -> [u8; 32] {

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use echelon_incident::address::Addresses;
-use echelon_incident::{Authority, DEPUTY_NAME, Incident, NodeId, Settings, Shape, Tree};
+use echelon_incident::{Authority, DEPUTY_NAME, FirstRepeater, Incident, NodeId, Settings, Shape, Tree};
 
 use super::files::{self, At, FolderError};
 use super::{AddressBook, Endpoints, NodeFolder};
@@ -61,15 +61,17 @@ impl IncidentDir {
         settings: Settings,
         base_port: u16,
     ) -> Result<Self, FolderError> {
-        Self::init_by_names(path, tree, given, BTreeMap::new(), settings, base_port)
+        Self::init_by_names(path, tree, given, BTreeMap::new(), Vec::new(), settings, base_port)
     }
 
-    /// The same, where the units in `named` are dialled as it says, and only listen at those in `given`.
+    /// The same, where the units in `named` are dialled as it says, and only listen at those in `given`. If all is on loopback, a
+    /// repeater that has no address gets a port after the deputy's.
     pub fn init_by_names(
         path: &Path,
         tree: Tree,
         given: &BTreeMap<NodeId, SocketAddr>,
         named: BTreeMap<NodeId, Addresses>,
+        mut repeaters: Vec<FirstRepeater>,
         settings: Settings,
         base_port: u16,
     ) -> Result<Self, FolderError> {
@@ -88,13 +90,24 @@ impl IncidentDir {
         if let Some(address) = deputy {
             book = book.with_deputy(&tree, address);
         }
-        let dir = Self::create(path, tree, settings, fresh_authority(), &book)?;
-        let (tree, roaming) = (&dir.incident.founding, book.roaming_address());
+        let (roaming, after_deputy) =
+            (book.roaming_address(), (last + 1..).map(|place| local_address(base_port, place)));
+        for (repeater, local) in repeaters.iter_mut().zip(after_deputy.clone()) {
+            if repeater.address.is_none() && roaming.is_none() && local.port() != 0 {
+                repeater.address = Some(local.into());
+            }
+        }
+        let dir = Self::create_with_repeaters(path, tree, settings, fresh_authority(), &book, &repeaters)?;
+        let tree = &dir.incident.founding;
         let listen = |node| given.get(&node).copied().or(roaming.filter(|_| tree.is_device(node)));
         dir.add_nodes(tree.nodes().chain(dir.incident.tree.deputy()), |node| Endpoints {
             listen: listen(node).unwrap_or(local(node)),
             api: local(node),
         })?;
+        for ((node, repeater), api) in dir.incident.tree.repeaters().iter().zip(&repeaters).zip(after_deputy) {
+            let listen = repeater.address.as_ref().map(Addresses::listening).or(roaming).unwrap_or(api);
+            dir.add_nodes([NodeId(node)], |_| Endpoints { listen, api })?;
+        }
         if tree.nodes().count() <= SYNCED_SINGLY_MAX { files::sync_folder(path) } else { files::sync_disk(path) }?;
         Ok(dir)
     }
@@ -108,6 +121,18 @@ impl IncidentDir {
         authority: Authority,
         addresses: &AddressBook,
     ) -> Result<Self, FolderError> {
+        Self::create_with_repeaters(path, tree, settings, authority, addresses, &[])
+    }
+
+    /// The repeaters' ids are in this order.
+    pub fn create_with_repeaters(
+        path: &Path,
+        tree: Tree,
+        settings: Settings,
+        authority: Authority,
+        addresses: &AddressBook,
+        repeaters: &[FirstRepeater],
+    ) -> Result<Self, FolderError> {
         if Self::exists(path) {
             return Err(FolderError::new(path, "there is an incident here already; remove it or name another folder"));
         }
@@ -119,6 +144,7 @@ impl IncidentDir {
             }
             incident = incident.founded_with_deputy(&authority);
         }
+        let incident = incident.founded_with_repeaters(&authority, repeaters).at(path)?;
         fs::create_dir_all(path.join(files::NODES)).at(path)?;
         files::write_toml(&path.join(files::SETTINGS), SETTINGS_COMMENT, &incident.settings)?;
         files::write_directory(path, &incident)?;
@@ -150,7 +176,7 @@ impl IncidentDir {
 
     /// Where a node's folder is, or would be.
     pub fn node(&self, node: NodeId) -> NodeFolder {
-        NodeFolder::in_incident(&self.path, &self.incident.founding.name(node))
+        NodeFolder::in_incident(&self.path, &self.incident.tree.name(node))
     }
 
     /// Makes the folders of these nodes, which must have none yet. A hosted unit needs none.
@@ -162,7 +188,9 @@ impl IncidentDir {
         let mut originals = self.path.clone();
         for (node, count) in nodes.into_iter().filter(|&node| !self.incident.tree.is_hosted(node)).zip(1usize..) {
             let folder = self.node(node);
-            folder.create(&self.incident.founding.name(node), &self.authority.credentials(node), endpoints(node))?;
+            let credentials = self.incident.repeater_credentials(&self.authority, node);
+            let credentials = credentials.unwrap_or_else(|| self.authority.credentials(node));
+            folder.create(&self.incident.tree.name(node), &credentials, endpoints(node))?;
             let fresh_copies = count.is_multiple_of(LINKS_MAX);
             for name in files::SHARED {
                 let (from, to) = (originals.join(name), folder.path().join(name));

@@ -5,6 +5,7 @@ mod ditto;
 mod doubts;
 mod leaders;
 mod outline;
+mod repeaters;
 mod sheet;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -12,10 +13,11 @@ use std::net::SocketAddr;
 
 use columns::{ABSENT, Columns, NONE, TIERS};
 use outline::Outline;
+pub use repeaters::RepeaterRow;
 use sheet::{Row, Sheet};
 
 use crate::address::{Addresses, Dialled};
-use crate::{Catalogue, Channels, Listing, Listings, NodeId, SettingError, Shape, Tree, name};
+use crate::{Amounts, Catalogue, Channels, Listing, Listings, NodeId, REPEATER, SettingError, Shape, Tree, name};
 
 /// The `kind` of a row that gives the address of a unit's own node.
 const RELAY: &str = "relay";
@@ -37,6 +39,8 @@ pub struct Roster {
     /// The nodes whose addresses were written with no port.
     pub portless: BTreeSet<NodeId>,
     pub channels: Channels,
+    /// They are no part of `tree`.
+    pub repeaters: Vec<RepeaterRow>,
     /// The titles of the columns that were left out.
     pub unused_columns: Vec<String>,
     /// The units whose names had to take their parents' before them.
@@ -82,6 +86,7 @@ impl Roster {
             columns,
             port,
             outline: Outline::new(),
+            repeaters: Vec::new(),
             addressed: HashMap::new(),
         };
         let mut problems = Problems::default();
@@ -89,9 +94,10 @@ impl Roster {
             reader.take(row).unwrap_or_else(|problem| problems.add(row.number, problem));
         }
         problems.refuse_any()?;
-        let Reader { mut outline, columns, .. } = reader;
+        let Reader { mut outline, columns, repeaters, .. } = reader;
         let leaders = leaders::find(&outline, &mut problems);
         let qualified = outline.qualify(&mut problems);
+        repeaters::check_names(&repeaters, &outline, &mut problems);
         if outline.entries.len() == 1 {
             problems.add(sheet.header.number, "no device is listed below it; add a row for each".to_owned());
         }
@@ -135,6 +141,7 @@ impl Roster {
             leaders,
             portless,
             channels,
+            repeaters,
             unused_columns: columns.unused,
             qualified,
             doubts,
@@ -149,8 +156,16 @@ struct Reader<'a> {
     columns: Columns,
     port: u16,
     outline: Outline,
+    repeaters: Vec<RepeaterRow>,
     /// The row that gave each address.
     addressed: HashMap<Dialled, usize>,
+}
+
+fn claim_address(addressed: &mut HashMap<Dialled, usize>, addresses: &Addresses, row: &Row) -> Result<(), String> {
+    addresses.each().iter().try_for_each(|address| match addressed.insert(address.clone(), row.number) {
+        Some(other) => Err(format!("the address {address} is a duplicate: row {other} has it; give each its own")),
+        None => Ok(()),
+    })
 }
 
 impl Reader<'_> {
@@ -201,7 +216,9 @@ impl Reader<'_> {
         }
         let kind = columns.kind.map_or("", |index| row.cell(index));
         name::check(kind).map_err(|problem| format!("the kind {problem}"))?;
-        let is_of_unit = kind.eq_ignore_ascii_case(RELAY) && ["", NONE].contains(&row.cell(columns.tiers[3]));
+        let is_repeater = kind.eq_ignore_ascii_case(REPEATER);
+        let is_of_unit =
+            is_repeater || (kind.eq_ignore_ascii_case(RELAY) && ["", NONE].contains(&row.cell(columns.tiers[3])));
         let address = columns.address.filter(|&index| !row.cell(index).is_empty()).map(|index| {
             columns::address(row.cell(index), self.port, is_of_unit).map_err(|advice| about(index, advice))
         });
@@ -215,11 +232,16 @@ impl Reader<'_> {
         let amounts = columns.capabilities.iter().map(|&(index, place)| {
             columns::amount(row.cell(index)).map(|amount| (place, amount)).map_err(|advice| about(index, advice))
         });
-        let capabilities = amounts.filter(|pair| !matches!(pair, Ok((_, 0)))).collect::<Result<_, _>>()?;
+        let capabilities: Amounts = amounts.filter(|pair| !matches!(pair, Ok((_, 0)))).collect::<Result<_, _>>()?;
 
         let leads = columns.leads.into_iter().flat_map(|index| row.cell(index).split(';')).map(str::trim);
         let leads = Vec::from_iter(leads.filter(|unit| !["", NONE].contains(unit)).map(str::to_owned));
 
+        if is_repeater && !(leads.is_empty() && capabilities.is_empty()) {
+            return Err("a repeater has no capabilities and leads no unit; clear those cells".to_owned());
+        } else if is_repeater {
+            return self.take_repeater(row, (address, !has_port), kbps);
+        }
         let cells = columns.tiers.map(|index| row.cell(index));
         let (path, rest) = cells.split_at(cells.iter().take_while(|cell| !cell.is_empty()).count());
         let is_relay = kind.eq_ignore_ascii_case(RELAY)
@@ -237,11 +259,7 @@ impl Reader<'_> {
         }
         if let Some(address) = address {
             entry.is_portless = !has_port;
-            for address in address.each() {
-                if let Some(other) = self.addressed.insert(address.clone(), row.number) {
-                    return Err(format!("the address {address} is a duplicate: row {other} has it; give each its own"));
-                }
-            }
+            claim_address(&mut self.addressed, &address, row)?;
             if let Some(first) = entry.address.replace(address) {
                 let other = self.addressed[&first.each()[0]];
                 return Err(format!("the relay of {:?} is a duplicate: row {other} has it; remove one", entry.name));

@@ -90,16 +90,16 @@ impl Topology {
         }
     }
 
-    /// Whether a unit's own changes and departures are history.
+    /// Whether a unit's own changes and departures are history. A repeater's never are, as a directory may list it.
     pub fn is_forgettable(&self, unit: NodeId) -> bool {
-        self.is_added(unit) && self.is_retired(unit) && !self.was_robbed(unit)
+        self.added_unit_ids().contains(&unit.0) && self.is_retired(unit) && !self.was_robbed(unit)
     }
 
     /// What a new node in this unit needs to open its first links: the changes of its chain, and of those that it may dial.
     pub fn changes_to_start_in(&self, unit: NodeId) -> Vec<Arc<TreeChange>> {
         let team = self.parent(unit).filter(|_| self.is_crew(unit)).map(|team| self.serving_children(team));
         let others = self.chain_of_command(unit).chain(self.spare_neighbours(unit)).map(|unit| unit.0);
-        let units = IdSet::union(team.into_iter().chain([others.collect()]));
+        let units = IdSet::union(team.into_iter().chain([others.collect(), self.repeaters()]));
         let needed = self.changes().iter().map(|it| &it.change).filter(|change| change.changes_any(&units));
         let mut changes = Vec::from_iter(needed.filter(|change| !change.revokes_post(self)).cloned());
         // What a post has signed can be checked only after the warrant for its key.

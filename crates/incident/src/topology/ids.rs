@@ -6,6 +6,7 @@
 //! | one | the deputy |
 //! | [`IDS_PER_TIER`] each | added divisions, strike teams and crews. Each post gives out its own half, but for hosted units |
 //! | 256 for each of those crews | its devices |
+//! | [`IDS_PER_TIER`] | repeaters, in halves likewise |
 //!
 //! So an id gives its node's tier and code, and a device's home crew. A record can be checked and passed on before the news
 //! of its unit has come.
@@ -19,6 +20,7 @@ use crate::{NodeId, Tier, Tree};
 const IDS_PER_TIER: u32 = 1 << 18;
 const ADDED_TIERS: [Tier; 3] = [Tier::Division, Tier::Strike, Tier::Crew];
 const CODE_PREFIXES: [&str; 3] = ["nd", "ns", "nc"];
+const REPEATER_PREFIX: &str = "nr";
 const RADIO_INFIX: &str = "-x";
 
 impl Topology {
@@ -36,6 +38,11 @@ impl Topology {
         self.spares_of(self.added_ids_of(Tier::Crew))
     }
 
+    pub(crate) fn repeater_ids(&self) -> Range<u32> {
+        let first = self.added_unit_ids().end + IDS_PER_TIER * Tree::SPARES_PER_CREW;
+        first..first + IDS_PER_TIER
+    }
+
     /// The spare ids of a run of crews, which are all founders or all added.
     pub(super) fn spares_of(&self, crews: Range<u32>) -> Range<u32> {
         let first_spare = |crew: u32| match crew.checked_sub(self.added_ids_of(Tier::Crew).start) {
@@ -47,11 +54,12 @@ impl Topology {
 
     /// Whether the id is one of those for added units, be it given out or not.
     pub fn is_added(&self, node: NodeId) -> bool {
-        self.added_unit_ids().contains(&node.0)
+        self.added_unit_ids().contains(&node.0) || self.is_repeater(node)
     }
 
     pub(super) fn added_tier(&self, node: NodeId) -> Option<Tier> {
-        ADDED_TIERS.get((node.0.checked_sub(self.added_unit_ids().start)? / IDS_PER_TIER) as usize).copied()
+        let place = node.0.checked_sub(self.added_unit_ids().start)? / IDS_PER_TIER;
+        ADDED_TIERS.get(place as usize).copied().or_else(|| self.is_repeater(node).then_some(Tier::Division))
     }
 
     /// For a device of an added crew.
@@ -63,8 +71,16 @@ impl Topology {
 
     /// An id that a post may give to a new unit. It counts on from `start`, so that units which are added together form a run.
     pub fn free_unit_id(&self, post: NodeId, tier: Tier, start: u64) -> Option<NodeId> {
+        self.free_id_among(self.added_ids_of(tier), post, start)
+    }
+
+    pub fn free_repeater_id(&self, post: NodeId, start: u64) -> Option<NodeId> {
+        self.free_id_among(self.repeater_ids(), post, start)
+    }
+
+    fn free_id_among(&self, ids: Range<u32>, post: NodeId, start: u64) -> Option<NodeId> {
         let half = IDS_PER_TIER / 2;
-        let first = self.added_ids_of(tier).start + if self.is_top(post) { 0 } else { half };
+        let first = ids.start + if self.is_top(post) { 0 } else { half };
         let mut ids = (0..half).map(|step| NodeId(first + (start as u32 % half + step) % half));
         ids.find(|&id| self.is_unused(id))
     }
@@ -98,6 +114,9 @@ impl Topology {
             let number = node.0 - self.spares_of(crew.0..crew.0 + 1).start + 1;
             return Some(format!("{}{RADIO_INFIX}{number}", self.added_code(crew)?));
         }
+        if self.is_repeater(node) {
+            return Some(format!("{REPEATER_PREFIX}{}", node.0 - self.repeater_ids().start + 1));
+        }
         let tier = self.added_tier(node)?;
         Some(format!("{}{}", CODE_PREFIXES[tier as usize - 1], node.0 - self.added_ids_of(tier).start + 1))
     }
@@ -105,10 +124,10 @@ impl Topology {
     pub(super) fn find_added_code(&self, code: &str) -> Option<NodeId> {
         let nth = |mut ids: Range<u32>, digits: &str| ids.nth(digits.parse::<usize>().ok()?.checked_sub(1)?);
         let (unit, radio) = code.split_once(RADIO_INFIX).map_or((code, None), |(unit, radio)| (unit, Some(radio)));
-        let mut tiers = ADDED_TIERS.into_iter().zip(CODE_PREFIXES);
-        let (tier, digits) = tiers.find_map(|(tier, prefix)| Some((tier, unit.strip_prefix(prefix)?)))?;
-        let unit = nth(self.added_ids_of(tier), digits)?;
-        let node = match radio.filter(|_| tier == Tier::Crew) {
+        let tiers = ADDED_TIERS.into_iter().map(|tier| self.added_ids_of(tier)).zip(CODE_PREFIXES);
+        let mut kinds = tiers.chain([(self.repeater_ids(), REPEATER_PREFIX)]);
+        let unit = kinds.find_map(|(ids, prefix)| nth(ids, unit.strip_prefix(prefix)?))?;
+        let node = match radio.filter(|_| self.is_crew(NodeId(unit))) {
             Some(digits) => nth(self.spares_of(unit..unit + 1), digits)?,
             None => unit,
         };

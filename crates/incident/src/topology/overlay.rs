@@ -123,12 +123,13 @@ impl Overlay {
                 told.insert(change.unit.0);
             }
         }
-        overlay.leaving = overlay.retired.minus(&told);
+        // A repeater has no one on the ground.
+        overlay.leaving = overlay.retired.minus(&told).minus(&ids.repeater_ids().into());
         overlay.robbed = held.iter().filter(|it| it.change.tells_of_theft()).map(|it| it.change.unit.0).collect();
         let retired = overlay.retired.clone();
-        // The deputy is no one's child.
+        // The deputy is no one's child, and nor is a repeater.
         overlay.adds_deputy = held[of_unit(&held, deputy)].iter().any(|it| it.change.name().is_some());
-        let has_place = |unit| unit != deputy && !may_be_void(&held, deputy, unit);
+        let has_place = |unit| unit != deputy && !ids.is_repeater(unit) && !may_be_void(&held, deputy, unit);
         let units = held.chunk_by(|one, next| one.change.unit == next.change.unit);
         for of_unit in units.filter(|of_unit| has_place(of_unit[0].change.unit)) {
             let unit = of_unit[0].change.unit.0;

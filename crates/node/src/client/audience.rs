@@ -83,6 +83,10 @@ impl Lookup<'_> {
                 "a device can't issue commands unless it leads a unit; call the node of a unit above the target";
             return Err(ApiError::new(ErrorCode::WrongTier, message));
         }
+        if self.incident.tree.is_repeater(self.me) {
+            let message = "a repeater gives no orders; call the node of a unit above the target";
+            return Err(ApiError::new(ErrorCode::WrongTier, message));
+        }
         let zone = parse_zone(command)?;
         if !command.replaces.is_empty() {
             return self.replacing(command, zone);

@@ -19,6 +19,7 @@ use echelon_incident::Incident;
 pub use leaders::{SetbackMark, is_for_leaders};
 pub use names::{Measured, check_length, digest, parse_position, position};
 pub use roll::Roll;
+pub use units::NO_MEMBERS;
 
 use crate::disk::{Saver, Shown};
 use crate::recovery::Progress;

@@ -87,6 +87,7 @@ impl Lookup<'_> {
 
     pub fn find_target(&self, name: &str) -> Outcome<NodeId> {
         let target = self.incident.tree.place(self.find(name)?);
+        self.refuse_repeater(target, "has no members and takes no orders; name a unit or a device")?;
         let fate = if self.incident.tree.is_retired(target) { "retired with its unit" } else { "revoked" };
         let message = || format!("{name:?} has been {fate}; enrol a new radio under that name first");
         if self.replica.is_on_roster(target) || self.replica.leaving().contains(target.0) {
@@ -103,6 +104,7 @@ impl Lookup<'_> {
             return Err(bad_request(format!("{name} is not a crew; the roster has the name of each device's crew")));
         }
         let unit = tree.place(self.find_serving_unit(name)?);
+        self.refuse_repeater(unit, super::NO_MEMBERS)?;
         [unit].into_iter().chain(tree.hosted_by(tree.place(unit))).rfind(|&crew| tree.is_crew(crew)).ok_or_else(|| {
             let advice = "name a crew, or have a command post that has caught up reassign the device";
             bad_request(format!("{name} is not a crew, and no device has worked directly for it yet; {advice}"))

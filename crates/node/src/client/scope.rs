@@ -113,6 +113,9 @@ impl Lookup<'_> {
         if !self.incident.tree.is_unit(unit) {
             return Err(bad_request(format!("{} is a device; name a crew or a unit above one", self.name(unit))));
         }
+        if unit != self.me {
+            self.refuse_repeater(unit, "has no members; name another unit")?;
+        }
         name.filter(|name| self.sole_near_namesake(name).is_none()).map(|name| self.find_unit(name)).transpose()?;
         let message = || format!("{} holds {what}; ask {} or a unit above it", self.name(self.me), self.name(unit));
         // A unit whose only child is hosted has no more in it than that.

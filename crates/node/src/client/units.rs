@@ -11,6 +11,9 @@ use super::{Lookup, Outcome, bad_request};
 /// How many names a doubt's text gives.
 const NAMES_IN_A_TEXT: usize = 5;
 
+/// Why no device can be in a repeater.
+pub const NO_MEMBERS: &str = "has no members; name a crew";
+
 fn first_few(names: &[String]) -> String {
     match names.split_at_checked(NAMES_IN_A_TEXT) {
         Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
@@ -43,10 +46,16 @@ impl Lookup<'_> {
         if self.incident.tree.is_retired(unit) { Err(ApiError::new(ErrorCode::NotFound, message())) } else { Ok(unit) }
     }
 
+    /// `why` goes on from "which".
+    pub fn refuse_repeater(&self, node: NodeId, why: &str) -> Outcome<()> {
+        let message = || format!("{} is a repeater, which {why}", self.name(node));
+        if self.incident.tree.is_repeater(node) { Err(bad_request(message())) } else { Ok(()) }
+    }
+
     pub fn unit_row(&self, tree: &Topology, unit: NodeId) -> Unit {
         Unit {
             name: self.name(unit),
-            tier: tree.tier(unit).name().to_owned(),
+            tier: tree.tier_name(unit).to_owned(),
             parent: tree.parent(unit).filter(|_| !tree.is_post(unit)).map(|parent| self.name(tree.host_of(parent))),
             code: tree.is_added(unit).then(|| tree.code(unit)),
             relays: tree.serving_replacements(unit).filter_map(|it| Some(hex::encode(&it.key()?[..8]))).collect(),
@@ -59,7 +68,7 @@ impl Lookup<'_> {
 
     pub fn units(&self) -> Units {
         let tree = &self.incident.tree;
-        let placed = IdSet::union([tree.units_in(tree.top()), tree.posts()]);
+        let placed = IdSet::union([tree.units_in(tree.top()), tree.posts(), tree.repeaters()]);
         let named = IdSet::union([
             (0..tree.first_units()).into(),
             tree.added_names().map(|(unit, _)| unit.0).collect::<IdSet>(),
@@ -81,7 +90,7 @@ impl Lookup<'_> {
             None => self.unit_row(tree, unit),
         };
         let mut units = Vec::from_iter(all.iter().map(NodeId).filter(|&unit| !tree.is_hosted(unit)));
-        units.sort_by_key(|&unit| tree.rank(unit));
+        units.sort_by_key(|&unit| (tree.is_repeater(unit), tree.rank(unit)));
         let mut lingering = BTreeMap::<_, Vec<_>>::new();
         for radio in self.replica.leaving().intersection(&self.replica.placed_in(self.me)).iter().map(NodeId) {
             lingering.entry(tree.host_of(self.replica.crew_of(radio))).or_default().push(self.name(radio));

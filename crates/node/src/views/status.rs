@@ -68,7 +68,7 @@ impl View<'_> {
         let clashes = BTreeSet::from_iter(clashes.iter().flat_map(|id| self.replica.names(NodeId(id))));
         Status {
             node: self.name(self.me),
-            tier: self.incident.tree.tier(self.me).name().to_owned(),
+            tier: self.incident.tree.tier_name(self.me).to_owned(),
             parent: parent.map(|parent| self.name(parent)),
             state: if self.progress.ready { NodeState::Ready } else { NodeState::CatchingUp },
             uptime_ms: self.uptime_ms(),

@@ -30,9 +30,9 @@ impl Item {
                 index < count && u32::from(*index) <= *serial
             }
             Self::Remark { remark: Remark::Missing(stream, _) | Remark::OutOfReach(stream, ..), .. }
-            | Self::Gap { stream, .. } => tree.is_unit(stream.issuer),
+            | Self::Gap { stream, .. } => tree.may_issue(stream.issuer),
             Self::Remark { remark: Remark::Doubted(stream, _) | Remark::Standing { stream, .. }, .. } => {
-                tree.is_unit(stream.issuer)
+                tree.may_issue(stream.issuer)
             }
             Self::Remark { remark: Remark::LostMove(device, card), .. } => {
                 Self::Card { device: *device, card: Card::clone(card), stay: None }.is_well_formed(incident)
@@ -63,27 +63,28 @@ impl Item {
                         && body.shuts_out.iter().all(|&radio| tree.is_device(radio))
                 };
                 let rivals = signed.cancel().map_or(&[][..], |cancel| &cancel.rivals);
-                header.fits(tree, *id)
+                tree.may_issue(id.issuer())
+                    && header.fits(tree, *id)
                     && rivals.len() <= echelon_crdt::Route::REPLACES_MAX
                     && rivals.iter().all(|rival| rival.fits(tree))
                     && signed.body().is_none_or(|body| is_sound(body))
             }
             // Those of the last rung are proofs of crews' receipts, and not ids.
-            Self::Receipts { id, rung: u8::MAX, .. } => tree.is_unit(id.issuer()),
+            Self::Receipts { id, rung: u8::MAX, .. } => tree.may_issue(id.issuer()),
             Self::Receipts { id, rung, devices } => {
                 let are_few = *rung != Receipts::EARLIER_DEPARTURES || devices.len() <= Self::RUNS_MAX as u64;
-                tree.is_unit(id.issuer()) && Receipts::fits(tree, *rung, devices) && are_few
+                tree.may_issue(id.issuer()) && Receipts::fits(tree, *rung, devices) && are_few
             }
             Self::Answer { id, device, said } => {
-                tree.is_unit(id.issuer())
+                tree.may_issue(id.issuer())
                     && tree.is_device(*device)
                     && !said.is_first()
                     && said.reason.len() <= MESSAGE_BYTES_MAX
                     && said.is_sound()
             }
             Self::Account { id, account } => {
-                tree.is_unit(id.issuer())
-                    && tree.is_unit(account.unit)
+                tree.may_issue(id.issuer())
+                    && tree.may_issue(account.unit)
                     && account.leader.is_none_or(|leader| tree.is_device(leader))
                     && tree.are_devices(&account.devices)
                     && account.text.len() <= MESSAGE_BYTES_MAX
@@ -119,7 +120,7 @@ impl Item {
             Self::TreeChange { change, .. } => change.is_well_formed(tree),
             Self::TreeSaved { nodes, .. } => tree.are_nodes(nodes),
             Self::Departure(departure) => departure.is_well_formed(tree),
-            Self::Sweep { stream, .. } | Self::Dates { stream, .. } => tree.is_unit(stream.issuer),
+            Self::Sweep { stream, .. } | Self::Dates { stream, .. } => tree.may_issue(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
             Self::Card { device, card, .. } => {
                 tree.is_device(*device)

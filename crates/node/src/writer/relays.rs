@@ -26,6 +26,9 @@ impl Drafting<'_> {
         // A retired unit's key still opens links, and still counts for those who were under it.
         let unit = if new.stolen { self.find_sole_unit(name)? } else { self.find_serving_unit(name)? };
         let tree = &self.incident.tree;
+        if new.repeater && !tree.is_repeater(unit) {
+            return Err(bad_request(format!("{} is no repeater; leave out `repeater`", self.name(unit))));
+        }
         if tree.is_post(unit) {
             let message = format!(
                 "{} is a command post, and only the holder of authority.key can replace one; use `echelon post replace`",
@@ -114,7 +117,7 @@ impl Drafting<'_> {
         };
         Ok(UnitAdded {
             unit: self.name(unit),
-            tier: tree.tier(unit).name().to_owned(),
+            tier: tree.tier_name(unit).to_owned(),
             parent: self.name(parent),
             key: self.credentials.for_new_relay(unit, salt, after_theft).1.to_start_in(tree).to_text(),
             doubts: Vec::from_iter(after_theft.then(|| self.doubt_of_earlier_deeds(unit))),

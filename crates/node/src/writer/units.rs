@@ -1,13 +1,14 @@
 //! A command post's changes to the tree. A batch holds those of one request at most, so each is checked against all before it.
 
 mod hosting;
+mod repeaters;
 mod warrants;
 
 use std::sync::Arc;
 
 use echelon_api::{ApiError, Doubt, ErrorCode, NewUnit, Reply, Request, Unit, UnitAdded, UnitChange, UnitRetired};
 use echelon_crdt::{IdSet, Receipts};
-use echelon_incident::{Act, DEPUTY_NAME, NodeId, Retirees, Tier, Topology, TreeChange, address, name};
+use echelon_incident::{Act, DEPUTY_NAME, NodeId, REPEATER, Retirees, Tier, Topology, TreeChange, address, name};
 
 use self::hosting::Berth;
 use super::enrol::{conflict, tidy};
@@ -54,11 +55,14 @@ impl Drafting<'_> {
             return self.draft_replacement(draft, &name, new);
         }
         self.require_free_name(&name)?;
+        if new.repeater {
+            return self.draft_repeater(draft, &name, new);
+        }
         let parent = new
             .parent
             .as_deref()
             .ok_or_else(|| bad_request("a new unit needs a parent; name the unit that it is under"))?;
-        let parent = tree.place(self.find_serving_unit(parent)?);
+        let parent = self.find_parent(parent)?;
         let Some(tier) = tree.tier(parent).below().filter(|&tier| tier != Tier::Device) else {
             return Err(bad_request(format!(
                 "{} is a crew, and only devices are below a crew; enrol {name:?} in it",
@@ -101,7 +105,8 @@ impl Drafting<'_> {
         match self.replica.find(name).filter(|&node| self.replica.is_serving(node)) {
             _ if name.is_empty() => Err(bad_request("the name is empty; give the new unit's name")),
             Some(node) => {
-                Err(conflict(format!("{name:?} is the name of a {} already; choose another", noun(tree.tier(node)))))
+                let kind = if tree.is_repeater(node) { REPEATER } else { noun(tree.tier(node)) };
+                Err(conflict(format!("{name:?} is the name of a {kind} already; choose another")))
             }
             None if name::fold(name) == DEPUTY_NAME => {
                 Err(conflict(format!("{name:?} is kept for the deputy; choose another name")))
@@ -124,7 +129,7 @@ impl Drafting<'_> {
         );
         Some(UnitAdded {
             unit: name.clone(),
-            tier: tree.tier(change.unit).name().to_owned(),
+            tier: tree.tier_name(change.unit).to_owned(),
             parent: tree.name(*parent),
             key: credentials.to_start_in(&tree).to_text(),
             doubts: address.is_none().then(|| Doubt::new("no_address", no_address)).into_iter().collect(),
@@ -180,6 +185,9 @@ impl Drafting<'_> {
         let address = wanted.address.as_deref().map(read_address).transpose()?;
         let parent = berth.as_ref().map(|berth| berth.named).or(tree.named_parent(unit));
         let rate = self.read_rate(wanted.kbps, &self.name(unit), tree.tier(unit), parent)?;
+        if wanted.leaders.is_some() {
+            self.refuse_repeater(unit, "gives no orders, so it has no leaders")?;
+        }
         let leaders = wanted.leaders.as_deref().map(|names| self.read_leaders(unit, names)).transpose()?;
         if tree.is_post(unit) && unit != self.me {
             let message = format!("neither post can give the other's address or rate; call {}", self.name(unit));
@@ -192,9 +200,15 @@ impl Drafting<'_> {
         Ok(self.unit_row(&tree.with_changes(changes), unit))
     }
 
+    fn find_parent(&self, name: &str) -> Outcome<NodeId> {
+        let parent = self.incident.tree.place(self.find_serving_unit(name)?);
+        self.refuse_repeater(parent, "has no units under it; name another parent").map(|()| parent)
+    }
+
     fn find_new_parent(&self, unit: NodeId, name: &str, is_direct: bool) -> Outcome<Berth> {
         let tree = &self.incident.tree;
-        let (parent, tier) = (tree.place(self.find_serving_unit(name)?), tree.tier(unit));
+        let (parent, tier) = (self.find_parent(name)?, tree.tier(unit));
+        self.refuse_repeater(unit, "is under no unit, and serves them all")?;
         let [unit_name, parent_name] = [unit, parent].map(|node| self.name(node));
         let is_like_old = tree.parent(unit).is_some_and(|old| tree.tier(tree.host_of(old)) == tree.tier(parent));
         let advice = if tree.tier(parent) < tier { "; if it is to work directly for that, say `direct`" } else { "" };
@@ -219,6 +233,8 @@ impl Drafting<'_> {
         if tree.is_post(unit) {
             return Err(bad_request(format!("{} is a command post, which can't be retired", self.name(unit))));
         }
+        // No one is on the ground with a repeater.
+        let gone = gone || tree.is_repeater(unit);
         let (mut units, mut devices) = (tree.units_in(unit), self.replica.members(unit));
         devices = devices.minus(&self.reassigned_out_of(unit, &devices));
         if gone && tree.is_retired(unit) {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use echelon_api::{Member, NewDevice, NewUnit, Unit};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, SharedFiles};
 use echelon_incident::address::Addresses;
-use echelon_incident::{DEPUTY_NAME, NodeId, Roster, Tier, name};
+use echelon_incident::{DEPUTY_NAME, NodeId, REPEATER, RepeaterRow, Roster, Tier, name};
 use serde::{Deserialize, Serialize};
 
 use super::matching::{Matches, Present};
@@ -94,6 +94,15 @@ pub struct Planner<'a> {
     pub problems: Vec<String>,
 }
 
+/// A unit or repeater as the file has it.
+struct Wanted<'a> {
+    /// With no address.
+    new: NewUnit,
+    known: Option<&'a Unit>,
+    address: Option<Addresses>,
+    is_portless: bool,
+}
+
 impl<'a> Planner<'a> {
     pub fn run(
         file: &'a Roster,
@@ -123,6 +132,31 @@ impl<'a> Planner<'a> {
         Some(self.matched.get(&parent).map_or_else(|| self.file.tree.name(parent), |unit| unit.name.clone()))
     }
 
+    fn known_repeater(&self, row: &RepeaterRow) -> Option<&'a Unit> {
+        self.present.unit(&row.repeater.name).filter(|unit| unit.tier == REPEATER)
+    }
+
+    fn wanted_units(&mut self) -> Vec<Wanted<'a>> {
+        let (file, settings, mut all) = (self.file, &self.shared.incident().settings, Vec::new());
+        for node in file.tree.units().filter(|&unit| !file.tree.is_hosted(unit)) {
+            let (known, kbps) = (self.matched.get(&node).copied(), file.kbps.get(&node).copied());
+            let unit = known.map_or_else(|| file.tree.name(node), |known| known.name.clone());
+            let (tier, is_direct) = (file.tree.tier(node), file.tree.named_parent(node) != file.tree.parent(node));
+            self.problems.extend(kbps.and(settings.check_private_uplink(&unit, tier, is_direct).err()).map(|it| it.0));
+            let (parent, tier) = (self.parent_name(node), is_direct.then(|| tier.name().to_owned()));
+            let address = file.named.get(&node).cloned().or(file.addresses.get(&node).copied().map(Addresses::from));
+            let new = NewUnit { unit, parent, tier, kbps, ..NewUnit::default() };
+            all.push(Wanted { new, known, address, is_portless: file.portless.contains(&node) });
+        }
+        for row @ RepeaterRow { repeater, is_portless, .. } in &file.repeaters {
+            let known = self.known_repeater(row);
+            let unit = known.map_or(&repeater.name, |known| &known.name).clone();
+            let new = NewUnit { unit, repeater: true, kbps: repeater.kbps, ..NewUnit::default() };
+            all.push(Wanted { new, known, address: repeater.address.clone(), is_portless: *is_portless });
+        }
+        all
+    }
+
     fn plan_units(&mut self, post: &str) {
         let (file, shared) = (self.file, self.shared);
         let addresses =
@@ -132,18 +166,13 @@ impl<'a> Planner<'a> {
             Vec::from_iter(addresses.values().map(Addresses::listening).chain(file.addresses.values().copied()));
         let usual_port = addresses.get("ic").map_or(BASE_PORT_DEFAULT, Addresses::port);
         let mut given = Vec::new();
-        for node in file.tree.units().filter(|&unit| !file.tree.is_hosted(unit)) {
-            let (known, parent) = (self.matched.get(&node).copied(), self.parent_name(node));
-            let unit = known.map_or_else(|| file.tree.name(node), |known| known.name.clone());
-            let (old, mut address) = (addresses.get(&unit).cloned(), file.addresses.get(&node).copied());
-            if let Some(address) = address.as_mut().filter(|_| file.portless.contains(&node)) {
-                address.set_port(old.as_ref().map_or(usual_port, Addresses::port));
+        for Wanted { new, known, mut address, is_portless } in self.wanted_units() {
+            let NewUnit { unit, parent, kbps, .. } = new.clone();
+            let old = addresses.get(&unit).cloned();
+            if let Some(mut given) = address.as_ref().and_then(Addresses::as_ip).filter(|_| is_portless) {
+                given.set_port(old.as_ref().map_or(usual_port, Addresses::port));
+                address = Some(given.into());
             }
-            let mut address = file.named.get(&node).cloned().or(address.map(Addresses::from));
-            let kbps = file.kbps.get(&node).copied();
-            let is_direct = file.tree.named_parent(node) != file.tree.parent(node);
-            let uplink = shared.incident().settings.check_private_uplink(&unit, file.tree.tier(node), is_direct);
-            self.problems.extend(kbps.and(uplink.err()).map(|problem| problem.0));
             if let Some(known) = known {
                 if let Some((from, to)) = known.parent.clone().zip(parent).filter(|(from, to)| from != to) {
                     self.steps.push(Step::MoveUnit { unit: unit.clone(), from, to });
@@ -153,7 +182,7 @@ impl<'a> Planner<'a> {
                 self.steps.extend(to.map(|to| Step::Address { unit: unit.clone(), from, to }));
                 let kbps = kbps.filter(|&kbps| known.kbps.is_none_or(|old| (old - kbps).abs() >= 0.001));
                 self.steps.extend(kbps.map(|kbps| Step::Rate { unit: unit.clone(), kbps }));
-                if (address.is_some() || kbps.is_some()) && node == NodeId::IC && post != unit {
+                if (address.is_some() || kbps.is_some()) && unit == "ic" && post != unit {
                     self.problems.push(
                         "ic has a new address or rate, which only ic can give; call ic, or remove that row".into(),
                     );
@@ -166,15 +195,7 @@ impl<'a> Planner<'a> {
                     self.problems.push(format!("{unit:?} is new, and no one could dial its relay; {advice}"));
                 }
                 let address = address.as_ref().map(Addresses::to_string);
-                let tier = is_direct.then(|| file.tree.tier(node).name().to_owned());
-                self.steps.push(Step::AddUnit(NewUnit {
-                    unit: unit.clone(),
-                    parent,
-                    tier,
-                    address,
-                    kbps,
-                    ..NewUnit::default()
-                }));
+                self.steps.push(Step::AddUnit(NewUnit { address, ..new }));
             }
             if let Some(address) = address {
                 taken.push(address.listening());
@@ -192,6 +213,7 @@ impl<'a> Planner<'a> {
 
     fn check_free(&mut self, name: &str) {
         let holder = match (self.present.unit(name), self.present.device(name)) {
+            (Some(unit), _) if unit.tier == REPEATER => "a repeater".to_owned(),
             (Some(unit), _) => {
                 unit.parent.as_ref().map_or("a command post".to_owned(), |at| format!("a unit under {at}"))
             }
@@ -249,7 +271,8 @@ impl<'a> Planner<'a> {
         let listed: HashSet<_> = listed.map(|member| &member.device).collect();
         let (staying, missing): (Vec<_>, Vec<_>) =
             present.members.iter().partition(|member| listed.contains(&member.device));
-        let kept: HashSet<_> = self.matched.values().map(|unit| &unit.name).collect();
+        let repeaters = self.file.repeaters.iter().filter_map(|row| self.known_repeater(row));
+        let kept: HashSet<_> = self.matched.values().copied().chain(repeaters).map(|unit| &unit.name).collect();
         // A unit that is kept has been moved out of any that is missing.
         let missing_above = |member: &Member| present.units_of(member).take_while(|unit| !kept.contains(&unit.name));
         let occupied: HashSet<_> = staying.into_iter().flat_map(missing_above).map(|unit| &unit.name).collect();

@@ -8,6 +8,7 @@ use crate::output::{line, table};
 fn row(step: &Step) -> [String; 3] {
     let at = |address: Option<String>| address.map(|address| format!(", at {address}")).unwrap_or_default();
     let (change, name, detail) = match step {
+        Step::AddUnit(new) if new.repeater => ("add unit", &new.unit, format!("a repeater{}", at(new.address.clone()))),
         Step::AddUnit(new) => (
             "add unit",
             &new.unit,

@@ -5,7 +5,7 @@ use echelon_crdt::fingerprint;
 use echelon_incident::{Act, NodeId, Tier, Topology};
 
 use super::noun;
-use crate::client::Outcome;
+use crate::client::{NO_MEMBERS, Outcome};
 use crate::writer::enrol::conflict;
 use crate::writer::{Draft, Drafting};
 
@@ -47,6 +47,7 @@ impl Drafting<'_> {
             true => self.find_serving_unit(name)?,
             false => self.find_crew(name)?,
         };
+        self.refuse_repeater(unit, NO_MEMBERS)?;
         self.find_berth(unit, Tier::Crew, has_room)
     }
 
