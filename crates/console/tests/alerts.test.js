@@ -2,16 +2,14 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { LONG, SMALL_PHONE, seeInView } from "./screens.js";
 
 /** @import { Page } from "playwright-core" */
 
 useIncident(ROSTER, () => {}, true);
-afterEach(() => {
-  for (const { id } of json("orders").commands) rig.run("cancel", id);
-});
+afterEach(cancelAll);
 
 /** @type {(page: Page, words: string | RegExp) => import("playwright-core").Locator} */
 const story = (page, words) => page.locator(".news .story", { hasText: words });

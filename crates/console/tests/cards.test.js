@@ -39,7 +39,7 @@ test("an area's evacuation says so once a fix puts its holder outside", async ()
   await assertAccessible(ortiz);
   rig.run("emit", "--node", "Ortiz", "--position", "39.33,-120.2");
   await ortiz.getByText("outside this area").waitFor({ state: "detached" });
-  rig.run("cancel", json("orders").commands[0].id);
+  rig.run("cancel", json("orders").commands[0].id, "--wait");
 });
 
 test("a reason is shown on the phone, and outlasts a second tap on Unable", async () => {
@@ -57,7 +57,7 @@ test("a reason is shown on the phone, and outlasts a second tap on Unable", asyn
   await button(order, "Accepted").press("Enter");
   await order.getByText("Road is cut").waitFor({ state: "detached" });
   assert.deepEqual(json("orders", id, "--node", "Ortiz").reasons, {});
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("a cancelled order does not ask for its answer again", async () => {
@@ -144,7 +144,7 @@ test("an evacuation that comes while a question is open is named over it", async
     await button(page.getByRole("dialog"), "Show").click();
     await seeInView(page, /Run/, "article, .banner");
   }
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("a medic who has a mayday open is marked, and offered after the others", async () => {

@@ -2,17 +2,15 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { isInView, LAPTOP, LONG, PHONES, SMALL_LAPTOP, SMALL_PHONE, screen, seeInView } from "./screens.js";
 
 /** @import { Page } from "playwright-core" */
-/** @import { Changes } from "./incident.js" */
+/** @import { cancelAll, Changes } from "./incident.js" */
 
 useIncident(`${ROSTER}Alpha,Ridge,Dozers of the Nevada County Consolidated,Diaz\n`);
-afterEach(() => {
-  for (const { id } of json("orders").commands) rig.run("cancel", id, "--wait");
-});
+afterEach(cancelAll);
 
 /**
  * By key, as a click that follows another at once may be taken for half of a double click.

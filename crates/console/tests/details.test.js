@@ -5,7 +5,7 @@ import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterEach, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { assertUnsaid, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
 import { poster, signal } from "./nodes.js";
 import { assertAccessible, button, isUncovered, see } from "./rig.js";
 import { LAPTOP, SMALL_PHONE, screen, seeInView } from "./screens.js";
@@ -15,7 +15,7 @@ import { LAPTOP, SMALL_PHONE, screen, seeInView } from "./screens.js";
 const breakAlarm = () => appendFileSync(join(rig.dir, "incident/nodes/Diaz/node.toml"), 'alarm = "./no-such-buzzer"\n');
 useIncident(`${ROSTER}Alpha,Valley,Spare,Diaz\nAlpha,Valley,Pumps,Evans\n`, breakAlarm, true);
 afterEach(() => {
-  for (const { id } of json("orders").commands) rig.run("cancel", id);
+  cancelAll();
   for (const { id } of json("maydays").maydays) rig.run("clear", id);
 });
 

@@ -67,7 +67,7 @@ test("a roll call is no all-clear while it is stale, partial or in doubt, or a r
   await ic.route("**/v1/commands/*", (route) => route.abort());
   await see(ic, "This roll call is not updating");
   await assertUnsaid(ic, /No one is missing/);
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("a doubt of any code is shown with its reply or row, on both pages", async () => {

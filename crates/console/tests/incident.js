@@ -46,6 +46,11 @@ export async function open(node, changes = {}, screen = node === "Ortiz" ? PHONE
 /** @param {string[]} args */
 export const json = (...args) => JSON.parse(rig.run(...args, "--json"));
 
+/** It waits for the radios, so that the next test's phone does not open on this test's evacuation. */
+export function cancelAll() {
+  for (const { id } of json("orders").commands) rig.run("cancel", id, "--wait");
+}
+
 /**
  * @param {Page} page
  * @param {RegExp} words

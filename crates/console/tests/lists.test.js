@@ -52,7 +52,7 @@ test("a roll call is called a part just when the node says that it is one", asyn
   await assertUnsaid(crew, /No one is missing/);
   await see(valley, "No one is missing this order");
   await assertUnsaid(valley, /This counts only|Cancel order/);
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("a narrow page says that its unit is to evacuate only if all of it is", async () => {
@@ -62,7 +62,7 @@ test("a narrow page says that its unit is to evacuate only if all of it is", asy
   assert.match(await page.locator(".reminder").innerText(), /1 evacuation within this unit/);
   const all = json("order", "evacuate", "Valley", "--wait");
   await button(page, "Ordered to evacuate").waitFor();
-  for (const { id } of [one, all]) rig.run("cancel", id);
+  for (const { id } of [one, all]) rig.run("cancel", id, "--wait");
 });
 
 test("a time that is said to be over is rounded down", async () => {

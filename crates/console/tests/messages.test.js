@@ -67,7 +67,7 @@ test("the receipt of a message that was just sent is on the screen", async () =>
   await see(card(ortiz, "On my way"), "has it");
   await seeInView(ortiz, /On my way/, "article");
   await seeInView(ortiz, /has it/, "article");
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("crews' own talk hides no message to command, even on a page that is opened later", async () => {

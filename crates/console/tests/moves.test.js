@@ -142,7 +142,7 @@ test("the pages of a retired team say first that they get no orders", async () =
     await assertUnsaid(page, /No standing orders|Path to command|No orders/);
     await assertAccessible(page);
   }
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("a retired crew's silent radio has its last position in the roll call, and the wait can be ended", async () => {

@@ -34,7 +34,7 @@ test("a reassignment that another move has overruled is struck out, and says whe
   const unsure = await open("Ortiz", changing(id, { unmoved: "undecided", note: "Ask first." }));
   await see(unsure, "In doubt: Reassign to Hotshots");
   await see(unsure, "Ask first.");
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("an order whose place among its issuer's is a guess says so on every page", async () => {
@@ -45,7 +45,7 @@ test("an order whose place among its issuer's is a guess says so on every page",
     await see(part, "Another order from ic may be later than this one");
   }
   await assertAccessible(alpha);
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("no list of a roll call is said to be empty for good while someone is pending", async () => {
@@ -77,5 +77,5 @@ test("an answer from a radio that has not moved does not lower the count of thos
   });
   await button(ic, /Both of you/).click();
   assert.match(await button(ic, "No answer").innerText(), /^1\s/);
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });

@@ -2,16 +2,14 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { isInView, LONG, PHONES, SMALL_PHONE, seeInView } from "./screens.js";
 
-/** @import { Changes } from "./incident.js" */
+/** @import { cancelAll, Changes } from "./incident.js" */
 
 useIncident(`${ROSTER}Alpha,Ridge,Dozers,Diaz\n`);
-afterEach(() => {
-  for (const { id } of json("orders").commands) rig.run("cancel", id);
-});
+afterEach(cancelAll);
 
 /** @param {Changes} changes */
 async function onEveryPhone(changes = {}) {

@@ -67,7 +67,7 @@ test("a name that was refused can be corrected", async () => {
   await other.fill("Baker");
   await button(ic, "Send evacuation").press("Enter");
   await see(ic, "2 of 2 devices have it");
-  rig.run("cancel", json("orders").commands[0].id);
+  rig.run("cancel", json("orders").commands[0].id, "--wait");
 });
 
 test("a reassignment offers no list, and its question counts only whom it moves", async () => {
@@ -142,7 +142,7 @@ test("where warnings and evacuations leave an area no room, its button is scroll
   await alpha.mouse.move(x + 20, y + 10);
   await alpha.mouse.wheel(0, 1000);
   await seeInView(alpha, /Evacuate this area/);
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("whoever clears a mayday second is told that their words were not saved", async () => {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, fieldLink, json, open, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, fieldLink, json, open, rig, until, useIncident } from "./incident.js";
 import { poster } from "./nodes.js";
 import { assertAccessible, button, PHONE, see } from "./rig.js";
 import { LAPTOP, SMALL_PHONE, seeInView } from "./screens.js";
@@ -16,7 +16,7 @@ Alpha,Valley,Engine 7,Baker
 Alpha,Valley,Hotshots,Chen
 ${RIDGE.map((name) => `Alpha,Ridge,Dozers,${name}\n`).join("")}`);
 afterEach(() => {
-  for (const { id } of json("orders").commands) rig.run("cancel", id);
+  cancelAll();
   for (const { id } of json("maydays").maydays) rig.run("clear", id);
 });
 

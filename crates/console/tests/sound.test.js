@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { json, rig, until, useIncident } from "./incident.js";
+import { cancelAll, json, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { isInView, LONG, PHONES, SMALL_PHONE, seeInView } from "./screens.js";
 
@@ -11,7 +11,7 @@ import { isInView, LONG, PHONES, SMALL_PHONE, seeInView } from "./screens.js";
 
 useIncident();
 afterEach(() => {
-  for (const { id } of json("orders").commands) rig.run("cancel", id);
+  cancelAll();
   for (const { id } of json("maydays").maydays) rig.run("clear", id);
 });
 

@@ -82,7 +82,7 @@ test("a double tap on a dialog's button does not answer the order beneath it", a
   }
   await button(ortiz, "Accepted").tap();
   await ortiz.getByRole("button", { name: "Accepted", pressed: true }).waitFor();
-  rig.run("cancel", id);
+  rig.run("cancel", id, "--wait");
 });
 
 test("a double tap on MAYDAY does not go back, and can't hold back the mayday", async () => {

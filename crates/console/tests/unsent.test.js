@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, json, open, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, json, open, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { SMALL_PHONE, seeInView } from "./screens.js";
 
@@ -13,7 +13,7 @@ useIncident();
 const ownMaydays = () => json("maydays", "Ortiz", "--node", "Ortiz").maydays;
 afterEach(() => {
   for (const { id } of ownMaydays()) rig.run("clear", id, "--node", "Ortiz");
-  for (const { id } of json("orders").commands) rig.run("cancel", id);
+  cancelAll();
 });
 
 /**
