@@ -7,7 +7,7 @@ import { assertAccessible, button, see } from "./rig.js";
 import { isInView, LAPTOP, LONG, PHONES, SMALL_LAPTOP, SMALL_PHONE, screen, seeInView } from "./screens.js";
 
 /** @import { Page } from "playwright-core" */
-/** @import { cancelAll, Changes } from "./incident.js" */
+/** @import { Changes } from "./incident.js" */
 
 useIncident(`${ROSTER}Alpha,Ridge,Dozers of the Nevada County Consolidated,Diaz\n`);
 afterEach(cancelAll);

@@ -6,7 +6,7 @@ import { assertUnsaid, cancelAll, json, open, ROSTER, rig, until, useIncident } 
 import { assertAccessible, button, see } from "./rig.js";
 import { isInView, LONG, PHONES, SMALL_PHONE, seeInView } from "./screens.js";
 
-/** @import { cancelAll, Changes } from "./incident.js" */
+/** @import { Changes } from "./incident.js" */
 
 useIncident(`${ROSTER}Alpha,Ridge,Dozers,Diaz\n`);
 afterEach(cancelAll);

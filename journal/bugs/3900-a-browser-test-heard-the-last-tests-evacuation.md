@@ -1,0 +1,22 @@
+Status: fixed
+
+# 3900: A browser test heard the evacuation of the test before it
+
+## Found by
+A full run of `scripts/test`, which it failed.
+
+## How it showed
+"losing the radio sounds until someone looks" heard a sound where it wanted silence, in 1 of 16 runs side by side.
+
+## Cause
+The test before it leaves an evacuation unanswered, and the clean-up cancelled that at `ic` without waiting. The emulated radios lose 30% of packets.
+So the next phone could open on the evacuation, and go offline before the cancellation came. The page was right to go on sounding.
+
+## What failed
+I first blamed the tail of the tune in the test's analyser, on a busy machine. Printing the pitches showed 1,400 and 950 Hz, which are the evacuation's.
+
+## Fix
+Seven files had that clean-up, and 14 tests ended likewise. All now wait for the radios to confirm the cancellation. No assertion changed.
+
+## Test
+The whole browser suite.
