@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3580: A leader's waiting requests are given in any order
 
@@ -20,10 +20,10 @@ Accounts have the same fault, and there it takes someone off the list of those w
 | `--remove`, `account` and `--remove` again, all while cut off | The third joins the first, and X ends accounted for. It was run once |
 
 ## Cause
-Not traced. It looks as if each request is retried by itself, and names no earlier one.
+Each request was sent and retried by itself, and lost frames put them out of order. A repeat joined any equal request that was under way.
 
 ## Fix
-None yet. The relay should take one radio's requests in the order in which they were made. A write should join an earlier one only if nothing was asked between them.
+A write stays on the radio until the one before it to that relay is over. Accounts have a queue of their own. A repeat with no key joins only the last in its queue. [The journal](../false-safe.md) has the options and the limits.
 
 ## Test
-None.
+`orders leaders::turns`. Both failed before the fix.

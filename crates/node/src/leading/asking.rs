@@ -1,4 +1,7 @@
 //! The radio's side: its calls that are under way, and what became of its last writes.
+//!
+//! Nothing on the way keeps calls in order, so a write stays on the radio until the one before it is over. The relay acts on no copy of that
+//! one afterwards. Accounts have a queue of their own, so that no evacuation waits for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -77,11 +80,23 @@ pub struct Asking {
     pub revision: u64,
 }
 
+/// A relay, and whether it is that for accounts.
+type Queue = (NodeId, bool);
+
+fn queue_of(unit: NodeId, write: &Request) -> Queue {
+    (unit, matches!(write, Request::Account { .. }))
+}
+
 impl Ask {
     fn new(now: Time, id: CallId, unit: NodeId, lasts: Time) -> Self {
         let (key, request, has_read, clients, sent, outcome) = Default::default();
         let (asked_at, until, try_at) = (now, now + lasts, Some(now));
         Self { id, unit, key, request, has_read, is_write: false, clients, asked_at, until, try_at, sent, outcome }
+    }
+
+    /// `None` unless it is a write.
+    fn queue(&self) -> Option<Queue> {
+        self.request.as_ref().filter(|_| self.is_write).map(|request| queue_of(self.unit, request))
     }
 
     fn state(&self) -> RequestState {
@@ -107,7 +122,8 @@ impl Ask {
 }
 
 impl Asking {
-    /// `id` is random. The same write again, while it is under way, waits for the first.
+    /// `id` is random. The same write again, while it is under way, waits for the first. Without a key, it is the same only if nothing was
+    /// asked in between.
     pub fn begin(
         &mut self,
         now: Time,
@@ -120,9 +136,10 @@ impl Asking {
         let (is_write, hash) = (key.is_some(), |key: String| *blake3::hash(key.as_bytes()).as_bytes());
         let key = key.flatten().and_then(|key| hash(key).first_chunk().copied());
         let client = (client, now + if is_write { CLIENT_WAITS } else { READ_LASTS });
-        let is_same =
-            |ask: &&mut Ask| is_write && (ask.unit, ask.key, ask.request.as_ref()) == (unit, key, Some(&request));
-        if let Some(ask) = self.under_way.iter_mut().find(is_same) {
+        let queue = is_write.then(|| queue_of(unit, &request));
+        let ahead = self.under_way.iter_mut().rev().filter(|ask| is_write && ask.queue() == queue);
+        let mut ahead = ahead.take(if key.is_some() { usize::MAX } else { 1 });
+        if let Some(ask) = ahead.find(|ask| (ask.key, ask.request.as_ref()) == (key, Some(&request))) {
             ask.clients.push(client);
             return Ok(());
         }
@@ -159,16 +176,26 @@ impl Asking {
         self.under_way.iter_mut().for_each(|ask| ask.clients.retain(|&(other, _)| other != client));
     }
 
+    /// The places of the calls that are to be sent now.
+    fn due(&self, now: Time) -> Vec<usize> {
+        let mut taken = BTreeSet::new();
+        let mut is_due = |ask: &Ask| {
+            ask.queue().is_none_or(|queue| taken.insert(queue))
+                && now < ask.until
+                && ask.try_at.is_some_and(|at| at <= now)
+        };
+        (0..self.under_way.len()).filter(|&place| is_due(&self.under_way[place])).collect()
+    }
+
     /// The units for which a call is due.
     pub fn units_due(&self, now: Time) -> BTreeSet<NodeId> {
-        self.under_way.iter().filter(|ask| ask.try_at.is_some_and(|at| at <= now)).map(|ask| ask.unit).collect()
+        self.due(now).into_iter().map(|place| self.under_way[place].unit).collect()
     }
 
     /// Each call that is due for a unit, with whether it is a write, and whether the relay has this radio's key. They count as sent.
     pub fn take_due(&mut self, now: Time, leader: NodeId, unit: NodeId) -> Vec<(Call, bool, bool)> {
-        let (clock, mut calls) = (self.clocks.get(&unit), Vec::new());
-        let is_due = |ask: &&mut Ask| ask.unit == unit && now < ask.until && ask.try_at.is_some_and(|at| at <= now);
-        for ask in self.under_way.iter_mut().filter(is_due) {
+        let (clock, due, mut calls) = (self.clocks.get(&unit), self.due(now), Vec::new());
+        for (_, ask) in self.under_way.iter_mut().enumerate().filter(|(at, ask)| ask.unit == unit && due.contains(at)) {
             let whole = clock.zip(ask.request.as_ref());
             let deadline = whole.map(|(clock, _)| RelayTime::new(clock.start, ask.until - clock.started_at));
             if let Some(deadline) = deadline {

@@ -74,7 +74,9 @@ impl Node {
                 let unit = self.lookup().name(unit);
                 let so_far = match has_left {
                     true => format!("{unit} has not replied, so this may or may not have been given"),
-                    false => format!("this has NOT been sent, as the relay of {unit} can't be reached"),
+                    false => {
+                        format!("this has NOT been sent, as the relay of {unit} can't be reached, or has yet to answer")
+                    }
                 };
                 let remark = format!(
                     "{so_far}. The radio keeps trying for five minutes, and its status says how that ends. Use voice now"

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod captured;
+mod turns;
 
 use echelon_api::{
     Answer, ApiError, CommandKind, CommandState, EntryType, ErrorCode, MaydaysQuery, NewAccount, NewCommand, Reply,

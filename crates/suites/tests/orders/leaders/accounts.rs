@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn account(id: &str, name: &str, remove: bool) -> Request {
+pub fn account(id: &str, name: &str, remove: bool) -> Request {
     let account = NewAccount { names: vec![name.into()], text: "by voice".into(), remove, kind: None };
     Request::Account { id: id.to_owned(), account, key: None }
 }
@@ -14,7 +14,7 @@ fn evacuated() -> (Cluster, String) {
     (cluster, id)
 }
 
-fn accounted(cluster: &mut Cluster, id: &str) -> Vec<String> {
+pub fn accounted(cluster: &mut Cluster, id: &str) -> Vec<String> {
     cluster.at("d1").roll_call(id).accounted.into_iter().flatten().map(|it| it.device).collect()
 }
 
