@@ -44,3 +44,23 @@ fn a_supervisor_evacuates_the_division_changes_the_route_and_waits_until_all_are
     incident.until(&on_foot("status"), |status| status["leads"].is_null());
     incident.refused(&on_foot("order evacuate d1 Go south"), "unless it leads a unit");
 }
+
+#[test]
+fn a_wait_whose_relay_dies_still_names_those_who_were_not_safe() {
+    let mut incident = Incident::whole();
+    incident.ok(&format!("lead {DEVICE} --of d1"));
+    incident.until(&format!("status --node {DEVICE}"), |status| status["leads"] == json!(["d1"]));
+    let id = incident.json("order --wait evacuate d1 south --node d1")["id"].as_str().unwrap().to_owned();
+    incident.ok(&format!("reply {id} safe --node {DEVICE}"));
+    incident.ok(&format!("reply {id} unable --node {MATE}"));
+    incident.until(&format!("orders {id} --node d1"), |call| call["safe"] == 1 && call["unable"] == json!([MATE]));
+
+    let mut lines = incident.follow(&format!("orders {id} --wait safe --timeout 15 --node {DEVICE}"));
+    lines.find(|line| line.contains("3 NOT SAFE")).unwrap();
+    incident.stop("d1", Signal::KILL);
+    let rest = Vec::from_iter(lines).join("\n");
+    let names_the_unable = rest.lines().any(|line| line.contains(MATE) && line.contains("UNABLE"));
+    assert!(names_the_unable && rest.contains("OLD: ") && !rest.contains("no one else"), "{rest}");
+    let own = incident.ok(&format!("orders {id} --node {DEVICE}"));
+    assert!(own.contains("1 safe, 0 accounted for, and there may be others"), "{own}");
+}

@@ -6,6 +6,7 @@ pub mod device;
 pub mod enrol;
 pub mod events;
 pub mod health;
+mod last_whole;
 pub mod leaders;
 pub mod maydays;
 pub mod messages;

@@ -9,6 +9,7 @@ use anyhow::{Result, bail};
 use echelon_api::{CommandKind, CommandState, LastSeen, Released, Request, RollCall, RollCallQuery, Stale, Status};
 
 use super::caveats::{warn_if_isolated, warn_if_stale, why_stale};
+use super::last_whole::LastWhole;
 use super::safety;
 use crate::output::{age, last_position, line, lines, table, word, yes_or_no};
 use crate::session::{HOLD_S, Session, call};
@@ -139,9 +140,9 @@ pub fn follow(session: &Session, id: &str, goal: Goal, args: &WaitArgs) -> Resul
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut query = RollCallQuery { names: Some(true), stale: Some(Stale::Ok), ..RollCallQuery::default() };
     let status = session.status()?;
-    let mut first_state = None;
+    let (mut first_state, mut last_whole) = (None, LastWhole::default());
     loop {
-        let roll_call = ask(session, id, query.clone())?;
+        let roll_call = last_whole.or_last(ask(session, id, query.clone()), &status.leads)?;
         if goal == Goal::Safety && roll_call.command.kind != CommandKind::Evacuate {
             bail!("{id} is no evacuation, so no one says that they are safe; use --wait or --wait accepted");
         }
@@ -159,8 +160,14 @@ pub fn follow(session: &Session, id: &str, goal: Goal, args: &WaitArgs) -> Resul
             let lacks_places = !session.json
                 && (sought(&roll_call).next().is_some() || roll_call.not_safe.iter().any(|all| !all.is_empty()));
             let query = RollCallQuery { last_seen: Some(true), wait: None, ..query };
-            let with_places = lacks_places.then(|| ask(session, id, query).ok()).flatten();
-            let roll_call = with_places.unwrap_or(roll_call);
+            let with_places = lacks_places.then(|| last_whole.or_last(ask(session, id, query), &status.leads));
+            let roll_call = with_places.and_then(Result::ok).unwrap_or(roll_call);
+            if last_whole.age_ms.is_some() && !session.json {
+                line(format_args!(
+                    "OLD: the relay has stopped answering. This is from {} ago.",
+                    age(last_whole.age_ms)
+                ))?;
+            }
             session.show(&roll_call, |roll_call| report_for(goal, roll_call, &session.status().unwrap_or(status)))?;
             if goal.awaits_answers(&roll_call) && !session.json {
                 list_silent(&roll_call)?;

@@ -61,7 +61,13 @@ fn is_in_trouble(row: &NotSafe) -> bool {
 /// `None` unless it is an evacuation's.
 pub fn counts(roll_call: &RollCall) -> Option<String> {
     let (safe, accounted, not_safe) = (roll_call.safe?, roll_call.accounted.as_ref()?, roll_call.not_safe.as_ref()?);
-    let rest = if not_safe.is_empty() { "no one else".to_owned() } else { format!("{} NOT SAFE yet", not_safe.len()) };
+    let RollCall { stale, partial, maybe_left, maybe_targets, .. } = roll_call;
+    let is_whole = !stale && partial.is_none() && maybe_left.is_empty() && maybe_targets.is_empty();
+    let rest = match not_safe.len() {
+        0 if is_whole => "no one else".to_owned(),
+        0 => "there may be others who are NOT SAFE".to_owned(),
+        count => format!("{count} NOT SAFE yet"),
+    };
     Some(format!("{safe} safe, {} accounted for, and {rest}.", accounted.len()))
 }
 

@@ -1,6 +1,6 @@
 //! Requests and replies as they cross the air. They are the API's own JSON, so a new field needs nothing here.
 
-use echelon_api::{ApiError, ErrorCode, Reply, Request};
+use echelon_api::{ApiError, ErrorCode, Reply, Request, grow_ages};
 use echelon_crdt::{MILLISECOND, Time};
 use serde_json::Value;
 
@@ -93,16 +93,7 @@ pub fn unpack_outcome(bytes: &[u8], on_the_way: Time) -> Option<(Outcome<Reply>,
     let json = miniz_oxide::inflate::decompress_to_vec_with_limit(bytes, INFLATED_BYTES_MAX).ok()?;
     let mut value = serde_json::from_slice(&json).ok()?;
     let mark = take_mark(&mut value);
-    let extra_ms = (on_the_way.max(0) as u64).div_ceil(MILLISECOND as u64);
-    let grow = |age: &mut Value| age.as_u64().into_iter().for_each(|ms| *age = ms.saturating_add(extra_ms).into());
-    each_object(&mut value, &|fields| {
-        for (_, ages) in fields.iter_mut().filter(|(name, _)| name.ends_with("age_ms") || *name == "silent_ms") {
-            match ages {
-                Value::Array(all) => all.iter_mut().for_each(grow),
-                age => grow(age),
-            }
-        }
-    });
+    grow_ages(&mut value, (on_the_way.max(0) as u64).div_ceil(MILLISECOND as u64));
     Some((serde_json::from_value(value).ok()?, mark))
 }
 
