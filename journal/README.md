@@ -38,6 +38,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Radios that a departure leaves out](unheard-radios.md)
 - [Orders to a list or an area](areas.md)
 - [Who is safe](who-is-safe.md)
+- [False "safe", leaders' turns and crossed routes](false-safe.md)
 - [Changing an evacuation's route](changed-routes.md)
 - [Leaders on foot](leaders.md)
 

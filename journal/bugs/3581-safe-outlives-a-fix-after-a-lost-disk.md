@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3581: After a lost disk, a fix inside the area does not end "safe"
 
@@ -16,10 +16,10 @@ It showed in 2 of 2 tries on an empty disk, and 1 of 1 on an old one. On its own
 The next fix inside the area withdraws it, so this needs a receiver that has stopped, or a radio that dies soon after.
 
 ## Cause
-Not traced. It looks as if a fix is judged only as it is saved, and not again when the radio gets its answer back.
+A fix was judged only as it came, against the answers that the radio held then.
 
 ## Fix
-None yet. When an answer comes back, judge it against the fixes that this start has saved.
+A radio judges a `safe` from another start against all the measured fixes of this one. Every node above it also judges the answer against the last position that another start gave, so a radio that dies first is not safe either. [The journal](../false-safe.md) has the options and the limits.
 
 ## Test
-None.
+`roll_calls safety::lost_disks`. Three of the four failed before the fix, and the other guards against withdrawing too much.

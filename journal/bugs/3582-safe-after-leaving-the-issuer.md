@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3582: Someone who has left the issuer's unit can stay safe despite a mayday or a fix
 
@@ -22,10 +22,10 @@ An account needs no new radio. `d1` accounted for someone who had moved to `d2`,
 The manual says to read that roll call on a post, but the reply itself does not.
 
 ## Cause
-Not traced. A call sign keeps its last radio's answer when an order is not for the new one, and only a radio withdraws its own `safe`. A division does not hold the maydays of another.
+A call sign kept its last radio's `safe` when the order was not for the new one, which could then never withdraw it. A unit was sent only the maydays of those in it.
 
 ## Fix
-None yet. A replaced radio's `safe` should not count. A roll call should not be whole on a node that can't see the maydays of someone whom it counts as accounted for.
+No radio inherits `safe`. A side that holds an evacuation's roll call also gets the maydays of everyone who has said `safe` to it or is named in an account. [The journal](../false-safe.md) has the options and the limits.
 
 ## Test
-None.
+`roll_calls safety::leavers`. All four failed before the fix.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3583: A radio that misses a replacement until it expires shows the old route as cancelled
 
@@ -14,10 +14,10 @@ The radio's inbox gets a `cancelled` entry for the old order, with no doubt, and
 So the one person who never had the new route is told that the evacuation was called off. It showed in 2 of 2 runs. [The manual](../../docs/routes.md) says that the old order gets no `cancelled` entry.
 
 ## Cause
-Not traced.
+When a replacement expired, its issuer cancelled the old order so that both could be swept. A radio could not tell that from a person's cancellation.
 
 ## Fix
-None yet. The radio should say that the route was changed, and that the new one has expired.
+That cancellation now names its own order as its rival, which marks it as a lapse. It gives no inbox entry and no line in the record. The radio shows the order as expired, and says that its route was changed. [The journal](../false-safe.md) has the options and the limits.
 
 ## Test
-None.
+`orders routes::a_radio_that_misses_a_replacement`, which failed before the fix.

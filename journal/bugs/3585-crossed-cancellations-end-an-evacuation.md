@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3585: Crossed cancellations end an evacuation whose first order was once cancelled
 
@@ -14,10 +14,10 @@ Both routes are then `cancelled`, with no doubt, and the radio says "No order st
 If the first order stands or has expired, the evacuation stays in force with the doubt `route_withdrawn`, as [the manual](../../docs/routes.md#two-routes-at-once) says.
 
 ## Cause
-Not traced. After crossed cancellations, the evacuation is called off by cancelling its first order. It looks as if an earlier cancellation of that order is read as the same thing.
+After crossed cancellations, the evacuation was called off by cancelling its first order. That record did not say what its writer knew, so an earlier cancellation, or its sweep, was read the same way.
 
 ## Fix
-None yet. A cancellation should call off only the routes that its writer knew.
+The first order no longer has a say. To cancel again signs a cancellation that names no rival, which takes the place of the one that did. [The journal](../false-safe.md) has the options and the limits.
 
 ## Test
-None.
+`orders routes::rivals::crossed_cancellations`, which failed before the fix.

@@ -194,7 +194,7 @@ impl Body {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Cancel {
     pub by: NodeId,
-    /// For a replacement, the rivals that its writer knew to stand.
+    /// For a replacement, the rivals that its writer knew to stand. If it is the order itself, see [`Entry::has_lapsed`].
     pub rivals: Box<[CommandId]>,
     /// Over the id, the header and the rivals.
     pub signature: Signature,
@@ -330,6 +330,11 @@ impl Entry {
         self.cancel.as_ref().map_or(&[], |cancel| &cancel.rivals)
     }
 
+    /// Whether no one has called it off: it was replaced, the replacement has expired, and its cancellation only lets both be swept.
+    pub fn has_lapsed(&self, id: CommandId) -> bool {
+        self.rivals_left() == [id]
+    }
+
     /// The body, while the command stands.
     pub fn standing(&self) -> Option<&Body> {
         self.body.as_deref().filter(|_| !self.is_dead())
@@ -410,8 +415,11 @@ impl Join for Entry {
         } else {
             false
         };
+        // A cancellation that names no rival is final. Any two such mean the same, and no two others do.
+        let before = self.cancel.clone();
         aged | join_part(&mut self.body, &other.body, |body| body.signature.to_bytes())
-            | join_part(&mut self.cancel, &other.cancel, |cancel| cancel.signature.to_bytes())
+            | join_part(&mut self.cancel, &other.cancel, |it| (it.rivals.is_empty(), it.signature.to_bytes()))
+            | before.is_some_and(|before| *before.rivals != *self.rivals_left())
     }
 }
 

@@ -45,7 +45,7 @@ pub use receipts::Receipts;
 pub use register::{Card, Provenance, Register};
 pub use rollup::{Member, Rollup, Stat, Totals};
 pub use route::{Fate, Replacements, Route, Routes};
-pub use safety::{Account, AccountId, Safe, Setback, Setbacks, Verdict};
+pub use safety::{Account, AccountId, Safe, Setback, Setbacks, Trail, Verdict};
 use serde::Serialize;
 use smallvec::SmallVec;
 pub use stamp::{EventToken, OrderToken, Proof, Seal, Stamp};

@@ -5,7 +5,7 @@
 //! names the other are *rivals*, and both stand.
 //!
 //! A cancellation names the rivals that its writer knew to stand. One that names none calls the evacuation off. One that names some
-//! takes effect only where they are accounted for.
+//! takes effect only where they are accounted for, and gives way to a later one that names none.
 //!
 //! [`Routes::fate`] is the whole rule, and depends only on the records that are held.
 
@@ -44,7 +44,7 @@ pub enum Fate {
     Replaced,
     /// It was cancelled in favour of a rival that has not come. The evacuation goes on.
     AwaitsRival,
-    /// It and its rivals were each cancelled in favour of another. The evacuation goes on until its first order is cancelled.
+    /// It and its rivals were each cancelled in favour of another. The evacuation goes on until one of them is cancelled again.
     LostRivals,
     Cancelled,
     Expired,
@@ -146,6 +146,7 @@ impl Routes<'_> {
     pub fn fate(&self, id: CommandId) -> Fate {
         match &self.log[&id] {
             _ if self.replacements.has_replaced(id) => Fate::Replaced,
+            entry if entry.has_lapsed(id) => Fate::Expired,
             entry @ Entry { cancel: Some(_), expired: false, .. } if !entry.rivals_left().is_empty() => {
                 self.fate_of_withdrawn(id)
             }
@@ -157,8 +158,7 @@ impl Routes<'_> {
 
     /// Follows the orders that were to go on in its place, through their own replacements and cancellations.
     fn fate_of_withdrawn(&self, id: CommandId) -> Fate {
-        let Some(&first) = self.replaces(id).first() else { return Fate::Cancelled };
-        if self.others_standing(id).next().is_some() {
+        if self.replaces(id).is_empty() || self.others_standing(id).next().is_some() {
             return Fate::Cancelled;
         }
         let (mut seen, mut next, mut has_ended) = (BTreeSet::new(), vec![id], false);
@@ -166,14 +166,24 @@ impl Routes<'_> {
             match self.log.get(&other) {
                 _ if !seen.insert(other) => {}
                 _ if self.replacements.has_replaced(other) => next.extend(self.replacements.of(other)),
+                Some(entry) if entry.has_lapsed(other) => has_ended = true,
                 Some(entry) if !entry.expired && !entry.rivals_left().is_empty() => next.extend(entry.rivals_left()),
                 Some(entry) if entry.expired || entry.cancel.is_some() => has_ended = true,
                 None if self.is_swept(other) => has_ended = true,
                 _ => return Fate::AwaitsRival,
             }
         }
-        let is_called_off = self.is_swept(first) || self.log.get(&first).is_some_and(|entry| entry.cancel.is_some());
-        if has_ended || is_called_off { Fate::Cancelled } else { Fate::LostRivals }
+        if has_ended { Fate::Cancelled } else { Fate::LostRivals }
+    }
+
+    /// Whether this order was replaced, and its evacuation has since expired, with no one calling it off.
+    pub fn has_run_out(&self, id: CommandId) -> bool {
+        let latest = Vec::from_iter(self.latest(id).into_iter().map(|other| (other, &self.log[&other])));
+        let has_expired = |&(other, entry): &(CommandId, &Entry)| entry.expired || entry.has_lapsed(other);
+        let is_called_off = |(_, entry): &(_, &Entry)| entry.cancel.as_ref().is_some_and(|it| it.rivals.is_empty());
+        let is_over = || self.in_force(id).next().is_none() && !latest.iter().any(is_called_off);
+        self.log[&id].has_lapsed(id)
+            || (self.replacements.has_replaced(id) && latest.iter().any(has_expired) && is_over())
     }
 
     /// Those that this one replaces, and that only it keeps from standing again. They are cancelled once the evacuation is over, so that

@@ -13,7 +13,7 @@ use ed25519_dalek::Signature;
 use geo::{Distance, Haversine};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ground, IdSet, Incarnation, Lineage, Point, Receipts};
+use crate::{Area, Ground, IdSet, Incarnation, Lineage, Point, Receipts};
 
 /// One start's answers are in order, so its last of each kind stands for the rest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,8 +90,61 @@ impl Safe {
 
     /// Whether a measured fix, which came after it, takes it back. With no place to compare, any fix in the area does.
     pub fn is_belied_by(&self, fix: Point, area: &Ground) -> bool {
-        let is_far = |place: Point| Haversine.distance(place.into(), fix.into()) > Self::ZONE_RADIUS_M;
-        self.place.is_none_or(is_far) && area.takes_in(fix)
+        self.may_be_belied_in(Circle::at(fix), area)
+    }
+
+    fn may_be_belied_in(&self, circle: Circle, area: &Ground) -> bool {
+        self.place.is_none_or(|place| circle.reach_from(place) > Self::ZONE_RADIUS_M)
+            && area.distance_m(circle.centre) <= Area::MARGIN_M + circle.radius_m
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Circle {
+    centre: Point,
+    radius_m: f64,
+}
+
+impl Circle {
+    fn at(centre: Point) -> Self {
+        Self { centre, radius_m: 0.0 }
+    }
+
+    /// The distance to its far side.
+    fn reach_from(self, point: Point) -> f64 {
+        Haversine.distance(point.into(), self.centre.into()) + self.radius_m
+    }
+
+    fn with(self, other: Self) -> Self {
+        Self { radius_m: self.radius_m.max(other.reach_from(self.centre)), ..self }
+    }
+}
+
+/// A few circles that cover all the measured fixes of one start, by which a "safe" from a lost disk is judged when it comes back.
+/// A longer way makes them wider, so they may take back one that should stand, and never miss a fix.
+#[derive(Debug, Clone, Default)]
+pub struct Trail(Vec<Circle>);
+
+impl Trail {
+    const CIRCLES_MAX: usize = 16;
+    /// A receiver at rest wanders this far.
+    const NOISE_M: f64 = 20.0;
+
+    pub fn add(&mut self, fix: Point) {
+        let new = Circle::at(fix);
+        match self.0.last_mut() {
+            Some(last) if new.reach_from(last.centre) <= last.radius_m.max(Self::NOISE_M) => *last = last.with(new),
+            _ => self.0.push(new),
+        }
+        if self.0.len() == Self::CIRCLES_MAX {
+            let pairs = self.0.windows(2).map(|pair| pair[0].with(pair[1])).enumerate();
+            let (place, joined) = pairs.min_by(|a, b| a.1.radius_m.total_cmp(&b.1.radius_m)).expect("it is full");
+            self.0.splice(place..place + 2, [joined]);
+        }
+    }
+
+    pub fn may_belie(&self, safe: &Safe, area: &Ground) -> bool {
+        self.0.iter().any(|&circle| safe.may_be_belied_in(circle, area))
     }
 }
 

@@ -7,7 +7,7 @@ use crate::facts::commands::{Id, Issue, Wording};
 use crate::facts::{Call, Facts, Fate, Read, Write};
 use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
-use crate::time::{AGE_ERROR_MAX, GRACE, SECOND, Secs};
+use crate::time::{GRACE, SECOND, Secs};
 
 /// Whether a command stands at the check.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,7 +38,7 @@ pub struct Order<'a> {
     pub survives: bool,
     /// Whether its issuer lost it, and another node kept it.
     pub rescued: bool,
-    /// The first call that may have cancelled it, or the first time at which its replacement may have ended, or [`NEVER`].
+    /// The first call that may have cancelled it, or its replacement, or [`NEVER`].
     pub cancel_sent: Micros,
     /// The first call that may have replaced it, or [`NEVER`].
     pub replace_sent: Micros,
@@ -178,12 +178,13 @@ impl<'a> Orders<'a> {
             let (replaces, is_it) = (&write.value.replaces, |order: &&Order| std::ptr::eq(order.issue, &write.value));
             let new = self.iter().find(is_it).copied();
             let expiry = write.value.command.expires_s.map_or(NEVER, |it| write.call.sent + Micros::from(it) * SECOND);
-            // A node may expire it a little early, and its issuer then cancels the old orders.
-            let is_over = new.map_or(NEVER, |new| new.cancel_sent).min(expiry.saturating_sub(AGE_ERROR_MAX));
+            let is_over = new.map_or(NEVER, |new| new.cancel_sent);
             for id in replaces {
                 let Some(old) = &mut self.by_id[id.0 as usize] else { continue };
                 old.replace_sent = old.replace_sent.min(write.call.sent);
                 (old.cancel_sent, old.cancel) = (old.cancel_sent.min(is_over.max(write.call.sent)), None);
+                // It runs out with its replacement, and that is no cancellation.
+                old.expiry.0 = old.expiry.0.min(expiry);
                 // A replacement that may be lost is settled by what the nodes end up with.
                 let is_sure = new.is_some_and(|new| new.survives) || !seen[id.0 as usize].standing_at_the_end;
                 if old.end != End::Gone && is_sure {
@@ -217,9 +218,14 @@ impl<'a> Orders<'a> {
         self.addressed[node.0 as usize].iter().filter_map(|&id| self.get(id))
     }
 
-    /// Whether one command was issued after another by the same unit, which still had that one.
+    /// Whether one command was issued after another by the same unit, which still had that one. One start of a leader's radio has its
+    /// requests given in turn, however long they wait.
     pub fn follows(&self, later: &Order, earlier: &Order) -> bool {
-        later.issuer == earlier.issuer && later.sent > earlier.done && later.done < earlier.lost
+        let leader = later.issue.by.as_ref().filter(|_| later.issue.by == earlier.issue.by);
+        let is_next = leader.and_then(|name| self.facts.setup.tree.find(name)).is_some_and(|leader| {
+            later.sent > earlier.sent && !self.facts.faults.of(leader).started_within(earlier.sent, later.sent)
+        });
+        later.issuer == earlier.issuer && (later.sent > earlier.done || is_next) && later.done < earlier.lost
     }
 
     pub fn describe(&self, order: &Order) -> String {

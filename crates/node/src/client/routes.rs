@@ -124,6 +124,7 @@ impl Lookup<'_> {
         match is_held.then(|| self.replica.routes().fate(id)) {
             Some(Fate::Replaced) => CommandState::Replaced,
             Some(fate) if fate.is_in_force() => CommandState::Standing,
+            _ if entry.has_lapsed(id) => CommandState::Expired,
             _ if entry.cancel.is_some() => CommandState::Cancelled,
             _ if entry.expired => CommandState::Expired,
             _ => CommandState::Standing,

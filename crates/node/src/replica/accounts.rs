@@ -1,6 +1,6 @@
-//! Which accounts count, and who needs each.
+//! Which accounts and which answers of "safe" count, and who needs each, and the maydays that end them.
 
-use echelon_crdt::{Account, CommandId};
+use echelon_crdt::{Account, CommandId, Ground, IdSet, Incarnation, Receipts, Safe, Track, TrackId};
 use echelon_incident::NodeId;
 
 use super::{Interest, Replica};
@@ -15,9 +15,34 @@ impl Interest {
         let radios = || replica.with_heirs(account.devices.clone());
         !self.is_device() && (self.holds_roll_call(replica, id) || self.served().any(|served| served.meets(&radios())))
     }
+
+    /// Whether that side holds a roll call which would count the device as safe or accounted for, but for a mayday. It needs those wherever
+    /// the device has gone.
+    pub fn counts_as_out(&self, replica: &Replica, device: NodeId) -> bool {
+        let is_out = |receipts: &Receipts| {
+            let radios = replica.amendments.with_replaced(replica.amendments.current_radio(device));
+            let radios = IdSet::from_iter(radios.map(|radio| radio.0));
+            receipts.has(Receipts::SAFE, device)
+                || receipts.said(device).is_some_and(|said| said.safe().is_some())
+                || receipts.accounts().iter().any(|account| account.devices.meets(&radios))
+        };
+        let has_it = |(id, _)| self.holds_roll_call(replica, id) && replica.receipts.get(&id).is_some_and(is_out);
+        !self.is_device() && replica.evacuations_in_force().any(has_it)
+    }
 }
 
 impl Replica {
+    /// Whether a radio's last position belies the "safe" that the start `by` gave. The radio judges that start's own fixes as they come.
+    /// Another start may have lacked the answer, so its position counts unless it is known to be the earlier.
+    pub fn is_back_inside(&self, radio: NodeId, by: Option<Incarnation>, safe: &Safe, area: &Ground) -> bool {
+        self.location(radio).is_some_and(|seen| {
+            let is_later = |&(id, track): &(TrackId, &Track)| Some(id.incarnation) == by && track.rank > seen.rank;
+            Some(seen.start) != by
+                && safe.is_belied_by(seen.fix.point, area)
+                && !self.tracks_in_order(radio).iter().any(is_later)
+        })
+    }
+
     /// Whether it was signed on a relay that has turned out to be stolen.
     pub fn is_account_void(&self, id: CommandId, account: &Account) -> bool {
         Statement::Account(id, account).is_by_thief(&self.incident, account.unit, &account.signature)

@@ -289,8 +289,7 @@ impl Replica {
     pub fn is_live(&self, stream: StreamId, counts: impl Fn(CommandId, &Entry) -> bool) -> bool {
         let mut later = self.commands.range(stream.command(0)..=*CommandId::all_of(stream.issuer).end());
         let rests_on_it = |(&id, entry): (&CommandId, &Entry)| {
-            let mut named = entry.rivals_left().iter().chain(entry.replaces().first());
-            !entry.rivals_left().is_empty() && named.any(|other| other.stream == stream) && counts(id, entry)
+            entry.rivals_left().iter().any(|other| other.stream == stream) && counts(id, entry)
         };
         later.any(|(&id, entry)| {
             (id.stream == stream || entry.header.after.iter().any(|last| last.stream == stream)) && counts(id, entry)

@@ -307,11 +307,13 @@ impl Replica {
 }
 
 impl Interest {
-    /// A device's maydays are held with its events, throughout its strike team, and on the way to a radio that replaces it.
+    /// A device's maydays are held with its events, throughout its strike team, on the way to a radio that replaces it, and by
+    /// whoever would otherwise show it as safe.
     pub fn wants_maydays_of(&self, replica: &Replica, device: NodeId) -> bool {
         self.keeps_events_of(replica, device)
             || self.holds_commands_of(replica.tree(), replica.crew_of(device))
             || self.serves(replica.amendments.current_radio(device))
+            || self.counts_as_out(replica, device)
     }
 }
 

@@ -48,6 +48,14 @@ impl View<'_> {
         self.own.has_cancellation(id) && self.replica.routes().fate(id) == Fate::LostRivals
     }
 
+    fn has_missed_last_route(&self, id: CommandId) -> bool {
+        self.is_device
+            && self.own.inbox.has(id)
+            && !self.own.has_cancellation(id)
+            && !self.own.has_replacement(self.replica, id)
+            && self.replica.routes().has_run_out(id)
+    }
+
     /// Whether lists have it as standing.
     pub(super) fn is_in_force(&self, id: CommandId) -> bool {
         (self.replica.routes().fate(id).is_in_force() && !self.is_withdrawn_here(id)) || self.shows_old_route(id)
@@ -59,6 +67,10 @@ impl View<'_> {
             return Command { state: CommandState::Standing, note: None, ..command };
         } else if self.is_withdrawn_here(id) {
             return Command { state: CommandState::Cancelled, ..command };
+        } else if self.has_missed_last_route(id) {
+            let note =
+                "This route was changed, and the new one expired before it reached this radio. Ask your crew boss.";
+            return Command { state: CommandState::Expired, note: Some(note.to_owned()), ..command };
         }
         if self.is_device && entry.standing().is_some_and(|body| body.action.audience().is_some()) {
             let note = match self.own.is_spared(id, entry) {

@@ -132,7 +132,8 @@ impl View<'_> {
                 self.answering_radio(&receipts, current) == Some(radio)
                     && [&roll.accepted, &roll.unable].iter().any(|list| list.contains(current.0))
                     && (said.safe().is_none()
-                        || matches!(receipts.verdict(radio), Some(Verdict::Safe | Verdict::SafeButCalling)))
+                        || (radio == current
+                            && matches!(receipts.verdict(radio), Some(Verdict::Safe | Verdict::SafeButCalling))))
             };
             (!text.is_empty() && counts()).then(|| (self.name(radio), text.to_owned()))
         };

@@ -52,7 +52,7 @@ impl SafetyRows {
     /// It has no details if another answer has come since the read began.
     fn answer(&self, view: &View, device: NodeId) -> SafeAnswer {
         let of_twins = self.ids.iter().filter_map(|id| view.replica.receipts.get(id));
-        let said = of_twins.filter_map(|all| all.said(view.answering_radio(all, device)?)).max();
+        let said = of_twins.filter_map(|all| all.said(device)).max();
         let (said, safe) = said.and_then(|said| Some((said, said.safe()?))).unzip();
         SafeAnswer {
             device: view.name(device),
@@ -142,14 +142,21 @@ impl View<'_> {
         let later = IdSet::from_iter(receipts.later_answers().map(|(device, _)| device.0));
         let mut said = receipts.rung(Receipts::SAFE).cloned().unwrap_or_default();
         said.join(&later);
-        // A new radio is among the accepted by an earlier one's answer only where it can't give its own.
-        let heirs = replica.amendments.successors_of(&said).minus(&said);
-        let heirs = heirs.iter().filter_map(|heir| Some((heir, self.answering_radio(&receipts, NodeId(heir))?)));
+        let area = entry.area().map(Area::on_ground);
+        // Only the units above a radio follow its position.
+        let is_back_inside = |radio| {
+            let Some((area, said)) = area.as_ref().and_then(|area| Some((area, receipts.said(radio)?))) else {
+                return false;
+            };
+            said.safe().is_some_and(|safe| replica.is_back_inside(radio, said.by.last(), safe, area))
+                && self.is_below(radio)
+        };
+        // No new radio inherits "safe", as it could not withdraw that.
         let (mut safe, mut calling) = (IdSet::default(), IdSet::default());
-        for (device, radio) in said.iter().map(|device| (device, NodeId(device))).chain(heirs) {
+        for radio in said.iter().map(NodeId) {
             match receipts.verdict(radio) {
-                Some(Verdict::Safe) => _ = safe.insert(device),
-                Some(Verdict::SafeButCalling) if !self.is_below(NodeId(device)) => _ = calling.insert(device),
+                Some(Verdict::Safe) if !is_back_inside(radio) => _ = safe.insert(radio.0),
+                Some(Verdict::SafeButCalling) if !self.is_below(radio) => _ = calling.insert(radio.0),
                 _ => {}
             }
         }

@@ -1,7 +1,9 @@
 //! A person's answer to a command, and the radio's own corrections to "safe".
 
+use std::collections::BTreeSet;
+
 use echelon_api::{Answer, Answered, ApiError, ErrorCode, MESSAGE_BYTES_MAX, NewAnswer, PEOPLE_MAX};
-use echelon_crdt::{Area, CommandId, Detail, GivenFix, IdSet, IssuedAt, Receipts, SECOND, Safe, Said};
+use echelon_crdt::{Area, CommandId, Detail, IdSet, IssuedAt, Point, Receipts, SECOND, Safe, Said};
 
 use super::{Draft, Drafting, Writing};
 use crate::client::{Outcome, bad_request, check_length};
@@ -81,22 +83,40 @@ impl Drafting<'_> {
 }
 
 impl Writing<'_> {
-    /// The standing orders to which this device's last answer is "safe".
+    /// The orders in force to which this device's last answer is "safe".
     fn said_safe(&self) -> impl Iterator<Item = (CommandId, &Said, &Safe)> {
         let (replica, me) = (&*self.sync.replica, self.sync.me);
-        replica.standing_evacuations().take_while(|_| self.sync.is_device).filter_map(move |(id, _)| {
+        self.sync.is_device.then(|| replica.evacuations_in_force()).into_iter().flatten().filter_map(move |(id, _)| {
             let said = replica.receipts.get(&id)?.said(me)?;
             Some((id, said, said.safe()?))
         })
     }
 
-    /// For each new fix. The withdrawal does not wait for the disk, as it is the safe side.
-    pub(super) fn withdraw_safe_if_belied(&mut self, fix: &GivenFix) {
-        let is_belied = |&(id, _, safe): &(CommandId, &Said, &Safe)| {
-            let area = self.sync.replica.commands()[&id].area();
-            fix.is_measured && area.is_some_and(|area| safe.is_belied_by(fix.point, &area.on_ground()))
-        };
-        for id in Vec::from_iter(self.said_safe().filter(is_belied).map(|(id, ..)| id)) {
+    /// For each new measured fix, and at every tick, as a lost disk's "safe" may have come back since the last fix. The withdrawal does
+    /// not wait for the disk, as it is the safe side.
+    pub(super) fn withdraw_safe_if_belied(&mut self, fix: Option<Point>) {
+        let (replica, me, fixes) = (&*self.sync.replica, self.sync.me, &mut self.own.fixes);
+        let (bare, mut belied, mut judged) = (Safe::default(), Vec::new(), BTreeSet::new());
+        for (id, entry) in self.sync.is_device.then(|| replica.evacuations_in_force()).into_iter().flatten() {
+            let Some((area, receipts)) = entry.area().zip(replica.receipts.get(&id)) else { continue };
+            let said = receipts.said(me).filter(|said| !said.is_first());
+            // Its details may have been lost with the disk, and a start that is ready has had all that there are.
+            let is_bare = || said.is_none() && receipts.has(Receipts::SAFE, me) && self.sync.progress.ready;
+            let Some(safe) = said.and_then(Said::safe).or(is_bare().then_some(&bare)) else { continue };
+            let (area, by) = (area.on_ground(), said.and_then(|said| said.by.last()));
+            judged.insert((id, by));
+            let was_belied = || {
+                (!fixes.judged.contains(&(id, by)) && fixes.trail.may_belie(safe, &area))
+                    || replica.is_back_inside(me, by, safe, &area)
+            };
+            if fix.is_some_and(|fix| safe.is_belied_by(fix, &area))
+                || (by != Some(self.sync.incarnation) && was_belied())
+            {
+                belied.push(id);
+            }
+        }
+        fixes.judged = judged;
+        for id in belied {
             self.sync.give_own_answer(id, false, "", Detail::Withdrawn);
             self.sync.saver.save_soon(self.sync.now);
         }

@@ -26,6 +26,7 @@ impl Drafting<'_> {
                 continue;
             }
             if twin.is_none()
+                && !entry.has_lapsed(id)
                 && !self.own.has_replacement(replica, id)
                 && !self.own.cancellations.contains(&id)
                 && let Some(kind) = self.line_for_cancellation(id, is_to_confirm)

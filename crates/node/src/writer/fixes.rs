@@ -3,9 +3,13 @@
 //! Only a fix that this start has saved can spare the device an order to an area, and any that it is given can bind it.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 use echelon_api::{ApiError, ErrorCode, EventClass, NewEvent, Request, is_mayday_kind};
-use echelon_crdt::{Area, Course, GivenFix, MILLISECOND, Note, Point, SECOND, Sighting, SourceId, Time, fingerprint};
+use echelon_crdt::{
+    Area, CommandId, Course, GivenFix, Incarnation, MILLISECOND, Note, Point, SECOND, Sighting, SourceId, Time, Trail,
+    fingerprint,
+};
 
 use super::{Drafting, Own, Writing};
 use crate::RequestId;
@@ -23,6 +27,9 @@ const FOLLOW_GAP: Time = 2 * SECOND;
 #[derive(Default)]
 pub struct Fixes {
     course: Course,
+    pub(super) trail: Trail,
+    /// The answers that have been judged by the trail, each by its order and the start that gave it.
+    pub(super) judged: BTreeSet<(CommandId, Option<Incarnation>)>,
     /// The date of the first that could spare the device.
     pub since: Option<Time>,
     /// The radio's position is from no earlier than this.
@@ -164,8 +171,9 @@ impl Writing<'_> {
 
     /// A fix that is older than the radio's position says nothing of where it has gone since.
     fn review_safe(&mut self, fix: &GivenFix) {
-        if self.own.fixes.newest.get() <= Some(fix.latest + MILLISECOND) {
-            self.withdraw_safe_if_belied(fix);
+        if fix.is_measured && self.own.fixes.newest.get() <= Some(fix.latest + MILLISECOND) {
+            self.own.fixes.trail.add(fix.point);
+            self.withdraw_safe_if_belied(Some(fix.point));
         }
     }
 

@@ -129,6 +129,7 @@ impl Writing<'_> {
     pub fn tick(&mut self) {
         self.follow_sources(false);
         self.judge_areas();
+        self.withdraw_safe_if_belied(None);
         self.tell_of_mayday_in_safe();
         self.lose_patience();
         self.outrun_lost_cards();

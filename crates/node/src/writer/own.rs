@@ -103,7 +103,8 @@ impl Own {
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, swept: &IdSet) {
         self.owed_outcomes.retain(|&(other, _)| other != id);
         let is_unannounced = !self.cancellations.remove(&id) & !self.unshown.remove(&id) && self.inbox.has(id);
-        let was_cancelled = |entry: &Entry| entry.cancel.is_some() || entry.header.expires_s.is_none();
+        let was_cancelled =
+            |entry: &Entry| (entry.cancel.is_some() || entry.header.expires_s.is_none()) && !entry.has_lapsed(id);
         let is_unannounced = !self.superseded.remove(&id) && is_unannounced;
         if let Some(entry) = entry.filter(|entry| is_unannounced && was_cancelled(entry)) {
             self.ended_unseen.extend(entry.body.map(|body| (id, body)));

@@ -37,26 +37,27 @@ impl Own {
 }
 
 impl Drafting<'_> {
-    /// Cancels an order with its twins. If no rival stands, that calls the evacuation off, and its earlier orders are cancelled too.
+    /// Cancels an order with its twins. If no rival stands, that calls the evacuation off, and its earlier orders are cancelled too. So are
+    /// the routes that were each cancelled in favour of another, this time for good.
     pub(super) fn draft_end(&self, draft: &mut Draft, id: CommandId, entry: &Entry) -> Entry {
         let routes = self.replica.routes();
         let is_new = self.valid_cancel(id, entry).is_none();
         for (id, entry) in self.replica.twins(id).chain([(id, entry)]) {
-            let cancelled = self.cancelled(id, entry);
             let has_lost_rivals = routes.fate(id) == Fate::LostRivals;
+            let cancelled = self.cancelled(id, entry);
             let is_off = has_lost_rivals || (is_new && cancelled.rivals_left().is_empty());
             draft.add_entry(id, cancelled);
-            let first = entry.replaces().first().copied().filter(|_| has_lost_rivals);
-            let earlier = routes.left_open(id).filter(|&old| is_off && Some(old) != first).chain(first);
-            earlier.for_each(|old| self.draft_end_of_replaced(draft, old));
+            let ended = routes.in_force(id).filter(|_| has_lost_rivals).chain(routes.left_open(id).filter(|_| is_off));
+            ended.for_each(|other| self.draft_last_end(draft, other, &[]));
         }
         self.cancelled(id, entry)
     }
 
-    fn draft_end_of_replaced(&self, draft: &mut Draft, id: CommandId) {
+    /// In place of any cancellation that it has.
+    fn draft_last_end(&self, draft: &mut Draft, id: CommandId, rivals: &[CommandId]) {
         let held = self.replica.commands().get(&id);
         if let Some(entry) = held.filter(|_| self.incident.tree.has_ever_commanded(self.me, id.issuer())) {
-            draft.add_entry(id, self.cancelled(id, entry));
+            draft.add_entry(id, Entry { cancel: Some(self.signed_cancel(id, entry, rivals.into())), ..entry.clone() });
         }
     }
 
@@ -67,7 +68,7 @@ impl Drafting<'_> {
             let is_ours = |new: CommandId| [old, new].iter().any(|id| id.issuer() == self.me);
             let is_open = self.replica.commands().get(&old).is_some_and(|it| it.cancel.is_none() && !it.expired);
             if is_open && routes.replacements.of(old).any(is_ours) && routes.in_force(old).next().is_none() {
-                self.draft_end_of_replaced(draft, old);
+                self.draft_last_end(draft, old, routes.has_run_out(old).then_some(old).as_slice());
             }
         }
     }

@@ -327,13 +327,15 @@ impl Drafting<'_> {
     }
 
     pub(super) fn cancelled(&self, id: CommandId, entry: &Entry) -> Entry {
-        let sign = || {
-            let rivals = self.replica.rivals_of(id).into_iter().take(Route::REPLACES_MAX).collect();
-            let mut cancel = Cancel { by: self.me, rivals, signature: [0; 64].into() };
-            cancel.signature = Statement::of_cancel(id, &entry.header, &cancel).sign(self.signing_key);
-            Arc::new(cancel)
-        };
-        Entry { cancel: Some(self.valid_cancel(id, entry).unwrap_or_else(sign)), ..entry.clone() }
+        let rivals = || self.replica.rivals_of(id).into_iter().take(Route::REPLACES_MAX).collect();
+        let cancel = self.valid_cancel(id, entry).unwrap_or_else(|| self.signed_cancel(id, entry, rivals()));
+        Entry { cancel: Some(cancel), ..entry.clone() }
+    }
+
+    pub(super) fn signed_cancel(&self, id: CommandId, entry: &Entry, rivals: Box<[CommandId]>) -> Arc<Cancel> {
+        let mut cancel = Cancel { by: self.me, rivals, signature: [0; 64].into() };
+        cancel.signature = Statement::of_cancel(id, &entry.header, &cancel).sign(self.signing_key);
+        Arc::new(cancel)
     }
 
     /// For a command that is being issued. A disk that has never caught up has everyone at home, which is worth nothing.

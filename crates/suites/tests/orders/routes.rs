@@ -282,3 +282,31 @@ fn a_retry_after_a_lost_disk_gives_the_first_replacement() {
     cluster.run_for(MINUTE);
     assert_eq!(body_of!(Issued)(cluster.call("ic", write).unwrap()), first);
 }
+
+#[test]
+fn a_radio_that_misses_a_replacement_until_it_has_expired_is_told_that_and_not_of_a_cancellation() {
+    for (issuer, replacer, changes) in [("ic", "ic", 1), (CREW, "ic2", 1), ("d1", "d1", 2)] {
+        let (mut cluster, first) = evacuated("1x1x1x2", issuer, evacuation(CREW));
+        let mut given_ids = vec![first];
+        for _ in 1..changes {
+            given_ids.push(cluster.at(replacer).issue(change(&[given_ids.last().unwrap()])));
+            cluster.run_for(10 * SECOND);
+        }
+        let (old, entries) = (given_ids.last().unwrap(), Vec::from_iter(given_ids.iter().map(|id| given(id))));
+        cluster.cut(MATE);
+        cluster.at(replacer).issue(NewCommand { expires_s: Some(10), ..change(&[old]) });
+        cluster.run_for(30 * SECOND);
+        cluster.heal();
+        for restarts in [false, true] {
+            restarts.then(|| cluster.restart(MATE, StartDisk::Kept));
+            cluster.run_for(MINUTE);
+            assert_eq!(inbox(&mut cluster, MATE), entries, "{issuer}");
+            let all = cards(&mut cluster, MATE);
+            let card = all.iter().find(|card| card.id == *old).unwrap();
+            assert!(card.state == CommandState::Expired && card.note.as_ref().unwrap().contains("changed"), "{card:?}");
+            assert!(all.iter().all(|it| [CommandState::Expired, CommandState::Replaced].contains(&it.state)));
+        }
+        assert_forgotten(&mut cluster);
+        assert_eq!(inbox(&mut cluster, MATE), entries, "{issuer}");
+    }
+}

@@ -3,6 +3,8 @@
 mod accounts;
 mod forged;
 mod judged;
+mod leavers;
+mod lost_disks;
 
 use echelon_api::WhyNotSafe::{Inside, LacksOrder, Mayday, NoAnswer, OnTheWay, Silent, Unable};
 use echelon_api::{
@@ -207,6 +209,7 @@ fn a_radio_withdraws_safe_only_for_a_measured_fix_that_is_inside_and_far_from_wh
     cluster.run_for(5 * SECOND);
     cluster.restart(DEVICE, StartDisk::Kept);
     cluster.heal();
+    cluster.expect("ic has the withdrawal", |it| it.at("ic").roll_call(&id).reasons.contains_key(DEVICE));
     expect_not_safe(&mut cluster, &id, &[(DEVICE, Inside)]);
     assert!(
         tally(&mut cluster, DEVICE).withdrawn && cluster.at("ic").roll_call(&id).reasons[DEVICE].contains("withdrawn")

@@ -76,7 +76,9 @@ impl Recorder {
             facts.extend(self.target(id, Some(after), &sure));
             facts.push((Fact::Listed(order, Receipts::MAYBE), unsure));
         }
-        if let Some(cancel) = after.cancel.as_ref().filter(|_| before.is_none_or(|before| before.cancel.is_none())) {
+        let is_cancelled = |entry: &Entry| entry.cancel.is_some() && !entry.has_lapsed(id);
+        if let Some(cancel) = after.cancel.as_ref().filter(|_| is_cancelled(after) && !before.is_some_and(is_cancelled))
+        {
             let targeted = self.targeted.get(&id).cloned().unwrap_or_else(bound);
             let concerned = IdSet::union(Receipts::MAY_HAVE.map(rung).into_iter().chain([named(), targeted]));
             facts.push((Fact::Cancelled { id, target: after.header.target, by: cancel.by }, concerned));

@@ -24,6 +24,13 @@ impl Replica {
         Routes { log: &self.commands, replacements: &self.replacements, sweeps: &self.sweeps }
     }
 
+    /// Those that stand, and the cancelled routes by which an evacuation goes on.
+    pub fn evacuations_in_force(&self) -> impl Iterator<Item = (CommandId, &Entry)> {
+        let withdrawn = self.replacements.all().into_iter().filter_map(|id| Some((id, self.commands.get(&id)?)));
+        let withdrawn = withdrawn.filter(|(id, entry)| entry.is_dead() && self.routes().fate(*id).is_in_force());
+        self.standing_evacuations().chain(withdrawn)
+    }
+
     /// Whenever a command has changed. It may be a replacement, or be replaced, or show that a retry of it is.
     pub(super) fn review_replacement(&mut self, id: CommandId) {
         if !self.replacements.is_empty() && self.commands[&id].is_evacuation() {

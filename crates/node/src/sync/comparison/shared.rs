@@ -207,7 +207,8 @@ impl Listing<'_> {
         let Some(part) = self.interest.fullest_part(self.replica, id, entry) else { return };
         let detail = (part == Part::Header).then_some((&entry.header, entry.expired));
         self.add(command_place(self.replica.tree(), id, 0), Key::Command(id, part), || {
-            Some(fingerprint(&(id, part as u8, detail)))
+            let rivals = Some(entry.rivals_left()).filter(|all| part == Part::Cancel && !all.is_empty());
+            Some(fingerprint(&(id, part as u8, detail)) ^ rivals.map_or(0, |all| fingerprint(&all)))
         });
     }
 

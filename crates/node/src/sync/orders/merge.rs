@@ -51,7 +51,11 @@ impl Replicating<'_> {
         if lacks_age && source.and_then(|id| self.peers.get(&id)).is_some_and(|peer| peer.is_attached()) {
             self.answer_source(source, Key::Command(id, Part::Header), true);
         }
-        if !self.replica.join_entry(id, entry, self.now) {
+        let is_news = self.replica.join_entry(id, entry, self.now);
+        if entry.cancel.is_some() && entry.rivals_left() != self.replica.commands()[&id].rivals_left() {
+            self.answer_source(source, Key::Command(id, Part::Cancel), true);
+        }
+        if !is_news {
             return;
         }
         self.command_changed(id);
@@ -76,7 +80,10 @@ impl Replicating<'_> {
             self.spread_command(id, Part::Header, source);
         }
         for (index, (part, is_there)) in parts(&after).into_iter().enumerate() {
-            if is_there && before.as_ref().is_none_or(|before| !parts(before)[index].1) {
+            let is_new = |before: &Entry| {
+                !parts(before)[index].1 || (part == Part::Cancel && before.rivals_left() != after.rivals_left())
+            };
+            if is_there && before.as_ref().is_none_or(is_new) {
                 if part == Part::Cancel || self.incident.tree.is_post(id.issuer()) {
                     self.note_arrival_of(Key::Command(id, part));
                 }

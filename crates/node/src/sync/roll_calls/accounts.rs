@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Account, CommandId, Receipts};
+use echelon_crdt::{Account, CommandId, IdSet, Receipts};
 use echelon_incident::NodeId;
 
 use crate::disk::record::Fact;
@@ -10,6 +10,7 @@ use crate::peer::{Class, Cue, Key, Outbox, Source};
 use crate::replica::ACCOUNTS_MAX;
 use crate::signing::Statement;
 use crate::sync::Replicating;
+use crate::sync::spread::Way;
 
 impl Replicating<'_> {
     pub(in crate::sync) fn receive_account(&mut self, id: CommandId, account: &Arc<Account>, from: NodeId) {
@@ -46,5 +47,28 @@ impl Replicating<'_> {
         self.guard(key, source);
         let queue = |outbox: &mut Outbox| outbox.mark(Class::Urgent, key);
         self.spread(source, |replica, side| side.wants_account(replica, id, account), queue);
+        self.send_maydays_of_those_out(&account.devices);
+    }
+
+    /// These have just come to count as safe or accounted for. A unit that one of them has left lacks its open maydays.
+    pub(super) fn send_maydays_of_those_out(&mut self, devices: &IdSet) {
+        let replica = &*self.replica;
+        let is_named = |&caller: &NodeId| {
+            replica.amendments.with_replaced(replica.amendments.current_radio(caller)).any(|it| devices.contains(it.0))
+        };
+        for caller in Vec::from_iter(replica.maydays.callers().filter(is_named)) {
+            self.each_onward(None, |replica, _, way, exchange| {
+                let side = &exchange.interest;
+                let goes = way == Way::Down
+                    && !side.holds_commands_of(replica.tree(), replica.crew_of(caller))
+                    && side.counts_as_out(replica, caller);
+                for id in replica.maydays.open_of(caller).filter(|_| goes) {
+                    if !exchange.outbox.has_held_mayday(id) {
+                        exchange.outbox.owe_mayday(id);
+                    }
+                }
+                goes
+            });
+        }
     }
 }

@@ -94,6 +94,9 @@ impl Replicating<'_> {
             self.guard(key, source);
         }
         self.spread(source, |replica, side| side.wants_answer(replica, id, device), |outbox| outbox.mark(class, key));
+        if said.safe().is_some() && !said.is_plain_safe() {
+            self.send_maydays_of_those_out(&IdSet::of(device.0));
+        }
     }
 
     pub(super) fn answers_changed(&mut self, id: CommandId) {

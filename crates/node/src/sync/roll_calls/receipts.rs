@@ -43,6 +43,9 @@ impl Replicating<'_> {
             return;
         }
         self.pass_outcome_to_heirs(id, rung, &new);
+        if rung == Receipts::SAFE {
+            self.send_maydays_of_those_out(&new);
+        }
         if rung == Receipts::CARRIED_OFF {
             let others = new.minus(&self.replica.taken_along(id));
             others.iter().for_each(|device| self.send_after(NodeId(device), id, Part::Body));

@@ -95,3 +95,43 @@ fn two_units_that_each_cancel_one_leave_the_evacuation_in_force_until_it_is_canc
     cluster.expect("it is off", |it| shown(it, DEVICE).is_empty() && it.at("ic2").standing().is_empty());
     assert_forgotten(&mut cluster);
 }
+
+#[test]
+fn crossed_cancellations_leave_the_evacuation_in_force_though_its_first_order_was_once_cancelled() {
+    for apart in [10 * SECOND, 3 * HOUR] {
+        let (mut cluster, first) = evacuated("1x1x1x1", "d1", evacuation("d1"));
+        cluster.cut("ic2");
+        cluster.call("d1", cancel(&first)).unwrap();
+        cluster.run_for(apart);
+        let second = cluster.at("ic2").issue(change(&[&first]));
+        let meet_and_part = |cluster: &mut Cluster| {
+            cluster.heal();
+            cluster.run_for(MINUTE);
+            cluster.cut("ic2")
+        };
+        meet_and_part(&mut cluster);
+        let [one, other] = ["ic", "ic2"].map(|post| cluster.at(post).issue(change(&[&second])));
+        meet_and_part(&mut cluster);
+        cluster.call("ic", cancel(&one)).unwrap();
+        cluster.call("ic2", cancel(&other)).unwrap();
+        cluster.run_for(20 * SECOND);
+        let ridge = meet_and_part(&mut cluster);
+        assert_eq!(codes(&cluster.at("ic").roll_call(&one).command.doubts), ["route_withdrawn"]);
+        assert_eq!(shown(&mut cluster, DEVICE), [other.as_str()]);
+
+        // Only a comparison tells these two that it is off, and each keeps that through a restart.
+        cluster.kill(DEVICE);
+        cluster.call("ic", cancel(&one)).unwrap();
+        cluster.run_for(MINUTE);
+        cluster.mend(ridge);
+        cluster.start(DEVICE, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        for node in ["ic2", DEVICE] {
+            cluster.cut(node);
+            cluster.restart(node, StartDisk::Kept);
+            assert_eq!(shown(&mut cluster, node), [""; 0], "on {node}");
+        }
+        cluster.heal();
+        assert_forgotten(&mut cluster);
+    }
+}

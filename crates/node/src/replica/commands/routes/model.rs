@@ -93,7 +93,8 @@ impl World {
             let rivals = replica.rivals_of(id);
             let earlier = Vec::from_iter(replica.routes().left_open(id).filter(|_| rivals.is_empty()));
             let earlier = earlier.into_iter().map(|old| Record::Cancel(old, Vec::new()));
-            earlier.chain(replica.commands[&id].cancel.is_none().then_some(Record::Cancel(id, rivals))).collect()
+            let is_new = replica.commands[&id].cancel.is_none() || replica.routes().fate(id) == Fate::LostRivals;
+            earlier.chain(is_new.then_some(Record::Cancel(id, rivals))).collect()
         };
         let each = in_force.iter().flat_map(|id| [replace(&[*id]), cancel(id), [Record::Expiry(*id)].into()]);
         each.chain((in_force.len() > 1).then(|| replace(&in_force))).collect()
