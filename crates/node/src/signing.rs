@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Account, Action, Audience, Body, Cancel, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, Movers,
-    Note, OrderToken, Point, Proof, Route, Sample, Seal, Setback, Setbacks, Stamp, StreamId, TrackId,
+    Account, Action, Audience, Body, Cancel, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, MessageId,
+    Movers, Note, OrderToken, Point, Proof, Route, Sample, Seal, Setback, Setbacks, Stamp, StreamId, TrackId,
 };
 use echelon_incident::layout::{self, Encode, Tail, layouts};
 use echelon_incident::{Credentials, Incident, NodeId, RadioSignature, TreeChange};
@@ -73,6 +73,8 @@ pub enum Statement<'a> {
     Response(NodeId, Vec<u8>),
     /// All of it but its signature.
     Account(CommandId, &'a Account),
+    /// A device has sent this message to that unit, and whether to it alone.
+    Wrote(MessageId, NodeId, bool, String),
 }
 
 impl<'a> Statement<'a> {
@@ -104,6 +106,9 @@ impl<'a> Statement<'a> {
             Self::Keyed(id, header, action, text, token) => numbered(7, (id, header, action, text, token)),
             Self::ClearSealed(id, seal, reason) => numbered(8, (id, seal, reason)),
             Self::Withdraw(id, header, rivals) => numbered(11, (id, header, rivals.to_vec())),
+            Self::Wrote(MessageId { from, start, number }, to, is_direct, text) => {
+                numbered(30, ((from, start, number), to, is_direct, text))
+            }
             Self::Call(call) => numbered(12, call),
             Self::Response(leader, response) => numbered(13, (leader, response)),
             Self::ShuttingOut(id, header, Body { action, text, token, shuts_out, .. }) => {

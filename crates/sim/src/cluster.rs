@@ -325,6 +325,18 @@ impl Cluster {
         self.world.schedule(self.now(), to, Event::Datagram { from, bytes });
     }
 
+    /// Every frame that any node sends on any net while `work` runs.
+    pub fn overhear(&mut self, work: impl FnOnce(&mut Self)) -> Vec<Vec<u8>> {
+        self.world.overheard = Some(Vec::new());
+        work(self);
+        self.world.overheard.take().expect("these don't nest")
+    }
+
+    /// Hands a frame straight to one of a node's radios on nets.
+    pub fn inject_frame(&mut self, node: &str, role: echelon_incident::Role, bytes: Vec<u8>) {
+        self.world.schedule(self.now(), self.slot(node), Event::Frame(role, bytes));
+    }
+
     fn step(&mut self, limit: Micros) {
         // Starting the window at `limit` if nothing comes sooner lets an idle world jump there.
         let end = self.world.window_end(limit).min(limit);

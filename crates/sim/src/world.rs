@@ -56,6 +56,8 @@ pub(crate) struct World {
     now: Micros,
     window: Micros,
     pub(crate) captured: Option<Vec<Datagram>>,
+    /// Likewise for the frames on nets.
+    pub(crate) overheard: Option<Vec<Vec<u8>>>,
 }
 
 impl World {
@@ -99,6 +101,7 @@ impl World {
             window: if seating.shards.len() == 1 { WINDOW_MAX } else { SHARED_WINDOW_MAX },
             seating,
             captured: None,
+            overheard: None,
         };
         let first = chart.stations().filter(|&node| chart.exists(node));
         first.for_each(|node| world.schedule(0, node, Event::Start(StartDisk::Kept)));
@@ -218,7 +221,8 @@ impl World {
 
         self.shards.iter_mut().for_each(|shard| self.air.sent.append(&mut shard.effects.sent));
         if let Some(nets) = &mut self.nets {
-            let sent = self.shards.iter_mut().flat_map(|shard| shard.effects.frames.drain(..)).collect();
+            let sent = Vec::from_iter(self.shards.iter_mut().flat_map(|shard| shard.effects.frames.drain(..)));
+            self.overheard.iter_mut().for_each(|all| all.extend(sent.iter().map(|frame| frame.bytes.clone())));
             for NetFrame { at, node, role, bytes } in nets.carry(sent, end) {
                 self.schedule(at.max(end), node, Event::Frame(role, bytes));
             }

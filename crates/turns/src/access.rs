@@ -3,6 +3,7 @@
 mod alarm;
 mod caller;
 mod escorts;
+mod huddle;
 mod mate;
 mod rest;
 mod roll_call;
@@ -108,7 +109,7 @@ pub struct Grant {
 pub struct Heard {
     pub from: NodeId,
     pub letters: Vec<Letter>,
-    /// From a child, a letter with no addressee is an answer in a roll call.
+    /// From a child, a letter with no addressee is an answer in a roll call. A child has letters from another only in a huddle.
     pub is_from_child: bool,
     /// Whether it is from this child's head, and that seems to have started again.
     pub has_restarted: bool,
@@ -212,6 +213,9 @@ pub struct Access {
     straying: Straying,
     carrying: Carrying,
     errands: Errands,
+    /// When it last heard anything of a caller's rounds, and a mate that hears none.
+    rounds_heard_at: Time,
+    lost_mate_at: Time,
 }
 
 impl Access {
@@ -286,6 +290,8 @@ impl Access {
             straying: Straying::new(now),
             carrying: Carrying::default(),
             errands: Errands::default(),
+            rounds_heard_at: now,
+            lost_mate_at: LONG_AGO,
             random,
         }
     }
@@ -475,6 +481,9 @@ impl Access {
     ) -> Option<Heard> {
         let (frame, is_of_incident) = self.incidents.read(bytes)?;
         let (has_left, is_heeded) = (now > self.leaves_at, is_of_incident && !is_replaced(frame.from, frame.initial));
+        if is_of_incident {
+            self.listen_for_rounds(now, &frame);
+        }
         let frame = match frame.via {
             Some(via) => match self.hear_carried(now, frame, via, is_heeded) {
                 Ok(frame) => frame,
@@ -618,7 +627,7 @@ impl Access {
     pub fn grant(&mut self, now: Time) -> Option<Grant> {
         self.polled_at = now;
         let is_plea = self.begin_plea(now);
-        let is_alarm = self.alarm_at().is_some_and(|at| at <= now) || (is_plea && self.need >= Need::Urgent);
+        let is_alarm = self.alarm_at().is_some_and(|at| at <= now) || (is_plea && self.pleads_with_alarm());
         let (caller, size) = match self.turn.take_if(|&mut (at, ..)| at <= now) {
             // Too late a start would spoil the next turn too.
             Some((at, Some(size), caller)) if now - at < self.timing.scaled(40 * MILLISECOND) => {

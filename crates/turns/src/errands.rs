@@ -25,24 +25,25 @@ pub(crate) struct Escort {
     pub mate: NodeId,
     pub stray: NodeId,
     pub down: Size,
-    /// Of each of the other two.
+    pub out: Size,
     pub up: Size,
 }
 
 impl Escort {
     /// The last is when the caller hears the stray, so it is listed as any station's turn is.
     pub fn to_turns(self) -> [(NodeId, Size); 3] {
-        let Self { mate, stray, down, up } = self;
-        [(NodeId(mate.0 | ESCORT), down), (NodeId(stray.0 | ESCORT), up), (stray, up)]
+        let Self { mate, stray, down, out, up } = self;
+        [(NodeId(mate.0 | ESCORT), down), (NodeId(stray.0 | ESCORT), out), (stray, up)]
     }
 
     /// The one that these turns begin with.
     pub fn read(turns: &[(NodeId, Size)]) -> Option<Self> {
-        let &[(mate, down), (marked, up), (stray, _)] = turns.first_chunk()?;
+        let &[(mate, down), (marked, out), (stray, up)] = turns.first_chunk()?;
         (mate.0 & ESCORT != 0 && marked.0 == stray.0 | ESCORT).then_some(Self {
             mate: NodeId(mate.0 ^ ESCORT),
             stray,
             down,
+            out,
             up,
         })
     }

@@ -5,6 +5,7 @@ use echelon_incident::{IdSet, NodeId};
 use super::{Endpoint, Incoming, Refusal};
 use crate::Time;
 use crate::broadcast::{Heading, NetKey, STUB_BYTES, Tie};
+use crate::link::Dialling;
 use crate::packet::{Ask, Packet};
 use crate::radios::Address;
 use crate::session::{Frame, Session};
@@ -29,6 +30,21 @@ impl<T> Endpoint<T> {
     /// Whether the relay with this initial is known to serve that unit no more.
     pub fn is_replaced(&self, unit: NodeId, initial: Option<u8>) -> bool {
         self.identity.directory.serves(unit, initial) == Some(false)
+    }
+
+    /// For another endpoint of this node's.
+    pub fn draw_seed(&mut self) -> [u8; 32] {
+        blake3::derive_key("echelon 1 another endpoint", &self.identity.draw_secret())
+    }
+
+    /// As [`Self::dial`], for a device. No directory has its key, so the caller must have checked that against its certificate.
+    pub fn dial_key(&mut self, now: Time, device: NodeId, key: [u8; 32]) -> Option<Vec<u8>> {
+        let link = self.links.entry(device).or_default();
+        if link.dial.is_none() {
+            let dials = Box::new([self.identity.dial(key, link.ticket)?]);
+            link.dial = Some(Box::new(Dialling { dials, began: now, terms_at: Time::MAX }));
+        }
+        Some(Packet::Hello(0, &link.dial.as_mut()?.next()?.hello).to_bytes())
     }
 
     /// Whether a packet only says that we can't read its addressee's, so that one such is as good as many.

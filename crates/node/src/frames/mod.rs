@@ -5,6 +5,7 @@ mod compose;
 mod copies;
 mod deadlines;
 mod fill;
+mod gifts;
 mod introductions;
 mod nets;
 mod overtaking;

@@ -2,6 +2,7 @@
 
 mod check;
 mod datagrams;
+mod huddle;
 mod leaders;
 mod nets;
 mod parts;
@@ -24,7 +25,7 @@ use crate::client::Replies;
 use crate::counters::Counters;
 use crate::disk::Saver;
 use crate::leading::Leading;
-use crate::peer::{Key, Peers, Sessions};
+use crate::peer::{Huddle, Key, Peers, Sessions};
 use crate::presence::Presence;
 use crate::recovery::Progress;
 use crate::replica::Replica;
@@ -62,6 +63,8 @@ pub struct Node {
     route: Route,
     peers: Peers,
     endpoint: Sessions,
+    /// On a device, while it and some crew-mates hear no relay.
+    huddle: Option<Box<Huddle>>,
     saver: Saver,
     replica: Replica,
 
@@ -109,6 +112,7 @@ impl Node {
             route: Route::default(),
             peers: Peers::default(),
             endpoint: Endpoint::new(incident.clone(), &credentials, blake3::derive_key("echelon 1 links", &seed)),
+            huddle: None,
             saver: found.saver,
             replica: found.replica,
             changes: Changes::new(),
@@ -301,6 +305,7 @@ impl Node {
             self.views.due(),
             self.endpoint.retry_due(),
             self.peers.due(),
+            self.huddle.as_ref().map(|huddle| huddle.due()),
             self.route.due(),
             self.replicator.custody().due(),
         ];
@@ -373,6 +378,7 @@ impl Node {
             self.framer().send(id);
         }
         self.framer().poll_nets();
+        self.poll_huddle();
     }
 
     fn start_batch(&mut self) {

@@ -76,6 +76,10 @@ impl Node {
             self.framer().seek_new_session(from);
         }
         for Letter { to, bytes } in letters {
+            if is_from_child && role == Role::Child {
+                self.receive_from_mate(from, Letter { to, bytes });
+                continue;
+            }
             if to.is_none() && is_from_child {
                 self.receive_answer(role, from, &bytes);
                 continue;

@@ -7,6 +7,7 @@ mod backlog;
 mod cue;
 mod faults;
 mod held_back;
+mod huddle;
 mod key;
 mod nets;
 mod outbox;
@@ -16,6 +17,7 @@ mod unplaced;
 
 pub use cue::Cue;
 pub use held_back::{digest_of_open_maydays, says_held_back};
+pub use huddle::{Huddle, Stock, WANTS_MAX, Word};
 pub use key::{Class, Key, Part};
 pub use nets::{Net, Nets, OnNet, share_net};
 pub use outbox::Outbox;

@@ -90,6 +90,11 @@ impl Amendments {
         self.withheld.range((id, NodeId::MIN)..).map_while(move |(&(order, radio), _)| (order == id).then_some(radio))
     }
 
+    /// Whether an amendment or an order says that this radio is to have no session.
+    pub fn refuses(&self, radio: NodeId) -> bool {
+        self.shut_out.contains(radio.0) || self.barred.contains_key(&radio)
+    }
+
     /// Whether it is off the roster, and no later radio has its name.
     pub fn is_released(&self, radio: NodeId) -> bool {
         self.retired.contains(radio.0) && !self.successors.contains_key(&radio)

@@ -18,6 +18,7 @@ const ROUND_STEPS_MAX: Time = 235;
 const ESCORTS_MAX: usize = 3;
 /// A letter of a roll call that is longer than this holds an order.
 const ACKNOWLEDGMENT_BYTES_MAX: usize = 40;
+const CARRIED_ANSWER_BYTES: usize = 3 * 22 + 2 * RADIO_HEADER_BYTES;
 pub(super) const ORDER_COPIES: usize = 4;
 pub(super) const USUAL_COPIES: usize = 2;
 
@@ -39,7 +40,9 @@ impl Access {
     pub(super) fn hear_carried(&mut self, now: Time, frame: Frame, via: Via, is_heeded: bool) -> Result<Frame, Heard> {
         let mut heard = Heard { from: via.mate, letters: Vec::new(), is_from_child: false, has_restarted: false };
         match (self.role, frame.role, via.is_repeat) {
-            _ if !is_heeded || frame.net != self.net => {}
+            _ if !is_heeded => {}
+            (Role::Child, Role::Child, false) if via.mate == frame.from => return Err(self.hear_huddle(now, frame)),
+            _ if frame.net != self.net || via.mate == frame.from => {}
             (Role::Child, Role::Child, false) if via.mate == self.me => self.take_for_caller(now, frame),
             (Role::Child, Role::Head | Role::Standby, true) if self.is_astray() => {
                 if self.note_escort(now, &frame, via.mate) {
@@ -85,7 +88,9 @@ impl Access {
             }
             let mate = self.carrier_of(stray).expect("it is a stray");
             let down = self.slot_down(now, stray, mate, up);
-            turns.extend(Escort { mate, stray, down, up }.to_turns());
+            // The mate must have heard the last copy before it begins. Whole frames seldom fill their slot.
+            let out = if up < Size::FRAME { self.slot_for(timing.turn(up) + timing.delay - gap) } else { up };
+            turns.extend(Escort { mate, stray, down, out, up }.to_turns());
         }
         turns
     }
@@ -95,9 +100,9 @@ impl Access {
         self.timing.size_for(self.timing.frames(size).1, true)
     }
 
-    /// Each copy also names the mate.
+    /// It has two hops to cross, so it has room for three copies, each of which names the mate.
     fn for_carried_answer(&self, size: Size) -> Size {
-        let bytes = self.timing.frames(size).1 + RADIO_HEADER_BYTES / 2;
+        let bytes = (self.timing.frames(size).1 + RADIO_HEADER_BYTES / 2).max(CARRIED_ANSWER_BYTES);
         self.timing.size_for(bytes, false).min(Size(Size::FRAME.0 - 1))
     }
 
@@ -108,7 +113,10 @@ impl Access {
         let call = Call { lead_ms: 1 << 13, question, turns: vec![(stray, up)], ..Call::default() };
         let heading = Frame { via: Some(Via { mate, is_repeat: true }), call: Some(call), ..self.frame() };
         let frames = pack(&self.timing, &heading, &letters, if has_order { ORDER_COPIES } else { USUAL_COPIES });
-        let length = self.length_of(&frames) + self.timing.delay;
+        self.slot_for(self.length_of(&frames) + self.timing.delay)
+    }
+
+    fn slot_for(&self, length: Time) -> Size {
         (0..Size::MAX.0).map(Size).find(|&size| self.timing.turn(size) >= length).unwrap_or(Size::MAX)
     }
 }

@@ -67,7 +67,7 @@ impl Access {
                     let heading = self.heading_for(escort, frame, call);
                     let trip = self.carrying.trips.entry(escort.stray).or_default();
                     trip.down = (at >= self.sent_until).then_some((at, speaks_at, heading));
-                    trip.up = Some((speaks_at + timing.turn(escort.up) + gap, escort.up));
+                    trip.up = Some((speaks_at + timing.turn(escort.out) + gap, escort.up));
                 }
                 Some(escort) => self.errands.end(escort.stray),
                 None => {}

@@ -193,7 +193,7 @@ impl Access {
         }));
         let has_room_for_two = length >= self.timing.transmission([Frame::BYTES_MIN; 2].into_iter());
         let frames = if frames.is_empty() { vec![frame; 1 + usize::from(has_room_for_two)] } else { frames };
-        let frames = self.doubled_if_astray(frames, slot);
+        let frames = self.as_stray_sends(frames, slot, was_urgent);
         let ends = now + self.length_of(&frames);
         self.sent_until = if slot == Slot::Alarm { ends } else { now + length };
         // Others take a round's end for a sign that this net has a caller.

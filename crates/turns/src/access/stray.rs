@@ -17,9 +17,11 @@ const ROUNDS_MIN: u8 = 3;
 /// Where mates seldom speak, one round less will do after so many times as long.
 const QUIET_PATIENCE: Time = 3;
 /// Between two pleas. It doubles after each so many that bring no turn.
-const PLEA_GAP: Time = 500 * MILLISECOND;
+const PLEA_GAP: Time = 600 * MILLISECOND;
 const PLEAS_BEFORE_DOUBLING: u8 = 6;
 const DOUBLINGS_MAX: u8 = 4;
+/// No caller can sense an alarm, which spoils its bursts for the mates in range. So a stray raises only a few, and then knocks.
+const ALARMS_MAX: u8 = 5;
 /// After so many in vain it names another mate.
 const PLEAS_TO_A_MATE: u8 = 3;
 /// A mate may bring calls and withhold the letters.
@@ -47,6 +49,9 @@ pub(super) struct Straying {
     pleas: u8,
     pleaded_at: Time,
     may_plead_at: Time,
+    /// Those that it has raised since it last had nothing urgent, and whether its last turn had something urgent.
+    alarms: u8,
+    has_told: bool,
 }
 
 impl Straying {
@@ -63,6 +68,8 @@ impl Straying {
             pleas: 0,
             pleaded_at: LONG_AGO,
             may_plead_at: LONG_AGO,
+            alarms: 0,
+            has_told: false,
         }
     }
 
@@ -145,7 +152,8 @@ impl Access {
         let (it, timing) = (&self.straying, self.timing);
         it.mate?;
         let patience = match self.need {
-            Need::Urgent | Need::Order => timing.scaled(PLEA_GAP),
+            Need::Urgent | Need::Order if it.has_told => self.period / 2,
+            Need::Urgent | Need::Order => 0,
             Need::Soon if self.asked < Need::Soon => timing.scaled(SECOND),
             Need::Soon => self.period,
             Need::None | Need::Spare => self.period + if self.is_resting() { REST } else { CARRIED_ROUTINE },
@@ -154,7 +162,7 @@ impl Access {
         let from = (it.carried_until + patience).min(unserved_at);
         let from = from.max(it.carried_until).max(it.may_plead_at).max(self.sent_until);
         // The caller can't sense it, so it must be over before the next burst begins.
-        let is_urgent = self.need >= Need::Urgent;
+        let is_urgent = self.pleads_with_alarm();
         let door = it.round_until - timing.delay - if is_urgent { timing.turn(Size::FRAME) } else { 2 * timing.door() };
         let has_door = door >= from && door + timing.door() >= self.polled_at;
         Some(match is_urgent {
@@ -167,6 +175,7 @@ impl Access {
 
     /// Whether it pleads now.
     pub(super) fn begin_plea(&mut self, now: Time) -> bool {
+        self.straying.alarms *= u8::from(self.need >= Need::Urgent);
         if self.plea_at().is_none_or(|at| at > now) {
             return false;
         }
@@ -186,8 +195,21 @@ impl Access {
     }
 
     /// A stray's frames have two hops to cross, so each goes twice. Answers and alarms have their copies already.
-    pub(super) fn doubled_if_astray(&self, frames: Vec<Frame>, slot: Slot) -> Vec<Frame> {
-        let times = if self.is_astray() && matches!(slot, Slot::Turn | Slot::Knock) { 2 } else { 1 };
-        frames.iter().cycle().take(times * frames.len()).cloned().collect()
+    /// Only an escort brings it an acknowledgment, so it asks for one after anything urgent.
+    pub(super) fn as_stray_sends(&mut self, frames: Vec<Frame>, slot: Slot, was_urgent: bool) -> Vec<Frame> {
+        if !self.is_astray() {
+            return frames;
+        }
+        self.straying.alarms += u8::from(slot == Slot::Alarm);
+        self.straying.has_told = was_urgent && slot == Slot::Turn;
+        let times = if matches!(slot, Slot::Turn | Slot::Knock) { 2 } else { 1 };
+        let least = if self.straying.has_told { Need::Soon } else { Need::None };
+        let all = frames.iter().cycle().take(times * frames.len());
+        all.map(|frame| Frame { need: frame.need.max(least), ..frame.clone() }).collect()
+    }
+
+    /// Whether its next plea takes what is urgent with it.
+    pub(super) fn pleads_with_alarm(&self) -> bool {
+        self.need >= Need::Urgent && self.straying.alarms < ALARMS_MAX
     }
 }

@@ -36,15 +36,19 @@ impl Messages {
 
 /// A device speaks only for itself.
 pub fn message_item(replica: &Replica, now: Time, id: MessageId) -> Option<Item> {
-    let Message { to, is_direct, text, at, rulings, .. } = &replica.messages.open.get(&id)?.message;
-    (!replica.is_of_device() || replica.speaks_for(id.from)).then(|| Item::Message {
-        id,
+    let message = &replica.messages.open.get(&id)?.message;
+    (!replica.is_of_device() || replica.speaks_for(id.from)).then(|| item_of_message(message, now))
+}
+
+pub fn item_of_message(Message { id, to, is_direct, text, at, rulings, .. }: &Message, now: Time) -> Item {
+    Item::Message {
+        id: *id,
         to: *to,
         is_direct: *is_direct,
         text: text.clone(),
         age: at.map(|at| Age::at_least(now - at)),
         rulings: rulings.clone().on_moves(),
-    })
+    }
 }
 
 /// `side` is that of a link down.

@@ -317,8 +317,13 @@ impl Replicating<'_> {
 
     /// A device is not left behind by others that are acting on a command. Its own copy then counts as their word.
     fn follow_mates(&mut self, stream: StreamId, numbers: &IdSet) {
-        let doubts = self.state.orders.hearsay.doubts.range_mut(stream.commands());
-        for (&id, doubt) in doubts.filter(|(id, doubt)| numbers.contains(id.number) && doubt.is_awaited) {
+        let awaited = self.state.orders.hearsay.among(stream, numbers, |doubt| doubt.is_awaited);
+        awaited.iter().for_each(|number| self.take_mates_word(stream.command(number)));
+    }
+
+    /// No unit is in reach to say more.
+    pub(in crate::sync) fn take_mates_word(&mut self, id: CommandId) {
+        if let Some(doubt) = self.state.orders.hearsay.doubts.get_mut(&id) {
             (doubt.is_kept, doubt.is_unanswered) = (false, true);
             self.replica.secondhand.insert(id);
             self.saver.mark(self.now, Row::Command(id));

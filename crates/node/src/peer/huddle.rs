@@ -1,0 +1,296 @@
+//! Crew-mates that hear no relay form a *huddle*. Each now and then sends a beacon, with the labels of what it can give. One that
+//! lacks a record asks one of those for it, in a session between the two, and asks again until it has an answer.
+//!
+//! No one gives out turns, so every wait is drawn at random. These sessions are apart from the node's others, and end with the huddle.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use echelon_crdt::{LONG_AGO, MILLISECOND, SECOND, Time};
+use echelon_incident::{NodeId, RadioSignature};
+use echelon_link::{Address, Ask, Endpoint, Frame, Incoming, RadioId};
+use echelon_turns::Letter;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::peer::Key;
+use crate::wire::{Beacon, Kind, Label, Talk};
+
+// These times suit 20 kbps. They are stretched for a slower radio.
+/// The time between beacons doubles up to the last of these. It starts at the first for a record of the radio's own, and at the second
+/// for one that mates have probably been offered already.
+const BEACON_GAPS: [Time; 3] = [500 * MILLISECOND, 1_500 * MILLISECOND, 12 * SECOND];
+/// For a mate that has just been heard for the first time.
+const GREETED_WITHIN: Time = 3 * SECOND;
+/// The mean wait before a first question, and for an answer. The last grows by as much after each so many questions in vain.
+const ASK_AFTER: Time = 400 * MILLISECOND;
+const ASK_AGAIN_AFTER: Time = 1_000 * MILLISECOND;
+const ASKS_BEFORE_SLOWING: u32 = 6;
+/// While it wants nothing it opens sessions at this pace, so that they are there for a mayday.
+const DIAL_GAP: Time = 4 * SECOND;
+/// A label goes in every beacon for this long, and later takes turns with the rest.
+const FRESH_FOR: Time = 15 * SECOND;
+const FORGOTTEN_AFTER: Time = 90 * SECOND;
+/// A mate that leaves so many questions unanswered may have lost the session.
+const REDIAL_EVERY: u32 = 5;
+/// With the key, a beacon then fits the shortest frame.
+const BEACON_LABELS_MAX: usize = 14;
+pub const WANTS_MAX: usize = 3;
+const MATES_MAX: usize = 64;
+const LABELS_MAX: usize = 512;
+
+/// What a radio holds of all that mates pass on.
+#[derive(Default)]
+pub struct Stock {
+    pub held: BTreeSet<Label>,
+    /// Those that it can give, and whether each is its own.
+    pub offers: BTreeMap<Label, (Key, bool)>,
+}
+
+struct Mate {
+    link_key: [u8; 32],
+    heard_at: Time,
+    /// Each with when it was last in a beacon.
+    offers: BTreeMap<Label, Time>,
+    /// What it has answered for. It is not asked again, though the record may have been refused.
+    given: BTreeSet<Label>,
+    unanswered: u32,
+}
+
+/// What a letter has brought.
+pub enum Word {
+    Nothing,
+    /// This enrolled radio has dialled, and is to be sent this unless it is shut out.
+    Hello(NodeId, Letter),
+    Opened(NodeId),
+    Talk(NodeId, Frame, Talk),
+}
+
+pub struct Huddle {
+    pub sessions: Endpoint<()>,
+    me: NodeId,
+    /// How long this radio takes for what takes a second at 20 kbps.
+    second: Time,
+    random: ChaCha8Rng,
+    mates: BTreeMap<NodeId, Mate>,
+    pub stock: Stock,
+    pub stocked_at: Time,
+    /// When each of its offers was first one, and the last that took its turn in a beacon.
+    offered_at: BTreeMap<Label, Time>,
+    last_offered: Option<Label>,
+    /// For handing on its mates' own maydays and messages.
+    pub proofs: BTreeMap<Label, RadioSignature>,
+    beacon_at: Time,
+    beacon_gap: Time,
+    ask_at: Time,
+    /// Whether it then has something to ask for, and how many questions in a row have had no answer.
+    is_wanting: bool,
+    asks: u32,
+}
+
+impl Huddle {
+    pub fn new(now: Time, sessions: Endpoint<()>, me: NodeId, second: Time, seed: u64) -> Self {
+        let mut huddle = Self {
+            sessions,
+            me,
+            second,
+            random: ChaCha8Rng::seed_from_u64(seed),
+            mates: BTreeMap::new(),
+            stock: Stock::default(),
+            stocked_at: LONG_AGO,
+            offered_at: BTreeMap::new(),
+            last_offered: None,
+            proofs: BTreeMap::new(),
+            beacon_at: now,
+            beacon_gap: GREETED_WITHIN,
+            ask_at: now,
+            is_wanting: false,
+            asks: 0,
+        };
+        (huddle.beacon_at, huddle.ask_at) = (now + huddle.about(GREETED_WITHIN), now + huddle.about(DIAL_GAP));
+        huddle
+    }
+
+    fn stretched(&self, time: Time) -> Time {
+        time / MILLISECOND * self.second / (SECOND / MILLISECOND)
+    }
+
+    /// From a half to one and a half times as long.
+    fn about(&mut self, time: Time) -> Time {
+        let time = self.stretched(time);
+        self.random.random_range(time / 2..=3 * time / 2)
+    }
+
+    pub fn due(&self) -> Time {
+        self.beacon_at.min(self.ask_at)
+    }
+
+    pub fn set_stock(&mut self, now: Time, stock: Stock) {
+        self.offered_at.retain(|label, _| stock.offers.contains_key(label));
+        self.proofs.retain(|label, _| stock.held.contains(label));
+        for (&label, &(_, is_own)) in &stock.offers {
+            if *self.offered_at.entry(label).or_insert(now) == now {
+                self.beacon_gap = self.beacon_gap.min(BEACON_GAPS[usize::from(!is_own)]);
+                self.beacon_at = self.beacon_at.min(now + if is_own { 0 } else { self.about(BEACON_GAPS[1]) });
+            }
+        }
+        (self.stock, self.stocked_at) = (stock, now);
+    }
+
+    /// Ends the sessions of radios that have long been silent, or are known to be revoked.
+    pub fn drop_mates(&mut self, now: Time, is_shut_out: impl Fn(NodeId) -> bool) {
+        let since = now - self.stretched(FORGOTTEN_AFTER);
+        for (id, _) in self.mates.extract_if(.., |&id, mate| mate.heard_at < since || is_shut_out(id)) {
+            self.sessions.forget(id);
+        }
+        self.mates.values_mut().for_each(|mate| mate.offers.retain(|_, at| *at >= since));
+    }
+
+    /// The labels of a beacon, if one is due.
+    pub fn poll_beacon(&mut self, now: Time) -> Option<Vec<Label>> {
+        if now < self.beacon_at {
+            return None;
+        }
+        self.beacon_at = now + self.about(self.beacon_gap);
+        self.beacon_gap = (self.beacon_gap * 3 / 2).min(BEACON_GAPS[2]);
+        let mut fresh = Vec::from_iter(self.offered_at.iter().filter(|(_, at)| now - **at < self.stretched(FRESH_FOR)));
+        fresh.sort_by_key(|&(&label, &at)| (!self.stock.offers[&label].1, -at, label));
+        let mut labels = Vec::from_iter(fresh.into_iter().map(|(&label, _)| label).take(BEACON_LABELS_MAX / 2));
+        let (earlier, later): (Vec<Label>, Vec<Label>) =
+            self.offered_at.keys().filter(|it| !labels.contains(it)).partition(|&&it| Some(it) <= self.last_offered);
+        labels.extend(later.into_iter().chain(earlier).take(BEACON_LABELS_MAX - labels.len()));
+        self.last_offered = labels.last().copied();
+        // A long list takes several beacons.
+        if self.offered_at.len() > labels.len() {
+            self.beacon_gap = self.beacon_gap.min(GREETED_WITHIN);
+        }
+        Some(labels)
+    }
+
+    /// For one whose key is certified.
+    pub fn hear_beacon(&mut self, now: Time, from: NodeId, Beacon { link_key, labels, .. }: Beacon) {
+        if !self.mates.contains_key(&from) {
+            self.beacon_gap = self.beacon_gap.min(GREETED_WITHIN);
+            self.beacon_at = self.beacon_at.min(now + self.about(GREETED_WITHIN));
+        }
+        let Some(mate) = self.mate(now, from) else { return };
+        mate.link_key = link_key;
+        let room = LABELS_MAX.saturating_sub(mate.offers.len());
+        mate.offers.extend(labels.into_iter().take(room).map(|label| (label, now)));
+        if !self.is_wanting && self.next_wants().is_some() {
+            (self.is_wanting, self.ask_at) = (true, now + self.about(2 * ASK_AFTER) - self.stretched(ASK_AFTER));
+        }
+    }
+
+    fn mate(&mut self, now: Time, id: NodeId) -> Option<&mut Mate> {
+        if self.mates.len() >= MATES_MAX && !self.mates.contains_key(&id) {
+            return None;
+        }
+        let (offers, given) = Default::default();
+        let mate =
+            self.mates.entry(id).or_insert(Mate { link_key: [0; 32], heard_at: now, offers, given, unanswered: 0 });
+        mate.heard_at = now;
+        Some(mate)
+    }
+
+    fn is_offered(&self, label: Label) -> bool {
+        self.mates.values().any(|mate| mate.offers.contains_key(&label) && !mate.given.contains(&label))
+    }
+
+    /// A cancellation matters only if its order is here, or could come.
+    fn wants(&self, label: Label) -> bool {
+        let is_known = |kind| self.stock.held.contains(&label.of_kind(kind)) || self.is_offered(label.of_kind(kind));
+        !self.stock.held.contains(&label)
+            && match () {
+                () if label.is(Kind::Cancellation) => is_known(Kind::Evacuation) || is_known(Kind::Replacement),
+                () if label.is(Kind::Evacuation) => !self.stock.held.contains(&label.of_kind(Kind::Cancellation)),
+                () => true,
+            }
+    }
+
+    /// Whom to ask next, and for what. A mate that does not answer holds up no other for long.
+    fn next_wants(&self) -> Option<(NodeId, Vec<Label>)> {
+        let of_mate = |(&id, mate): (&NodeId, &Mate)| {
+            let wanted = mate.offers.keys().filter(|&label| !mate.given.contains(label) && self.wants(*label));
+            let labels = Vec::from_iter(wanted.copied().take(WANTS_MAX));
+            let cost = mate.unanswered + 2 * u32::from(self.sessions.session(id).is_none());
+            let is_end = labels.first()?.is(Kind::Cancellation) || labels[0].is(Kind::Replacement);
+            Some(((mate.unanswered >= REDIAL_EVERY, !is_end, cost, -mate.heard_at), id, labels))
+        };
+        self.mates.iter().filter_map(of_mate).min().map(|(_, id, labels)| (id, labels))
+    }
+
+    /// A question or a hello, if one is due, and how many copies of it go.
+    pub fn poll_question(&mut self, now: Time) -> Option<(Letter, usize)> {
+        if now < self.ask_at {
+            return None;
+        }
+        let wanted = self.next_wants();
+        self.is_wanting = wanted.is_some();
+        let Some((id, labels)) = wanted else {
+            (self.ask_at, self.asks) = (now + self.about(DIAL_GAP), 0);
+            let is_stranger = |(id, mate): &(&NodeId, &Mate)| {
+                **id > self.me && mate.link_key != [0; 32] && self.sessions.session(**id).is_none()
+            };
+            let (&id, _) = self.mates.iter().filter(is_stranger).max_by_key(|(_, mate)| mate.heard_at)?;
+            return Some((self.dial(now, id)?, 1));
+        };
+        self.ask_at = now + self.about(ASK_AGAIN_AFTER * Time::from(1 + (self.asks / ASKS_BEFORE_SLOWING).min(7)));
+        self.asks = self.asks.saturating_add(1);
+        let mate = self.mates.get_mut(&id)?;
+        mate.unanswered = mate.unanswered.saturating_add(1);
+        let is_in_doubt = mate.unanswered > REDIAL_EVERY && mate.unanswered % 2 == 0;
+        match self.sessions.session(id) {
+            Some(_) if !is_in_doubt => Some((self.seal(now, id, &Talk::Wants(labels))?, 2)),
+            _ => Some((self.dial(now, id)?, 1)),
+        }
+    }
+
+    fn dial(&mut self, now: Time, id: NodeId) -> Option<Letter> {
+        Some(Letter { to: Some(id), bytes: self.sessions.dial_key(now, id, self.mates.get(&id)?.link_key)? })
+    }
+
+    pub fn seal(&mut self, now: Time, id: NodeId, talk: &Talk) -> Option<Letter> {
+        let session = self.sessions.session_mut(id)?;
+        while session.poll_fate(now).is_some() {}
+        let bytes = self.sessions.seal_letter(now, id, (&postcard::to_stdvec(talk).ok()?, Ask::Later, ()), 0)?;
+        Some(Letter { to: Some(id), bytes })
+    }
+
+    /// The first frame of a session that this radio has dialled.
+    pub fn greet(&mut self, now: Time, id: NodeId) -> Option<Letter> {
+        self.mates.get_mut(&id)?.unanswered = 0;
+        let labels = self.next_wants().filter(|(mate, _)| *mate == id).map(|(_, labels)| labels);
+        if labels.is_some() {
+            self.ask_at = now + self.about(ASK_AGAIN_AFTER);
+        }
+        self.seal(now, id, &Talk::Wants(labels.unwrap_or_default()))
+    }
+
+    pub fn hear_letter(&mut self, now: Time, from: NodeId, bytes: &[u8]) -> Word {
+        let (peer, word) = match self.sessions.receive_letter(now, Address::on_net(RadioId::FIRST, from), bytes) {
+            Incoming::Answer(welcome) if welcome.peer != self.me => {
+                (welcome.peer, Word::Hello(welcome.peer, Letter { to: Some(from), bytes: welcome.bytes }))
+            }
+            Incoming::Opened(peer) => (peer, Word::Opened(peer)),
+            Incoming::Frame { peer, frame, .. } => match postcard::from_bytes(&frame.payload) {
+                Ok(talk) => (peer, Word::Talk(peer, frame, talk)),
+                Err(_) => return Word::Nothing,
+            },
+            _ => return Word::Nothing,
+        };
+        if self.mate(now, peer).is_none() {
+            self.sessions.forget(peer);
+            return Word::Nothing;
+        }
+        word
+    }
+
+    /// For a mate's answer to a question.
+    pub fn note_given(&mut self, now: Time, id: NodeId, labels: impl Iterator<Item = Label>) {
+        let Some(mate) = self.mates.get_mut(&id) else { return };
+        mate.given.extend(labels.take(WANTS_MAX));
+        mate.given.retain(|label| mate.offers.contains_key(label));
+        (mate.unanswered, self.asks, self.stocked_at) = (0, 0, LONG_AGO);
+        self.ask_at = now + self.about(ASK_AFTER);
+    }
+}
