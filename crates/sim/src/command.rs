@@ -47,6 +47,9 @@ pub struct Args {
     /// Add orders that leaders give from their own radios to every seed
     #[arg(long, conflicts_with = "RunArgs")]
     pub leaders: bool,
+    /// Add bridges and repeaters to every seed, and on nets strays
+    #[arg(long, conflicts_with = "RunArgs")]
+    pub reach: bool,
     /// Let every seed draw these, and no other change to the incident [default: every third seed draws all of them]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
@@ -85,6 +88,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let draw = |seed| if args.routes { swarm::with_routes(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.nets { swarm::on_nets(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.radios { swarm::with_radios(seed, &draw(seed)) } else { draw(seed) };
+    let draw = |seed| if args.reach { swarm::with_reach(seed, &draw(seed)) } else { draw(seed) };
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => {
             let (history, telemetry_cap_kib) = (run_args.history.clone(), args.telemetry_cap_kib);

@@ -7,6 +7,7 @@ mod currency;
 mod delivery;
 mod inbox;
 mod leaders;
+mod mates;
 mod maydays;
 mod messages;
 mod moves;
@@ -55,6 +56,7 @@ pub fn judge(truth: &Truth, mut findings: Findings) -> Report {
     });
     parts.into_iter().for_each(|part| findings.append(part));
     maydays::judge(truth, members, &mut findings);
+    report.mates_mayday_ms = mates::judge(truth, &mut findings);
     totals::judge(truth, members, &mut findings);
     (report.position_age_ms, report.summary_age_ms) = (position_ages, summary_ages);
     report.rejoin.picture_ms = by_row.join(&by_position).spread();

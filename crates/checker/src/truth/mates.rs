@@ -37,19 +37,38 @@ impl Truth<'_> {
         if astray.first().is_none() {
             return path;
         }
+        let through = |&mate: &NodeId| {
+            let onward = self.network.team_path(mate, self.placements.of(mate), unit, Certainty::Surely);
+            self.with_mate(node, mate).and(astray).and(&onward)
+        };
+        faults.of(node).mates.keys().map(through).fold(Spans::clone(&path), |all, one| all.or(&one)).into()
+    }
+
+    /// When two devices were surely in one crew and on its net, and heard each other.
+    fn with_mate(&self, device: NodeId, mate: NodeId) -> Spans {
+        let faults = &self.facts.faults;
+        let Some(heard) = faults.of(device).mates.get(&mate) else { return Spans::default() };
         // A radio that has stayed behind is on another crew's net.
         let in_crew = |device, crew| {
             let stays = self.facts.stays.of(device).iter().filter(|stay| stay.0 != crew);
             stays.fold(Spans::clone(&self.placements.surely_in(device, crew)), |all, stay| all.minus(&stay.1))
         };
-        let crews = Vec::from_iter(self.placements.of(node).units.iter().filter(|&&unit| self.tree.is_crew(unit)));
-        let through = |(&mate, heard): (&NodeId, &Spans)| {
-            let together = crews.iter().map(|&&crew| in_crew(node, crew).and(&in_crew(mate, crew)));
-            let onward = self.network.team_path(mate, self.placements.of(mate), unit, Certainty::Surely);
-            let together = together.fold(Spans::default(), |all, one| all.or(&one));
-            together.and(heard).and(astray).and(&faults.two_way(node, mate)).and(&onward)
-        };
-        faults.of(node).mates.iter().map(through).fold(Spans::clone(&path), |all, one| all.or(&one)).into()
+        let crews = self.placements.of(device).units.iter().filter(|&&unit| self.tree.is_crew(unit));
+        let together = crews.map(|&crew| in_crew(device, crew).and(&in_crew(mate, crew)));
+        together.fold(Spans::default(), |all, one| all.or(&one)).and(heard).and(&faults.two_way(device, mate))
+    }
+
+    /// When two strays of one crew heard each other, and no relay was in range of them or of any mate that they heard.
+    pub fn alone_together(&self, device: NodeId, mate: NodeId) -> Spans {
+        let both = self.facts.faults.of(device).astray.and(&self.facts.faults.of(mate).astray);
+        if both.first().is_none() {
+            return both;
+        }
+        let near = [device, mate].into_iter().flat_map(|it| self.mates_in_earshot(it));
+        near.fold(both.and(&self.with_mate(device, mate)), |alone, (other, heard)| {
+            let contacts = self.network.contacts(other, self.placements.of(other));
+            contacts.iter().fold(alone, |alone, (_, linked)| alone.minus(&linked.and(&heard)))
+        })
     }
 
     /// The first moment from `since` on at which a device had a path to a unit, if that led only over a bridge or through a mate.

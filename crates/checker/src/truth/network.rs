@@ -205,10 +205,16 @@ impl<'a> Network<'a> {
         let bridges = Vec::from_iter(tree.relays().flat_map(bridges_of));
         let paths = |bridges: &[Link]| {
             let links = links.iter().map(|&(a, b, ref when)| (a, b, faults.two_way(a, b).and(when)));
-            let bridges = bridges.iter().map(|&(a, b, _)| (a, b, faults.bridged(a, b)));
-            Epochs::new(tree, links.chain(bridges), |unit| faults.of(unit).running())
+            Epochs::new(tree, links.chain(bridges.iter().cloned()), |unit| faults.of(unit).running())
         };
-        let (two_way, unbridged) = (paths(&bridges), (!bridges.is_empty()).then(|| paths(&[])));
+        let unbridged = (!bridges.is_empty()).then(|| paths(&[]));
+        // Neither end is told of a bridge, and only a part that has no post looks for one.
+        let has_post = |relay| {
+            let joined = tree.posts().flat_map(|post| unbridged.iter().map(move |it| it.joined(relay, post)));
+            joined.fold(Spans::default(), |all, one| all.or(&one))
+        };
+        let found = |&(a, b, _): &Link| (a, b, faults.bridged(a, b).minus(&has_post(a).and(&has_post(b))));
+        let two_way = paths(&Vec::from_iter(bridges.iter().map(found)));
         links.extend(bridges);
         for unit in tree.units() {
             links.extend(facts.faults.of(unit).overheard.iter().map(|(&other, when)| (unit, other, when.clone())));

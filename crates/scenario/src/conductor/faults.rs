@@ -12,8 +12,8 @@ const PAUSED_WRITES_MAX: u32 = 64;
 
 /// One round of a step's fault.
 pub(super) struct Outage {
-    fault: Fault,
-    nodes: Vec<NodeId>,
+    pub(super) fault: Fault,
+    pub(super) nodes: Vec<NodeId>,
 }
 
 /// What the driver has been told of a node.

@@ -41,6 +41,10 @@ impl Finals {
         is_new
     }
 
+    pub(super) fn last_issued(&self, issuer: NodeId) -> Option<String> {
+        self.issued.get(&issuer)?.last().cloned()
+    }
+
     pub(super) fn nodes_to_read(&self) -> u64 {
         u64::from(self.nodes_begun) + self.waiting.len() as u64
     }

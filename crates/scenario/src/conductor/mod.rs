@@ -11,6 +11,7 @@ mod messages;
 mod moves;
 mod observers;
 mod petitions;
+mod reach;
 mod recorder;
 mod replacements;
 mod reshaping;

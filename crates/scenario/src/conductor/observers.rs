@@ -65,6 +65,7 @@ pub(super) enum Sample {
     SummaryAtPost(NodeId),
     PictureAtPost,
     RandomPictures,
+    Reach,
     /// A unit that has come back, as the post in charge shows it.
     Return {
         unit: NodeId,
@@ -76,6 +77,7 @@ impl Sample {
     fn period(self) -> Micros {
         match self {
             Self::OwnSummary(_) => 200 * MILLISECOND,
+            Self::Reach => 250 * MILLISECOND,
             Self::SummaryAtPost(_) => SECOND,
             Self::PictureAtPost | Self::RandomPictures => 5 * SECOND,
             Self::Return { .. } => 500 * MILLISECOND,
@@ -120,6 +122,9 @@ impl Conductor {
         }
         self.schedule_sample(Sample::PictureAtPost);
         self.schedule_sample(Sample::RandomPictures);
+        if self.script().steps.iter().any(|(step, _)| step.is_of_reach()) {
+            self.schedule_sample(Sample::Reach);
+        }
     }
 
     pub(super) fn watch_roll_call(&mut self, at: Micros, issuer: NodeId, id: &str) {
@@ -287,6 +292,7 @@ impl Conductor {
                 self.look_at_lists(node);
                 self.look_at_units(node);
             }),
+            Sample::Reach => self.sample_reach(),
             Sample::Return { until, .. } if self.now > until => return,
             Sample::Return { unit, .. } => self.look(post, Some(unit), &PICTURE[..2]),
         }
