@@ -17,6 +17,7 @@ mod messages;
 mod model;
 mod moves;
 mod presence;
+mod reach;
 mod repeats;
 mod reshaping;
 mod roll_calls;
