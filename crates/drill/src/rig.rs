@@ -1,5 +1,6 @@
 //! Puts a conductor's actions into effect, on real processes and in real time.
 
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -9,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{AddressBook, IncidentDir, NodeFolder};
 use echelon_incident::{NodeId, Role, Tier, Tree};
 use echelon_radio::RadioId;
-use echelon_scenario::{Action, Chart, Conductor, Ids, Micros, Nets, Phase, Share, StartDisk, TreeAction};
+use echelon_scenario::{
+    Action, Chart, Conductor, Ids, Micros, Nets, Phase, REPEATER_ROLE, Share, StartDisk, TreeAction,
+};
 
 use crate::event::Event;
 use crate::fleet::{FILES_PER_NODE, Fleet, NodePlan, Order};
@@ -55,7 +58,7 @@ pub struct Site {
 impl Site {
     /// Once in a process, as it takes over SIGINT, SIGTERM and SIGHUP.
     pub fn prepare(args: &RigArgs, chart: &Chart, seed: u64, hosts: Option<(&Hosts, Sender<Note>)>) -> Result<Self> {
-        let (all, most) = (chart.node_count(), Addresses::NODES_MAX - NEWCOMERS_MAX);
+        let (all, most) = (chart.station_count(), Addresses::NODES_MAX - NEWCOMERS_MAX);
         ensure!(
             all <= most,
             "emulated radios serve {most} nodes at most, not {all}; choose a smaller shape, or use `echelon sim`"
@@ -110,10 +113,9 @@ impl Site {
 
     pub fn add_nets(&mut self, nets: &Nets, seed: u64) -> Result<()> {
         let radios = |tier| u64::from(nets.carries(tier)) + 2 * u64::from(nets.runs(tier));
-        make_room_for_files(
-            self.chart.node_count(),
-            self.chart.nodes().map(|node| radios(self.chart.tier(node))).sum(),
-        )?;
+        let radios =
+            self.chart.nodes().map(|node| radios(self.chart.tier(node))).chain(self.chart.repeaters().map(|_| 1));
+        make_room_for_files(self.chart.station_count(), radios.sum())?;
         self.emulator.add_nets(nets.conditions, seed)
     }
 
@@ -128,6 +130,9 @@ impl Site {
             let (name, tier) = (self.chart.name(node), self.chart.tier(node));
             let folder = NodeFolder::in_incident(dir.path(), &name);
             let mut plan = plan(dir, self.addresses(), node, (name, tier), folder);
+            if self.chart.is_repeater(node) && dir.incident().settings.allows_radio(Tier::Crew, Role::Head) {
+                plan.args.push(radio_arg(self.addresses(), node, REPEATER_ROLE));
+            }
             adjust(node, &mut plan).map(|()| plan)
         };
         let plans = self.share.nodes().map(plan).collect::<Result<_>>()?;
@@ -150,10 +155,12 @@ fn plan(
     let mut args = vec!["--addresses".into(), dir.path().join(EMULATED_ADDRESSES).into()];
     // A unit with no sibling has a standby radio too, as one may be added.
     let roles = Role::ALL.into_iter().filter(|&role| dir.incident().settings.allows_radio(tier, role));
-    let radio =
-        |role| format!("--radio={role}=kiss+tcp://{}", addresses.modem(RadioId { station: node.0, role })).into();
-    args.extend(roles.map(radio));
+    args.extend(roles.map(|role| radio_arg(addresses, node, role)));
     NodePlan { node, name, is_device, folder, args, api, log, clock: None }
+}
+
+fn radio_arg(addresses: Addresses, node: NodeId, role: Role) -> OsString {
+    format!("--radio={role}=kiss+tcp://{}", addresses.modem(RadioId { station: node.0, role })).into()
 }
 
 fn make_room_for_files(nodes: u32, radios: u64) -> Result<()> {

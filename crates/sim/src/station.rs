@@ -153,7 +153,8 @@ pub(crate) struct Provision {
 impl Provision {
     /// Those that `init` gives to the node in this slot.
     fn first_credentials(&self, slot: NodeId) -> Credentials {
-        self.authority.credentials(self.ids.id(slot).expect("it was started without a key"))
+        let id = self.ids.id(slot).expect("it was started without a key");
+        self.incident.repeater_credentials(&self.authority, id).unwrap_or_else(|| self.authority.credentials(id))
     }
 }
 

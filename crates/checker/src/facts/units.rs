@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use echelon_incident::NodeId;
+use echelon_api::Unit;
+use echelon_incident::{NodeId, REPEATER};
 
 use super::{Read, Setup};
 use crate::findings::Findings;
@@ -26,7 +27,9 @@ pub struct UnitLists(pub Vec<UnitList>);
 impl UnitLists {
     pub fn note(&mut self, setup: &Setup, read: Read, list: &echelon_api::Units, findings: &mut Findings) {
         let (tree, mut parents) = (&setup.tree, BTreeMap::new());
-        for row in &list.units {
+        let is_repeater =
+            |row: &Unit| row.tier == REPEATER && tree.find(&row.name).is_some_and(|it| tree.is_repeater(it));
+        for row in list.units.iter().filter(|row| !is_repeater(row)) {
             let unit = tree.find(&row.name).filter(|&unit| tree.is_unit(unit) && tree.tier(unit).name() == row.tier);
             let parent = row.parent.as_ref().and_then(|name| tree.find(name));
             let is_new = unit.is_some_and(|unit| parents.insert(unit, parent).is_none());

@@ -12,7 +12,7 @@ pub fn measure(facts: &Facts, report: &mut Report) {
         let nodes: Vec<&Usage> = facts
             .usage
             .iter()
-            .filter(|(node, _)| facts.setup.tree.tier(*node) == tier)
+            .filter(|(node, _)| facts.setup.tree.tier(*node) == tier && !facts.setup.tree.is_repeater(*node))
             .map(|(_, usage)| usage)
             .collect();
         let mean_per_s = |amount: fn(&Usage) -> Option<u64>| {

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use echelon_daemon::folder::{Endpoints, IncidentDir, fresh_authority};
-use echelon_incident::NodeId;
+use echelon_incident::{FirstRepeater, NodeId};
 use echelon_scenario::{
     Chart, Conductor, Deed, Draw, Fault, Ids, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, Step, TreeVerb,
     print, publish_report,
@@ -69,12 +69,15 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
         bail!("a drill's modems serve one node each; run a scenario with a stolen relay on nets in `echelon sim`");
     }
     let (tree, settings) = (scenario.chart(), scenario.settings());
-    if tree.nodes().any(|node| may_jump(&scenario, &tree, node)) {
+    if tree.stations().any(|node| may_jump(&scenario, &tree, node)) {
         FakeClock::prove(&args.libfaketime)?;
     }
     if let Some(mut hosts) = args.rig.hosts.resolve(&tree, &(&scenario, args.quiet_s))? {
         if scenario.net.is_some() {
             bail!("nets can't span machines, so run them without --hosts");
+        }
+        if scenario.repeaters > 0 || scenario.steps.iter().any(Step::is_of_reach) {
+            bail!("repeaters and bridges can't span machines, so run them without --hosts");
         }
         hosts.start_up = scenario.start_up();
         return spread::run(args, &scenario, &hosts).map(|()| ExitCode::SUCCESS);
@@ -106,13 +109,26 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
 /// Makes the nodes' folders and radios on one machine. The rig must be dropped before the folder.
 fn launch(args: &DrillArgs, scenario: &Scenario, mut site: Site) -> Result<(TempDir, Rig)> {
     if let Some(nets) = &scenario.net {
-        site.add_nets(nets, scenario.seed)?;
+        site.add_nets(nets, scenario.air_seed())?;
     }
     let (tree, chart, scratch, addresses) = (scenario.tree(), scenario.chart(), make_scratch(args)?, site.addresses());
-    let (book, ids) = (site.address_book(&tree), Ids::new(&chart));
-    let dir = IncidentDir::create(scratch.path(), tree.clone(), scenario.settings(), fresh_authority(), &book)?;
+    let (book, mut ids) = (site.address_book(&tree), Ids::new(&chart));
+    let repeater =
+        |slot| FirstRepeater { name: chart.name(slot), address: Some(addresses.proxy(slot).into()), kbps: None };
+    let (repeaters, settings) = (Vec::from_iter(chart.repeaters().map(repeater)), scenario.settings());
+    let dir = IncidentDir::create_with_repeaters(
+        scratch.path(),
+        tree.clone(),
+        settings,
+        fresh_authority(),
+        &book,
+        &repeaters,
+    )?;
+    let repeaters = Vec::from_iter(dir.incident().tree.repeaters().iter().map(NodeId));
+    repeaters.iter().zip(chart.repeaters()).for_each(|(&id, slot)| ids.learn(id, slot));
     let own = |id| addresses.own(ids.slot(id).or(chart.deputy()).expect("each founder has a slot"));
-    dir.add_nodes(tree.nodes().chain(dir.incident().tree.deputy()), |id| Endpoints { listen: own(id), api: own(id) })?;
+    let all = tree.nodes().chain(dir.incident().tree.deputy()).chain(repeaters);
+    dir.add_nodes(all, |id| Endpoints { listen: own(id), api: own(id) })?;
     let rig = site.launch(&dir, |node, plan| give_clock(args, scenario, &chart, node, plan))?;
     Ok((scratch, rig))
 }
