@@ -153,6 +153,33 @@ fn each_side_of_a_cut_has_the_channel_to_itself() {
     assert_eq!(medium.used(SECOND, HEAD).unwrap().collided, 0);
 }
 
+/// Who hears one frame of a radio's.
+fn hearers(medium: &mut Medium, at: Micros, radio: RadioId) -> Vec<u32> {
+    say(medium, at, radio);
+    all(medium, at + SECOND).iter().map(|reception| reception.to.station).collect()
+}
+
+#[test]
+fn a_stray_keeps_only_its_mates() {
+    let mut medium = calm(clear(), 2);
+    medium.tune(0, child(1), Tuning { is_stray: true, ..Tuning::to(NET) });
+    assert_eq!(hearers(&mut medium, 0, child(1)), [2]);
+    assert_eq!(hearers(&mut medium, SECOND, HEAD), [2, 1000]);
+    assert_eq!(hearers(&mut medium, 2 * SECOND, STANDBY), [0, 2]);
+    assert_eq!(hearers(&mut medium, 3 * SECOND, child(2)), [0, 1, 1000]);
+}
+
+#[test]
+fn a_repeater_hears_only_those_bridged_to_it_and_them_over_a_ridge() {
+    let (mut medium, repeater) = (calm(clear(), 2), RadioId { station: 50, role: Role::Head });
+    medium.tune(0, repeater, Tuning { channel: NET, is_repeater: true, bridges: 1, ..Tuning::to(50) });
+    medium.tune(0, child(1), Tuning { ridge: Some(9), is_stray: true, bridges: 1, ..Tuning::to(NET) });
+    medium.set_access(0, repeater, AT_ONCE);
+    assert_eq!(hearers(&mut medium, 0, repeater), [1]);
+    assert_eq!(hearers(&mut medium, SECOND, child(1)), [50]);
+    assert_eq!(hearers(&mut medium, 2 * SECOND, child(2)), [0, 1000]);
+}
+
 #[test]
 fn the_faults_of_an_uplink_lie_between_the_child_and_its_head_alone() {
     let whole = Uplink::default();

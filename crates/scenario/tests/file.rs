@@ -98,10 +98,34 @@ fn a_bad_key_or_value_is_named() {
         ("do = 'replace', nodes = 'd1'", "only devices"),
         ("do = 'replace', nodes = 'd1-s1-c1-u1', to = 'any'", "`to`"),
         ("do = 'disk_unreadable', nodes = 'd1', share = 2", "share"),
+        ("do = 'bridge', nodes = 'd1'", "to"),
+        ("do = 'bridge', nodes = 'd1', to = 'r1'", "r1"),
+        ("do = 'bridge', nodes = 'd1', to = 'd2-s1-c1-u1'", "is a device"),
+        ("do = 'stray', nodes = 'd1-s1-c1-u1'", "on a net"),
+        ("do = 'cut', nodes = { tier = 'crew', in_each = 'crew' }", "in_each"),
     ];
     for (text, named) in top_level.into_iter().chain(steps.map(|(keys, named)| (with_step(keys), named))) {
         let error = text.parse::<Scenario>().expect_err(&text).to_string();
         assert!(error.contains(named), "{error:?} does not name {named}");
+    }
+}
+
+#[test]
+fn a_repeater_is_named_only_where_it_can_be() {
+    let parsed = |keys: &str| {
+        let text = format!("{TOP}repeaters = 1\nnet = {{ tiers = ['crew'] }}\nstep = [{{ at_s = 1, {keys} }}]");
+        text.parse::<Scenario>().map_err(|error| error.to_string())
+    };
+    assert!(parsed("do = 'kill', nodes = 'r1'").is_ok());
+    assert!(parsed("do = 'bridge', nodes = 'd1-s1-c1-u1', to = 'r1'").is_ok());
+    for (keys, words) in [
+        ("do = 'command', nodes = 'r1'", "r1 is a repeater"),
+        ("do = 'command', nodes = 'd1', issuer = 'r1'", "r1 is a repeater"),
+        ("do = 'cut_uplink', nodes = 'r1'", "r1 is a repeater"),
+        ("do = 'bridge', nodes = 'd1-s1-c1-u1', to = 'd1'", "d1 is no repeater"),
+        ("do = 'stray', nodes = 'd1-s1-c1'", "only devices"),
+    ] {
+        assert!(parsed(keys).unwrap_err().contains(words), "{keys}");
     }
 }
 

@@ -11,7 +11,7 @@ use super::{LinkChange, LinkGraph};
 use crate::{Action, LinkEnds, LinkState};
 
 /// In which a repeater's one radio works.
-pub const REPEATER_ROLE: Role = Role::Standby;
+pub const REPEATER_ROLE: Role = Role::Head;
 
 /// The same for both ways round.
 fn pair(one: NodeId, other: NodeId) -> LinkEnds {
@@ -79,12 +79,12 @@ impl LinkGraph {
         1 << (repeater.0 - self.tree().node_count())
     }
 
-    /// It is on the net of the device that was last bridged to it, or else on a channel of its own.
+    /// It is on the channel of the device that was last bridged to it, or else on a channel of its own.
     fn repeater_tuning(&self, repeater: NodeId) -> Tuning {
         let served = self.bridges.iter().filter(|&(&(_, node), &to)| to == repeater && self.is_device_on_net(node));
         let device = served.map(|(&(_, node), _)| RadioId { station: node.0, role: Role::Child }).next_back();
-        let Tuning { net, channel, voice, .. } =
+        let Tuning { channel, voice, .. } =
             device.and_then(|radio| self.tunings.get(&radio).copied()).unwrap_or(Tuning::to(repeater.0));
-        Tuning { channel, voice, is_repeater: true, bridges: self.bit_of(repeater), ..Tuning::to(net) }
+        Tuning { channel, voice, is_repeater: true, bridges: self.bit_of(repeater), ..Tuning::to(repeater.0) }
     }
 }
