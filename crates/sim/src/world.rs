@@ -78,8 +78,11 @@ impl World {
             incident = incident.founded_with_deputy(&authority);
             ids.learn(incident.tree.deputy_id(), deputy);
         }
-        if chart.repeaters().next().is_some() {
-            return Err(echelon_scenario::Error::Scenario("the node has no repeaters yet".to_owned()).into());
+        for slot in chart.repeaters() {
+            let address = Some(crate::address(slot).socket().to_string());
+            let (with_repeater, credentials) = incident.founded_with_repeater(&authority, &chart.name(slot), address);
+            ids.learn(credentials.node, slot);
+            incident = with_repeater;
         }
         let mut upper_incident = incident.clone();
         upper_incident.settings.telemetry_cap_kib = upper_cap_kib;

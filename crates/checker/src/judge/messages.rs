@@ -112,7 +112,8 @@ impl<'a> Case<'a> {
         } else if is_above || (may_be_mate && stays_in(node, self.to) && stays_in(call.node, self.to)) {
             let from = call.done.max(truth.facts.faults.of(node).last_start(read.at).unwrap_or(0));
             let meeting = if is_above { node } else { self.to };
-            let paths = truth.steady(call.node, meeting).and(&truth.steady(node, meeting));
+            let steady = |end| truth.steady_part(&truth.urgent_path(end, meeting), end, meeting);
+            let paths = steady(call.node).and(&steady(node));
             let paths = paths.within(from, read.sent.min(truth.facts.faults.of(call.node).lost_at(call.done)));
             let is_due = paths.iter().any(|(start, end)| end - start >= GRACE);
             findings.check_as(Breach::Late, Promise::Critical, !is_due, || {

@@ -14,11 +14,16 @@ impl Truth<'_> {
     /// The stretches of 60 s or more in which nothing could hold news up between a node and a unit. A missed deadline
     /// elsewhere is only late, so no verdict of wrong may rest on it.
     pub fn steady(&self, node: NodeId, unit: NodeId) -> Spans {
+        self.steady_part(&self.path(node, unit), node, unit)
+    }
+
+    /// The same, of some other path between them.
+    pub fn steady_part(&self, path: &Spans, node: NodeId, unit: NodeId) -> Spans {
         let congestions =
             [Direction::Up, Direction::Down].into_iter().flat_map(|way| self.congestions(node, unit, way));
         let congested: Spans = congestions.map(|congestion| (congestion.from, congestion.until)).collect();
         let full = self.facts.faults.of(node).disk_full.clone().or(&self.facts.faults.of(unit).disk_full);
-        let free = self.path(node, unit).minus(&congested.or(&self.degraded).or(&full));
+        let free = path.minus(&congested.or(&self.degraded).or(&full));
         free.iter().filter(|(start, end)| end - start >= GRACE).collect()
     }
 
