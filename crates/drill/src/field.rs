@@ -24,7 +24,7 @@ use subtle::ConstantTimeEq;
 use tokio::runtime::Runtime;
 
 use crate::Emulator;
-use crate::terrain::{Terrain, keep_surveyed};
+use crate::terrain::{Place, Terrain, keep_surveyed};
 
 #[derive(Clone)]
 struct Page {
@@ -47,8 +47,9 @@ impl Field {
         let token = Alphanumeric.sample_string(&mut rand::rng(), 32);
         let page = Page { terrain: Arc::new(terrain.into()), token };
         let router = Router::new()
-            .route("/v1/field", get(async |State(page): State<Page>| Json(describe(&page.terrain.lock(), NodeId::IC))))
+            .route("/v1/field", get(async |State(page): State<Page>| Json(describe_all(&page.terrain.lock()))))
             .route("/v1/ridge", post(set_ridge))
+            .route("/v1/flight", post(set_flight))
             .route_layer(middleware::from_fn_with_state(page.clone(), authorize))
             .fallback(async |uri: Uri| {
                 Site::Field.get(uri.path()).map(|file| file.map(axum::body::Body::from)).ok_or(StatusCode::NOT_FOUND)
@@ -78,7 +79,7 @@ impl Field {
         let mut wanted = terrain.behind_ridges.clone();
         emulator.set_uplinks(terrain.places.iter().map(|place| (place.tier, place.kbps)));
         if terrain.has_changed {
-            emulator.link_on_demand(link, terrain.ridges());
+            emulator.link_on_demand(link, terrain.spots());
             wanted.clear();
         }
         wanted.symmetric_difference(&self.in_effect).for_each(|unit| conductor.set_ridge(*unit, wanted.contains(unit)));
@@ -86,10 +87,21 @@ impl Field {
     }
 }
 
+fn describe_all(terrain: &Terrain) -> Value {
+    let repeater = |(&node, over): (&NodeId, &Option<NodeId>)| {
+        let Place { name, console, .. } = terrain.place(node);
+        json!({ "name": name, "console": console, "over": over.map(|team| &terrain.place(team).name) })
+    };
+    let mut all = describe(terrain, NodeId::IC);
+    all["repeaters"] = terrain.repeaters.iter().map(repeater).collect();
+    all
+}
+
 fn describe(terrain: &Terrain, node: NodeId) -> Value {
     let place = terrain.place(node);
     let others = terrain.nodes().take_while(|_| place.tier != Tier::Device);
-    let below = others.filter(|&other| terrain.place(other).parent == Some(node));
+    let below =
+        others.filter(|&other| terrain.place(other).parent == Some(node) && !terrain.repeaters.contains_key(&other));
     json!({
         "name": place.name,
         "console": place.console,
@@ -125,5 +137,25 @@ async fn set_ridge(State(page): State<Page>, Json(Ridge { unit, behind }): Json<
     };
     let teams = &mut terrain.behind_ridges;
     let changed = if behind { teams.insert(team) } else { teams.remove(&team) };
+    terrain.repeaters.values_mut().for_each(|over| _ = over.take_if(|over| *over == team && !behind));
     Json(json!({ "changed": changed })).into_response()
+}
+
+#[derive(Deserialize)]
+struct Flight {
+    repeater: String,
+    /// A strike team that is behind a ridge. With none, it flies back.
+    over: Option<String>,
+}
+
+async fn set_flight(State(page): State<Page>, Json(Flight { repeater, over }): Json<Flight>) -> Response {
+    let mut terrain = page.terrain.lock();
+    let team = over.as_deref().and_then(|name| terrain.find(name)).filter(|it| terrain.behind_ridges.contains(it));
+    if let Some(name) = over.filter(|_| team.is_none()) {
+        return refusal(ErrorCode::NotFound, &format!("{name:?} is not a strike team that is behind a ridge"));
+    }
+    match terrain.find(&repeater).and_then(|node| terrain.repeaters.get_mut(&node)) {
+        Some(over) => Json(json!({ "changed": std::mem::replace(over, team) != team })).into_response(),
+        None => refusal(ErrorCode::NotFound, &format!("{repeater:?} is not a repeater that is running")),
+    }
 }

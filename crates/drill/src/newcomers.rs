@@ -1,4 +1,4 @@
-//! Starts, under `up`, the units that are added to the incident, and the devices of the crews among them.
+//! Starts, under `up`, its repeaters, the units that are added to the incident, and the devices of the crews among them.
 //!
 //! A device that is enrolled in a founding crew is started by its user, and dials the crews where they listen.
 
@@ -66,7 +66,8 @@ impl<'a> Newcomers<'a> {
         };
         ensure!(dialled_at.is_none_or(|at| at.ip().is_loopback()), "its address is that of another machine");
         drop(folder.claim()?);
-        terrain.add(rig.take_on(self.dir, (name.clone(), tier), folder.clone(), dialled_at)?);
+        let slot = terrain.add(rig.take_on(self.dir, (name.clone(), tier), folder.clone(), dialled_at)?);
+        terrain.repeaters.extend(incident.tree.is_repeater(credentials.node).then_some((slot, None)));
         print(format_args!("Started {name}.\n"));
         Ok(true)
     }

@@ -1,4 +1,4 @@
-//! Where the nodes of `up` stand, and which strike teams are behind ridges.
+//! Where the nodes of `up` stand, which strike teams are behind ridges, and where its repeaters fly.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -12,6 +12,8 @@ use echelon_daemon::folder::NodeFolder;
 use echelon_incident::{NodeId, Role, Tier};
 use echelon_radio::{RadioId, Tuning};
 use parking_lot::Mutex;
+
+use crate::emulator::Spot;
 
 pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
 /// A node that takes longer to answer stays where it was.
@@ -36,6 +38,8 @@ pub struct Terrain {
     pub places: Vec<Place>,
     slots: BTreeMap<String, NodeId>,
     pub behind_ridges: BTreeSet<NodeId>,
+    /// Each with the strike team that it flies over.
+    pub repeaters: BTreeMap<NodeId, Option<NodeId>>,
     /// Whether a post has shown another tree than `init` made.
     pub has_changed: bool,
     /// Where the posts say that units are dialled.
@@ -64,9 +68,11 @@ impl Place {
 
 impl Terrain {
     /// It takes the next slot. A hosted unit's name stays its host's.
-    pub fn add(&mut self, place: Place) {
-        self.slots.entry(place.name.clone()).or_insert(NodeId(self.places.len() as u32));
+    pub fn add(&mut self, place: Place) -> NodeId {
+        let slot = NodeId(self.places.len() as u32);
+        self.slots.entry(place.name.clone()).or_insert(slot);
         self.places.push(place);
+        slot
     }
 
     pub fn find(&self, name: &str) -> Option<NodeId> {
@@ -82,9 +88,19 @@ impl Terrain {
     }
 
     /// For each node, the team whose ridge it is behind.
-    pub fn ridges(&self) -> Vec<Option<NodeId>> {
+    fn ridges(&self) -> Vec<Option<NodeId>> {
         let lineage = |node| std::iter::successors(Some(node), |&node| self.place(node).parent);
         self.nodes().map(|node| lineage(node).find(|unit| self.behind_ridges.contains(unit))).collect()
+    }
+
+    pub fn spots(&self) -> Vec<Spot> {
+        let spot = |(node, ridge)| match (self.repeaters.get(&node), ridge) {
+            (Some(&over), _) => Spot::Repeater(over),
+            (None, Some(team)) => Spot::Behind(team),
+            (None, None) if self.place(node).tier == Tier::Ic => Spot::Post,
+            (None, None) => Spot::InTheOpen,
+        };
+        self.nodes().zip(self.ridges()).map(spot).collect()
     }
 
     /// As if each holder turned the knobs as `status` says.

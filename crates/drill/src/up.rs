@@ -193,7 +193,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) 
     // A ridge would cut only this machine's links.
     if share.is_whole() {
         let mut terrain = Terrain::default();
-        tree.nodes().try_for_each(|node| place(node).map(|place| terrain.add(place)))?;
+        tree.nodes().try_for_each(|node| place(node).map(|place| _ = terrain.add(place)))?;
         terrain.has_changed = is_unplanned;
         newcomers = Some(Newcomers::new(dir, &terrain));
         field = Some(Field::serve(terrain)?);

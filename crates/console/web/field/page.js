@@ -1,4 +1,4 @@
-// The page of `echelon up`: it puts strike teams behind ridges, and opens any node's console.
+// The page of `echelon up`: it puts strike teams behind ridges, flies repeaters over them, and opens any node's console.
 
 import { explain, get, Writer } from "../api.js";
 import { button, h, quoted, show } from "../dom.js";
@@ -6,11 +6,13 @@ import { Feed } from "../feed.js";
 import { signIn } from "../sign-in.js";
 
 /** @typedef {{name: string, console: string, is_behind_ridge: boolean, below: Place[]}} Place */
+/** @typedef {{name: string, console: string, over: string | null}} Repeater */
+/** @typedef {Place & {repeaters: Repeater[]}} Field */
 
 const PATH = "/v1/field";
-/** @type {Place} */
+/** @type {Field} */
 const first = await signIn(PATH, ["Open the link that ", h("code", {}, "echelon up"), " prints."]);
-/** @type {Feed<Place>} */
+/** @type {Feed<Field>} */
 const field = new Feed(
   () => get(PATH),
   () => 2000,
@@ -18,24 +20,40 @@ const field = new Feed(
 let problem = "";
 
 /**
- * @param {Place} place
+ * @param {Place | Repeater} place
  * @param {string} classes
  */
 const link = (place, classes = "") =>
   h("a", { href: place.console, target: "_blank", class: classes }, quoted(place.name));
 
-/** @param {Place} team */
-async function toggleRidge({ name, is_behind_ridge }) {
+/**
+ * @param {string} path
+ * @param {object} change
+ */
+async function play(path, change) {
   problem = "";
-  await new Writer().post("/v1/ridge", { unit: name, behind: !is_behind_ridge }).catch((error) => {
+  await new Writer().post(path, change).catch((error) => {
     problem = explain(error);
   });
   field.refresh();
 }
 
+/**
+ * @param {Place} team
+ * @param {Repeater} repeater
+ */
+function flightButton(team, { name, over }) {
+  const isOverhead = over === team.name;
+  const words = isOverhead ? ["Fly ", quoted(name), " away"] : ["Fly ", quoted(name), " over it"];
+  return button("", words, () => play("/v1/flight", { repeater: name, over: isOverhead ? null : team.name }), {
+    key: name,
+  });
+}
+
 /** @param {Place} team */
 function strikeTeam(team) {
   const isBehind = team.is_behind_ridge;
+  const { repeaters } = field.value ?? first;
   const crew = (/** @type {Place} */ crew) =>
     h(
       "details",
@@ -52,7 +70,10 @@ function strikeTeam(team) {
     "section.card.team",
     { class: isBehind && "behind", "aria-label": team.name },
     h("h3", {}, link(team), h("small", {}, isBehind ? "▲ Behind a ridge" : "In the open")),
-    button(isBehind ? "primary" : "", isBehind ? "Bring back" : "Send behind a ridge", () => toggleRidge(team)),
+    button(isBehind ? "primary" : "", isBehind ? "Bring back" : "Send behind a ridge", () =>
+      play("/v1/ridge", { unit: team.name, behind: !isBehind }),
+    ),
+    isBehind && repeaters.map((repeater) => flightButton(team, repeater)),
     team.below.map(crew),
   );
 }
@@ -78,7 +99,19 @@ show(() => {
         h("li", {}, "Send a strike team behind a ridge. Its radios still hear each other, and no one else."),
         h("li", {}, "In incident command's console, evacuate everyone, and see who is missing the order."),
         h("li", {}, "Open a crew below, and a device in it, to see what a firefighter sees or to send a mayday."),
-        h("li", {}, "Bring the team back, and watch the roll call fill."),
+        h("li", {}, "Fly a repeater over the team, or bring the team back, and watch the roll call fill."),
+      ),
+      h(
+        "p",
+        {},
+        ic.repeaters.flatMap((it) => [
+          link(it),
+          ...(it.over ? [" is over ", quoted(it.over), ". "] : [" is at its base. "]),
+        ]),
+        ic.repeaters.length === 0 && [
+          "There is no repeater yet. To add one: ",
+          h("code", {}, 'echelon unit add "Air Attack" --repeater'),
+        ],
       ),
       ic.below.map((division) =>
         h("section", {}, h("h2", {}, "Division ", link(division)), h("div.teams", {}, division.below.map(strikeTeam))),

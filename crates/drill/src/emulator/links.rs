@@ -19,8 +19,34 @@ struct Entry {
 /// Links for a tree that changes with no plan.
 pub(super) struct OpenGround {
     pub conditions: LinkConditions,
-    /// For each node, the unit whose ridge it is behind.
-    pub ridges: Vec<Option<NodeId>>,
+    /// By node.
+    pub spots: Vec<Spot>,
+}
+
+/// Where a node is on open ground.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Spot {
+    #[default]
+    InTheOpen,
+    /// A command post, which is in the open too.
+    Post,
+    /// Behind that unit's ridge.
+    Behind(NodeId),
+    /// A repeater, with the unit whose ridge it flies over. It reaches the posts wherever it is.
+    Repeater(Option<NodeId>),
+}
+
+impl Spot {
+    fn hears(self, other: Self) -> bool {
+        let one_way = |one, other| match (one, other) {
+            (Self::Repeater(over), Self::Behind(ridge)) => over == Some(ridge),
+            (Self::Behind(one), Self::Behind(other)) => one == other,
+            (Self::InTheOpen, Self::InTheOpen) => true,
+            (Self::InTheOpen | Self::Repeater(_) | Self::Post, Self::Post) => true,
+            _ => false,
+        };
+        one_way(self, other) || one_way(other, self)
+    }
 }
 
 /// The two directions of a link may belong to different shards, so each link has a lock.
@@ -83,8 +109,9 @@ impl Links {
         at: Micros,
         bytes: &[u8],
     ) -> Option<impl Iterator<Item = Arrival> + use<>> {
-        if let Some(OpenGround { conditions, ridges }) = &*self.open_ground.read() {
-            if ridges.get(from.0 as usize) != ridges.get(to.0 as usize) {
+        if let Some(OpenGround { conditions, spots }) = &*self.open_ground.read() {
+            let spot = |node: NodeId| spots.get(node.0 as usize).copied().unwrap_or_default();
+            if !spot(from).hears(spot(to)) {
                 return None;
             }
             if !self.joins(from, to) {

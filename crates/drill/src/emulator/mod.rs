@@ -27,6 +27,7 @@ use echelon_incident::NodeId;
 use echelon_incident::uplinks::Uplink;
 use echelon_radio::{LinkConditions, NetConditions, RadioId, Tuning};
 use echelon_scenario::{LinkEnds, LinkState, NetReading};
+pub(crate) use links::Spot;
 use links::{Links, OpenGround};
 use modems::Modems;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
@@ -167,9 +168,9 @@ impl Emulator {
         self.air.sharers.write().push((spare, node));
     }
 
-    /// From now on any two nodes get a link when one sends to the other, unless they are behind different `ridges`.
-    pub(crate) fn link_on_demand(&self, conditions: LinkConditions, ridges: Vec<Option<NodeId>>) {
-        *self.air.links.open_ground.write() = Some(OpenGround { conditions, ridges });
+    /// From now on any two nodes get a link when one sends to the other, if their `spots` are in range of each other.
+    pub(crate) fn link_on_demand(&self, conditions: LinkConditions, spots: Vec<Spot>) {
+        *self.air.links.open_ground.write() = Some(OpenGround { conditions, spots });
     }
 
     /// One for each node, for an incident whose rates no scenario has planned.
