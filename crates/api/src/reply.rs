@@ -110,6 +110,9 @@ pub struct Status {
     /// Whether the disk has stalled, or refuses even maydays. Orders are shown all the same, but none is confirmed.
     #[serde(default, skip_serializing_if = "is_false")]
     pub cannot_save: bool,
+    /// The mate, repeater or other unit's relay through which it reaches those above it, while it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub via: Option<String>,
     /// On a device that hears no crew of its own strike team, the crew that it is served through.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stranger: Option<String>,
@@ -496,6 +499,9 @@ pub struct RollCall {
     pub outside_age_ms: Option<Vec<Option<u64>>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_seen: Option<Box<LastSeen>>,
+    /// Each mate, repeater or other unit's relay through which some of the targets are reached now, with their names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub via: BTreeMap<String, Vec<String>>,
     pub next: String,
     #[serde(default, skip_serializing_if = "is_false")]
     pub stale: bool,
@@ -536,6 +542,9 @@ pub struct LastSeen {
     pub lon: Vec<Option<f64>>,
     /// Of the position; null if there is none, or this node can't know.
     pub age_ms: Vec<Option<u64>>,
+    /// The mate, repeater or other unit's relay through which it is reached now. It is left out while no target has one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub via: Vec<Option<String>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

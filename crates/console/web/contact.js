@@ -145,14 +145,14 @@ export class Contact {
 
   /** The quiet sign that all is well. */
   badge() {
-    const { parent, links } = this.status;
+    const { parent, links, via } = this.status;
     if (this.isLost || this.isCutOff || this.isStale || this.getsNoOrders || this.status.cannot_save) return null;
     const silences = links.flatMap(({ role, silent_ms }) => (role === "child" ? [] : (silent_ms ?? [])));
     const last = parent && silences.length > 0 && `radio heard ${ago(this.#feed.at.aged(Math.min(...silences)))}`;
     return h(
       "span.badge",
       {},
-      h("span", { role: "status" }, "✓ ", parent ? "Path to command" : "Live"),
+      h("span", { role: "status" }, "✓ ", parent ? "Path to command" : "Live", via && [" via ", quoted(via)]),
       " ",
       last && h("span", {}, last),
     );

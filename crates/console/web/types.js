@@ -60,6 +60,7 @@
  * @property {string[]} [clashes]
  * @property {boolean} [revoked]
  * @property {boolean} [cannot_save]
+ * @property {string} [via]
  * @property {string} [stranger]
  * @property {string} [maybe_crew]
  * @property {Record<string, number>} [maybe_capabilities]
@@ -144,6 +145,7 @@
  * @property {string[]} [applied_names]
  * @property {string[]} [outside_names]
  * @property {Record<string, string>} [reasons]
+ * @property {Record<string, string[]>} [via]
  * @property {string[]} [accepted_names]
  * @property {{crews: string[], present: boolean[]} & Record<"crew" | "lat" | "lon" | "age_ms", (number | null)[]>} [last_seen]
  * @typedef {Command & Names & Caveats} RollCall

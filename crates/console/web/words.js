@@ -96,7 +96,14 @@ export function heard({ elapsed }, longest = null) {
 }
 
 /** @type {Record<string, string>} */
-const TIERS = { ic: "Incident command", division: "Division", strike: "Strike team", crew: "Crew", device: "Device" };
+const TIERS = {
+  ic: "Incident command",
+  division: "Division",
+  strike: "Strike team",
+  crew: "Crew",
+  device: "Device",
+  repeater: "Repeater",
+};
 
 /** @param {string} name */
 export const tier = (name) => TIERS[name] ?? name;

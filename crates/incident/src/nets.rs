@@ -98,9 +98,17 @@ impl Settings {
         })
     }
 
+    /// The same for one node. A repeater has one radio, with which it heads a net of its own on any crew's channel.
+    pub fn allows_radio_on(&self, tree: &Topology, node: NodeId, role: Role) -> bool {
+        match tree.is_repeater(node) {
+            true => role == Role::Head && self.allows_radio(Tier::Crew, role),
+            false => self.allows_radio(tree.tier(node), role),
+        }
+    }
+
     /// The head of the net that this radio belongs on, if the node has a use for it. A device's is its home crew.
     pub fn net_of(&self, tree: &Topology, node: NodeId, role: Role) -> Option<NodeId> {
-        let parent = tree.parent(node).filter(|_| self.allows_radio(tree.tier(node), role) && !tree.is_hosted(node))?;
+        let parent = tree.parent(node).filter(|_| self.allows_radio_on(tree, node, role) && !tree.is_hosted(node))?;
         match role {
             Role::Child => Some(parent),
             Role::Head => Some(node),

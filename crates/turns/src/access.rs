@@ -5,6 +5,7 @@ mod caller;
 mod escorts;
 mod huddle;
 mod mate;
+mod repeater;
 mod rest;
 mod roll_call;
 mod station;
@@ -18,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use self::alarm::Alarms;
 use self::caller::{HUSHED_FOR, REST};
 use self::mate::Carrying;
+use self::repeater::Repeating;
 use self::roll_call::Asking;
 pub use self::roll_call::Seat;
 use self::station::BLIND_KNOCK_PERIOD;
@@ -213,6 +215,7 @@ pub struct Access {
     straying: Straying,
     carrying: Carrying,
     errands: Errands,
+    repeating: Repeating,
     /// When it last heard anything of a caller's rounds, and a mate that hears none.
     rounds_heard_at: Time,
     lost_mate_at: Time,
@@ -290,6 +293,7 @@ impl Access {
             straying: Straying::new(now),
             carrying: Carrying::default(),
             errands: Errands::default(),
+            repeating: Repeating::default(),
             rounds_heard_at: now,
             lost_mate_at: LONG_AGO,
             random,
@@ -484,6 +488,7 @@ impl Access {
         if is_of_incident {
             self.listen_for_rounds(now, &frame);
         }
+        let frame = if is_heeded { self.hear_beside_repeater(now, frame) } else { frame };
         let frame = match frame.via {
             Some(via) => match self.hear_carried(now, frame, via, is_heeded) {
                 Ok(frame) => frame,
@@ -593,7 +598,7 @@ impl Access {
             {
                 self.hear_station(now, &frame, bytes.len())
             }
-            _ if frame.role == Role::Child && is_heeded => self.roll.remove(frame.from),
+            _ if frame.role == Role::Child && is_heeded && !self.shares_station(&frame) => self.roll.remove(frame.from),
             _ => {}
         }
         if is_ours && frame.call.is_none() {
@@ -675,7 +680,7 @@ impl Access {
     }
 
     fn frame(&self) -> Frame {
-        Frame {
+        self.with_repeater(Frame {
             net: self.net,
             from: self.me,
             net_initial: self.net_initial,
@@ -684,12 +689,13 @@ impl Access {
             wish: self.wish,
             need: self.need,
             is_lost: self.is_lost,
+            is_cut_off: false,
             is_first: false,
             taken: 0,
             via: self.straying.via(),
             call: None,
             letters: Vec::new(),
-        }
+        })
     }
 
     /// The frames to hand to the radio, all at once. `has_rest` is whether anything found no room in a station's turn.

@@ -11,6 +11,8 @@ use crate::timing::Size;
 const LOST_CHILD: u8 = 3;
 /// No child calls. So that role with the bit for a call says that a [`Via`] follows, with the true ones.
 const CARRIED: u8 = LOST_CHILD | 1 << 2;
+/// Likewise this says that the sender is cut off, and that the true bits follow in a byte of their own.
+const CUT_OFF: u8 = Role::Child as u8 | 1 << 2;
 
 /// What tells one of a unit's relays from the others, as one that was replaced may run on beside its successor. A unit's first relay
 /// has none, and nor has a device.
@@ -78,6 +80,8 @@ pub(crate) struct Frame {
     pub need: Need,
     /// Whether the sender's head is not serving it, so that the standby should.
     pub is_lost: bool,
+    /// Whether the sender has no way to a post, so that a repeater should serve it.
+    pub is_cut_off: bool,
     /// Whether it begins a station's turn.
     pub is_first: bool,
     /// How long the round lasts from when this frame is heard, in steps.
@@ -178,10 +182,12 @@ impl Frame {
         // With an odd first byte, no modem takes it for AX.25.
         let role = if self.is_lost { LOST_CHILD } else { self.role as u8 };
         let kind = role | u8::from(self.call.is_some()) << 2;
-        let first = 1 | if self.via.is_some() { CARRIED } else { kind } << 1 | self.wish.0 << 4;
+        let outer = if self.via.is_some() { CARRIED } else { kind };
+        let first = 1 | if self.is_cut_off { CUT_OFF } else { outer } << 1 | self.wish.0 << 4;
         let flags = (self.need.min(Need::Urgent) as u64) << 1 | u64::from(self.is_first);
         let mut bytes = vec![first];
         put(&mut bytes, (u64::from(self.net.0) << 3 | flags, self.from, self.taken));
+        bytes.extend(self.is_cut_off.then_some(outer));
         let via = |via: Via| u64::from(via.mate.0) << 4 | u64::from(via.is_repeat) << 3 | u64::from(kind);
         self.via.into_iter().for_each(|it| put(&mut bytes, via(it)));
         self.call.iter().for_each(|call| call.write(&mut bytes));
@@ -222,6 +228,8 @@ impl Frame {
         let (net, is_first) = (NodeId((flags >> 3) as u32), flags & 1 == 1);
         let need = [Need::None, Need::Spare, Need::Soon, Need::Urgent][(flags >> 1 & 3) as usize];
         let kind = (first & 1 == 1).then_some(first >> 1 & 7)?;
+        let is_cut_off = kind == CUT_OFF;
+        let kind = if is_cut_off { take::<u8>(&mut bytes)? & 7 } else { kind };
         let via: Option<u64> = if kind == CARRIED { Some(take(&mut bytes)?) } else { None };
         let kind = via.map_or(kind, |via| via as u8 & 7);
         let via = via.map(|via| Via { mate: NodeId((via >> 4) as u32), is_repeat: via & 8 == 8 });
@@ -236,6 +244,21 @@ impl Frame {
         let mut next_initial = || u8::try_from(take::<u16>(&mut bytes)?.checked_sub(1)?).ok();
         let (net_initial, initial, wish) = (next_initial(), next_initial(), Size(first >> 4));
         call.iter_mut().for_each(|call| call.initials = call.turns.iter().map(|_| next_initial()).collect());
-        Some(Self { net, from, net_initial, initial, role, wish, need, is_lost, is_first, taken, via, call, letters })
+        Some(Self {
+            net,
+            from,
+            net_initial,
+            initial,
+            role,
+            wish,
+            need,
+            is_lost,
+            is_cut_off,
+            is_first,
+            taken,
+            via,
+            call,
+            letters,
+        })
     }
 }

@@ -37,6 +37,7 @@ pub fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, l
         applied_names: Some(names(applied)),
         accepted_names: Some(Vec::new()),
         last_seen: None,
+        via: Default::default(),
         next: String::new(),
         stale: false,
         unheard: Vec::new(),

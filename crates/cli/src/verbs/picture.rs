@@ -35,6 +35,7 @@ pub fn status(args: SessionArgs) -> Result<()> {
         if status.off_shift {
             line("Off shift. Orders still reach it.")?;
         }
+        status.via.iter().try_for_each(|carrier| line(format_args!("Reached via {carrier}.")))?;
         super::leaders::report(status)?;
         warn_of_clashes(status)?;
         warn_if_isolated(status, "")?;

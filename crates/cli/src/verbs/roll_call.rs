@@ -350,6 +350,7 @@ fn report_for(goal: Goal, roll_call: &RollCall, status: &Status) -> Result<()> {
         let counted = status.leads.first().filter(is_answering).unwrap_or(&status.node);
         line(format_args!("This counts only {counted}; the whole roll call is on {whole_on}."))?;
     }
+    lines(roll_call.via.iter().map(|(carrier, names)| format!("Reached via {carrier}: {}.", few_of(names))))?;
     for (title, names) in sought(roll_call) {
         line("")?;
         line(format_args!("{title} ({}):", names.len()))?;
@@ -387,11 +388,18 @@ fn report_for(goal: Goal, roll_call: &RollCall, status: &Status) -> Result<()> {
     warn_if_stale(roll_call.stale, &roll_call.unheard)
 }
 
+fn few_of(names: &[String]) -> String {
+    const NAMED_MAX: usize = 5;
+    if names.len() > NAMED_MAX { format!("{} devices", names.len()) } else { names.join(", ") }
+}
+
 /// Only the name, for a device that is not below the node.
 fn row<'a>(name: &'a str, seen: &'a LastSeen, at: usize) -> [Cow<'a, str>; 5] {
     let Some(crew) = seen.crew[at] else { return [name, "", "", "", ""].map(Cow::from) };
     let [position, since] = last_position(seen.lat[at], seen.lon[at], seen.age_ms[at]).map(Cow::from);
-    [name.into(), (&seen.crews[crew as usize]).into(), yes_or_no(seen.present[at]).into(), position, since]
+    let via = seen.via.get(at).into_iter().flatten().next().map(|carrier| format!("via {carrier}").into());
+    let present = via.unwrap_or_else(|| yes_or_no(seen.present[at]).into());
+    [name.into(), (&seen.crews[crew as usize]).into(), present, position, since]
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ import { nameOf } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { leaving } from "./retired.js";
 import { withoutGuesses } from "./sought.js";
+import { viaNote } from "./via.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Picture } from "./picture.js" */
@@ -95,6 +96,7 @@ export class People {
         {},
         shift,
         device ? heard(picture.at) : key === name ? "not in this unit" : "one of several",
+        viaNote(desk, key),
       );
       if (device && (remark || !device.present)) state = h("b.bad", { title: remark }, shift, remark ?? "✕ no contact");
       if (!device && retired.has(name)) state = h("b.bad", {}, "retired, and may not know");

@@ -14,6 +14,7 @@ import { meter, title } from "./progress.js";
 import { remembered } from "./remembered.js";
 import { retiredCrews } from "./retired.js";
 import { countSafe, isLiveEvacuation, isSurelyWhole, notSafeList, safeList, safetyFigure } from "./safety.js";
+import { carriers } from "./via.js";
 import { zoneOnMap } from "./zone.js";
 
 /** @import { Command, Released, RollCall } from "../types.js" */
@@ -196,6 +197,7 @@ export function rollCall(desk, picture) {
           ["The whole roll call is on ", quoted(whole_on), "."],
         ),
       desk.isRollCallOld && h("p.doubt", { key: "old" }, "⚠ ", h("b", {}, "This roll call is not updating.")),
+      carriers(call),
       isLive && cutOffUnits(desk, picture, call),
       h("div.parts", { role: "group", "aria-label": "Whom to list" }, partButtons(desk, call)),
       isOfSafety ? folded(caveats) : caveats,

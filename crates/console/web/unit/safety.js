@@ -9,6 +9,7 @@ import { keyOf, nameOf } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { leaving } from "./retired.js";
 import { likeliest } from "./sought.js";
+import { viaNote } from "./via.js";
 
 /** @import { Child } from "../dom.js" */
 /** @import { NotSafe, RollCall, Why } from "../types.js" */
@@ -107,7 +108,7 @@ export function notSafeList(desk, picture, call) {
     const [it, known] = [/** @type {NotSafe} */ (byKey.get(key)), picture.device(key)];
     const { crew = "", position = null, position_age_ms } = it;
     const sighting = known ?? { crew, present: false, position, age: at.aged(position_age_ms) };
-    return row(key, whyWords(call, it, at, known, gone.has(it.device)), whereabouts(sighting));
+    return row(key, whyWords(call, it, at, known, gone.has(it.device)), [...whereabouts(sighting), viaNote(desk, key)]);
   };
   return lists.not_safe.view("Not safe", {
     names,

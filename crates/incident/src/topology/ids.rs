@@ -38,7 +38,7 @@ impl Topology {
         self.spares_of(self.added_ids_of(Tier::Crew))
     }
 
-    pub(crate) fn repeater_ids(&self) -> Range<u32> {
+    pub fn repeater_ids(&self) -> Range<u32> {
         let first = self.added_unit_ids().end + IDS_PER_TIER * Tree::SPARES_PER_CREW;
         first..first + IDS_PER_TIER
     }

@@ -186,6 +186,10 @@ impl Framing<'_> {
             .then(|| self.incident.tree.ring_next(head))
             .flatten();
         let is_there = |id: NodeId| match net.role {
+            // No one else reads what is said in a repeater's rounds, and it reads nothing else.
+            Role::Child if [Some(id), caller].into_iter().flatten().any(|it| net.access.is_repeater(it)) => {
+                net.access.repeater() == Some(id) && caller.is_none_or(|caller| caller == id)
+            }
             // A head that is there has rounds of its own.
             Role::Child
                 if id == head && (net.access.is_head_silent() || caller.is_some_and(|caller| caller != head)) =>

@@ -52,6 +52,8 @@ pub enum Key {
     MaydayFix(echelon_crdt::Caller),
     /// The faults of equipment on our side.
     Faults,
+    /// Who is reached through whom.
+    Vias,
     AskForMates,
     /// Where the rest of the peer's crew are now.
     Mates,
@@ -67,9 +69,9 @@ pub enum Key {
 }
 
 impl Key {
-    /// Whether a newer one is sure to follow.
+    /// Whether it can wait, as a newer one is sure to follow or nothing depends on it.
     pub fn is_periodic(self) -> bool {
-        matches!(self, Self::Summary(_) | Self::Watermark)
+        matches!(self, Self::Summary(_) | Self::Watermark | Self::Vias)
     }
 
     pub fn event(self) -> Option<EventId> {

@@ -13,7 +13,9 @@ mod nets;
 mod outbox;
 mod pieces;
 mod roll_call;
+mod told;
 mod unplaced;
+mod vias;
 
 pub use cue::Cue;
 pub use held_back::{digest_of_open_maydays, says_held_back};
@@ -120,7 +122,8 @@ pub struct Exchange {
     pub address_told_to: Option<NodeId>,
     /// The radios whose addresses have gone this way, for each unit that they were for.
     pub addresses_told: BTreeMap<NodeId, IdSet>,
-    pub faults: Option<Box<faults::FaultsOnLink>>,
+    pub faults: Option<Box<told::Told<crate::wire::Faults>>>,
+    pub vias: Option<Box<vias::ViasOnLink>>,
     pub scheduler: Scheduler,
     pub on_net: Option<Box<nets::OnNet>>,
 }
@@ -183,6 +186,7 @@ impl Exchange {
     pub fn drop_records(&mut self) {
         self.outbox.drop_records();
         self.faults.iter_mut().for_each(|link| link.is_owed = true);
+        self.vias.iter_mut().for_each(|link| link.told.is_owed = link.told.ours.0 > 0);
         self.fence = Fence::default();
         self.telemetry.clear();
         self.starts = OwedStarts::default();

@@ -5,7 +5,7 @@ mod courier;
 use std::collections::VecDeque;
 
 use echelon_crdt::{CommandId, LONG_AGO, SECOND, Time};
-use echelon_incident::{Incident, NodeId, Role};
+use echelon_incident::{Incident, NodeId, Role, Tier};
 use echelon_link::{Question, RadioId};
 use echelon_turns::{Access, Letter};
 
@@ -45,6 +45,8 @@ pub struct Net {
     pub seeks_at: Time,
     /// Whether this standby has begun to call its head's children.
     pub stands_in: bool,
+    /// Since when this device has had no way to a post but a repeater.
+    pub cut_off_since: Option<Time>,
     pub(super) knocking: Knocking,
 }
 
@@ -65,6 +67,7 @@ impl Net {
             news_sent_at: LONG_AGO,
             seeks_at: LONG_AGO,
             stands_in: false,
+            cut_off_since: None,
             knocking: Knocking::default(),
         }
     }
@@ -245,6 +248,9 @@ impl OnNet {
 pub fn share_net(incident: &Incident, one: NodeId, other: NodeId) -> bool {
     let tree = &incident.tree;
     let (upper, lower) = (tree.tier(one).min(tree.tier(other)), tree.tier(one).max(tree.tier(other)));
+    if tree.is_repeater(one) || tree.is_repeater(other) {
+        return lower == Tier::Device && incident.settings.allows_radio(lower, Role::Child);
+    }
     // A single resource or a crew directly under a division has private links.
     incident.settings.net.as_ref().is_some_and(|net| net.carries(lower))
         && lower as usize - upper as usize <= 1

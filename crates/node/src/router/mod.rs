@@ -9,6 +9,7 @@ mod neighbours;
 mod nets;
 mod old_ways;
 mod periods;
+mod repeaters;
 mod retree;
 mod route;
 mod search;
@@ -52,6 +53,7 @@ impl Routing<'_> {
     pub fn tick(&mut self) {
         self.review_periods();
         self.review_nets();
+        self.review_repeaters();
         self.review_peers();
         self.doubt_unruled_relays();
         self.review_old_ways();
@@ -60,6 +62,7 @@ impl Routing<'_> {
         self.review_enquiries();
         self.review_hosts();
         self.peers.report_faults(self.now, &self.incident.tree, self.me);
+        self.peers.report_vias(self.now, self.replica, self.me);
     }
 
     pub fn note(&mut self, change: &Change) {

@@ -15,7 +15,7 @@ impl Routing<'_> {
     pub(super) fn units_on_net(&self) -> impl Iterator<Item = NodeId> + use<> {
         let head = self.peers.nets.as_ref().and_then(|nets| nets.get(Role::Child)).map(|net| net.access.net());
         let standby = head.and_then(|head| self.incident.tree.ring_next(head));
-        head.into_iter().chain(standby.filter(|_| self.incident.settings.neighbours))
+        head.into_iter().chain(standby.filter(|_| self.incident.settings.neighbours)).chain(self.repeater_on_net())
     }
 
     /// For a child whose radio has come to another net. A head that was its standby waits for a letter there, so it is given one.
@@ -63,6 +63,7 @@ impl Routing<'_> {
                 Role::Child => self.replica.parent(),
                 role => self.incident.settings.net_of(&self.incident.tree, self.me, role),
             };
+            net.access.set_repeater_ids(self.incident.tree.repeater_ids());
             net.access.set_home(home.unwrap_or(self.me));
         }
     }

@@ -27,6 +27,7 @@ mod safety;
 mod sight;
 mod status;
 mod thefts;
+mod vias;
 
 use std::ops::Deref;
 

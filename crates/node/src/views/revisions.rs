@@ -16,6 +16,8 @@ pub(super) struct Revising {
     callers: u64,
     /// Of the links, their roles and the doubts of channels. These change with time alone.
     links: u64,
+    /// Of who is reached through whom, this node too.
+    vias: u64,
     cannot_save: bool,
     /// Of a leader's requests.
     requests: u64,
@@ -103,6 +105,11 @@ impl Revising {
         let channels = Vec::from_iter(sources.doubts_of_channels().map(|doubt| doubt.text));
         let links = fingerprint(&(Vec::from_iter(sources.peers.iter().map(link)), channels));
         self.counts.status += u64::from(std::mem::replace(&mut self.links, links) != links);
+        let vias = (sources.peers.vias(sources.now), sources.peers.own_via(replica, sources.me));
+        let vias = if vias == Default::default() { 0 } else { fingerprint(&vias) };
+        let has_new_vias = u64::from(std::mem::replace(&mut self.vias, vias) != vias);
+        (self.counts.status, self.counts.roll_calls) =
+            (self.counts.status + has_new_vias, self.counts.roll_calls + has_new_vias);
         let requests = sources.asking.revision;
         self.counts.status += u64::from(std::mem::replace(&mut self.requests, requests) != requests);
         let cannot_save = sources.saver.cannot_save;

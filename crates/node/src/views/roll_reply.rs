@@ -9,6 +9,7 @@ use echelon_incident::NodeId;
 use super::View;
 use super::listing::{Lane, Read, Rows};
 use super::safety::SafetyRows;
+use super::vias::Carried;
 use crate::client::{Outcome, Roll, digest};
 
 /// How many of a roll call's lists, from the first, name devices that someone may have to find.
@@ -69,6 +70,7 @@ impl Rows for RollRows {
 struct Sightings {
     columns: LastSeen,
     last_crew: Option<NodeId>,
+    carried: Carried,
 }
 
 impl Sightings {
@@ -86,16 +88,20 @@ impl Sightings {
         columns.lat.push(point.map(|point| point.lat));
         columns.lon.push(point.map(|point| point.lon));
         columns.age_ms.push(age_ms);
+        if !self.carried.is_empty() {
+            columns.via.push(self.carried.get(&device).map(|&carrier| view.name(carrier)));
+        }
         columns.crew.len() - 1
     }
 
     fn in_order(self, places: &[usize]) -> LastSeen {
-        fn pick<T: Copy>(column: Vec<T>, places: &[usize]) -> Vec<T> {
-            places.iter().map(|&place| column[place]).collect()
+        fn pick<T: Clone>(column: Vec<T>, places: &[usize]) -> Vec<T> {
+            places.iter().map(|&place| column[place].clone()).collect()
         }
-        let LastSeen { crews, crew, present, lat, lon, age_ms } = self.columns;
+        let LastSeen { crews, crew, present, lat, lon, age_ms, via } = self.columns;
+        let via = if via.is_empty() { via } else { pick(via, places) };
         let (crew, present, age_ms) = (pick(crew, places), pick(present, places), pick(age_ms, places));
-        LastSeen { crews, crew, present, lat: pick(lat, places), lon: pick(lon, places), age_ms }
+        LastSeen { crews, crew, present, lat: pick(lat, places), lon: pick(lon, places), age_ms, via }
     }
 }
 
@@ -225,7 +231,9 @@ impl View<'_> {
         let off_shift =
             self.replica.off_shift().intersection(&IdSet::union([&roll.targets, &roll.left, &roll.outside]));
         let off_shift: IdSet = off_shift.iter().filter(|&device| self.is_off_shift(NodeId(device))).collect();
-        let next = digest(if off_shift.is_empty() { state } else { fingerprint(&(state, off_shift)) });
+        let state = if off_shift.is_empty() { state } else { fingerprint(&(state, off_shift)) };
+        let carried = self.carried_among(&IdSet::union([&roll.targets, &roll.left]));
+        let next = digest(if carried.is_empty() { state } else { fingerprint(&(state, &carried)) });
         if may_wait
             && (query.after.is_some() || !roll.pending.is_empty())
             && *query.after.get_or_insert(next.clone()) == next
@@ -263,6 +271,7 @@ impl View<'_> {
             outside_names: None,
             outside_age_ms: None,
             last_seen: None,
+            via: self.by_carrier(&carried),
             next,
             stale,
             unheard,
@@ -276,7 +285,7 @@ impl View<'_> {
         let (mut named, outside) = (outside.clone(), (outside, BTreeMap::new()));
         lists.iter().for_each(|(devices, _)| _ = named.join(devices));
         safety.iter().for_each(|rows| _ = named.join(&rows.devices()));
-        let sightings = (query.last_seen == Some(true)).then(Sightings::default);
+        let sightings = (query.last_seen == Some(true)).then(|| Sightings { carried, ..Sightings::default() });
         Ok(Some(Read::listing(
             Lane::RollCall,
             named,

@@ -95,6 +95,7 @@ impl View<'_> {
             off_shift: self.is_off_shift(self.me),
             cannot_save: self.saver.cannot_save,
             unheard: self.unheard(self.me),
+            via: self.peers.own_via(self.replica, self.me).map(|carrier| self.name(carrier)),
             stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),
             maybe_crew: self.own.card.maybe_crew().or_else(|| self.crew_before_late_move()).map(|crew| self.name(crew)),
             maybe_capabilities: self.own.card.maybe_capabilities().map(|values| self.capabilities(values)),

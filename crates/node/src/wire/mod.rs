@@ -12,6 +12,7 @@ mod next_item;
 mod presence;
 mod roll_call;
 mod vetting;
+mod vias;
 mod word;
 
 pub use beyond::Beyond;
@@ -24,6 +25,7 @@ pub use mates::MateFixes;
 pub use next_item::{LastItem, NextCard, NextItem};
 pub use presence::{Ago, Report};
 pub use roll_call::{Answer, Question};
+pub use vias::Vias;
 pub use word::{CaughtUp, Challenge, EarlyWord, Muster, Word};
 
 pub use crate::signing::Statement;

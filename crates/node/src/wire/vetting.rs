@@ -108,6 +108,7 @@ impl Item {
             Self::MessageReceipts(_, nodes, rulings) => tree.are_nodes(nodes) && rulings.fits(tree),
             Self::MessageClosed(_) => true,
             Self::Faults(_, faults) => faults.fits(tree),
+            Self::Vias(_, vias) => vias.fits(tree),
             Self::AskForMates => true,
             Self::Mates(all) => all.fixes(0).all(|(device, _)| tree.is_device(device)),
             Self::Confirmation(id) => id.fits(tree),
@@ -191,7 +192,7 @@ impl Item {
             Self::MessageClosed(_) | Self::Account { .. } => false,
             Self::AskForMates | Self::Crew { .. } => true,
             Self::Faults(_, faults) => faults.are_all_of(sender),
-            Self::Mates(_) => false,
+            Self::Mates(_) | Self::Vias(..) => false,
             Self::Start { id, .. } => id.device == sender,
             Self::Answer { device, .. } | Self::Card { device, .. } | Self::MaydayFix { device, .. } => {
                 *device == sender

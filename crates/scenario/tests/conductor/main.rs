@@ -64,6 +64,7 @@ impl StandIns {
         let mut outcomes = Vec::new();
         let reply = match request.clone() {
             Request::Status => Reply::Status(Status {
+                via: None,
                 uptime_ms: 0,
                 fingerprint: String::new(),
                 maybe_crew: None,

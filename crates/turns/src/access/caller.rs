@@ -43,6 +43,7 @@ impl Access {
         let from = match self.role {
             _ if self.burst.is_under_way() => return Some(self.burst_until),
             Role::Child => return None,
+            Role::Head if self.is_idle_repeater() => return None,
             Role::Standby if self.net == self.me => return None,
             Role::Standby if self.roll.present() == 0 => self.stands_in_at(),
             Role::Standby | Role::Head => LONG_AGO,

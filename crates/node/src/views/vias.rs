@@ -1,0 +1,34 @@
+//! Through whom a roll call's targets are reached.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::IdSet;
+use echelon_incident::NodeId;
+
+use super::View;
+
+/// Each device that is reached through a mate, a repeater or another unit's relay, with that one.
+pub(super) type Carried = BTreeMap<NodeId, NodeId>;
+
+impl View<'_> {
+    /// Those of these that are present, and below this node.
+    pub(super) fn carried_among(&self, devices: &IdSet) -> Carried {
+        let (vias, replica, tree) = (self.peers.vias(self.now), self.replica, &self.incident.tree);
+        let nodes = vias.nodes();
+        let units = nodes.minus(&tree.devices());
+        let candidates = IdSet::union(units.iter().map(|unit| replica.members(NodeId(unit))).chain([nodes]));
+        let candidates = candidates.intersection(devices).minus(&replica.amendments.contested());
+        let reached = candidates.iter().map(NodeId).filter(|&it| replica.is_present(it) && self.is_below(it));
+        reached.filter_map(|it| Some((it, vias.between(tree, self.me, (it, replica.crew_of(it)))?))).collect()
+    }
+
+    /// The names of those that each carries.
+    pub(super) fn by_carrier(&self, carried: &Carried) -> BTreeMap<String, Vec<String>> {
+        let mut all = BTreeMap::<NodeId, IdSet>::new();
+        carried.iter().for_each(|(device, &carrier)| _ = all.entry(carrier).or_default().insert(device.0));
+        let mut named = BTreeMap::<String, IdSet>::new();
+        all.into_iter()
+            .for_each(|(carrier, devices)| _ = named.entry(self.name(carrier)).or_default().insert_all(&devices));
+        named.into_iter().map(|(carrier, devices)| (carrier, self.sorted_names(&devices))).collect()
+    }
+}
