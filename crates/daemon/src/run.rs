@@ -109,7 +109,10 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     if let Some(net) = settings.net.as_mut().filter(|_| is_direct && !config.radio.contains_key(&Role::Child)) {
         net.tiers.retain(|head| head.below() != Some(tier));
     }
-    let modems = Modems::open(&settings, tier, config.radio)?;
+    let modems = match tree.is_repeater(credentials.node) {
+        true => Modems::open_on_repeater(&settings, config.radio)?,
+        false => Modems::open(&settings, tier, config.radio)?,
+    };
     drop((settings, tree));
     let address = overrides.listen.unwrap_or(config.listen);
     let mut radio = Radio::open(address).map_err(|cause| RunError::Bind { name: "listen", address, cause })?;

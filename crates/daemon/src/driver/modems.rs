@@ -44,8 +44,24 @@ impl Modems {
     /// Fails only on what waiting won't mend.
     pub fn open(settings: &Settings, tier: Tier, addresses: ModemAddresses) -> Result<Self, SettingError> {
         check(settings, tier, &addresses).map_err(SettingError)?;
+        Ok(Self::open_all(settings, addresses))
+    }
+
+    /// It needs no radio to serve units.
+    pub fn open_on_repeater(settings: &Settings, addresses: ModemAddresses) -> Result<Self, SettingError> {
+        let problem = match addresses.keys().find(|&&role| role != Role::Head) {
+            Some(role) => format!("a repeater has no `{role}` net; give its one radio as own=ADDRESS"),
+            None if addresses.is_empty() || settings.allows_radio(Tier::Crew, Role::Head) => {
+                return Ok(Self::open_all(settings, addresses));
+            }
+            None => "a repeater's radio is for crews' nets, and this incident has none; leave it out".to_owned(),
+        };
+        Err(SettingError(problem))
+    }
+
+    fn open_all(settings: &Settings, addresses: ModemAddresses) -> Self {
         let open = |(role, address)| Some(Modem::open(role, address, settings.net.as_ref()?));
-        Ok(Self(addresses.into_iter().filter_map(open).collect()))
+        Self(addresses.into_iter().filter_map(open).collect())
     }
 
     pub fn roles(&self) -> impl Iterator<Item = Role> {

@@ -22,17 +22,18 @@ impl Node {
     /// is ignored. The radio must key up as soon as the channel is clear, and not by chance.
     pub fn attach_radio(&mut self, role: Role) {
         let (tree, settings, me, now) = (&self.incident.tree, &self.incident.settings, self.me, self.now);
-        let Some(told) = settings.net.as_ref().filter(|_| settings.allows_radio(tree.tier(me), role)) else { return };
+        let Some(told) = settings.net.as_ref().filter(|_| settings.allows_radio_on(tree, me, role)) else { return };
         let nets = self.peers.nets.get_or_insert_with(|| {
             let radio = self.endpoint.add_radio(Radio { kbps: told.kbps, mtu: told.mtu, duplex: Duplex::Full });
             Box::new(Nets { radio, all: Vec::new(), hearing: role, is_stirred: true })
         });
-        let routine = if tree.is_crew(me) { ROUTINE_OF_DEVICES } else { ROUTINE_OF_CREWS };
+        let routine = if tree.is_crew(me) || tree.is_repeater(me) { ROUTINE_OF_DEVICES } else { ROUTINE_OF_CREWS };
         let home = if role == Role::Child { self.replica.parent() } else { settings.net_of(tree, me, role) };
         let mut access = Access::new(told, me, role, home.unwrap_or(me), routine, self.random.random(), now);
         let [high, low, ..] = self.incident.fingerprint();
         access.set_mark(u16::from_be_bytes([high, low]));
         access.set_initial(self.endpoint.initial());
+        access.set_repeater_ids(tree.repeater_ids());
         self.endpoint.set_period(nets.radio, access.period());
         nets.all.retain(|net| net.role != role);
         nets.all.reserve_exact(1);
@@ -59,7 +60,7 @@ impl Node {
         nets.hearing = role;
         let radio = nets.radio;
         let Some(net) = nets.get_mut(role) else { return };
-        let before = net.access.net();
+        let (before, repeater) = (net.access.net(), net.access.repeater());
         let may_serve = |head| tree.is_unit(head) && tree.tier(head) == tree.tier(before);
         let is_replaced = |unit, initial| tree.is_unit(unit) && self.endpoint.is_replaced(unit, initial);
         let Some(Heard { from, letters, is_from_child, has_restarted }) =
@@ -71,6 +72,8 @@ impl Node {
         if net.access.net() != before {
             net.served_at = now + JOINING_FOR;
             self.router().join_net();
+        } else if net.access.repeater() != repeater {
+            self.router().choose_neighbours();
         }
         if has_restarted {
             self.framer().seek_new_session(from);

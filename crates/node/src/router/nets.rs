@@ -63,7 +63,6 @@ impl Routing<'_> {
                 Role::Child => self.replica.parent(),
                 role => self.incident.settings.net_of(&self.incident.tree, self.me, role),
             };
-            net.access.set_repeater_ids(self.incident.tree.repeater_ids());
             net.access.set_home(home.unwrap_or(self.me));
         }
     }
