@@ -130,19 +130,19 @@ fn over_time(facts: &Facts, related: impl Fn(&Chart, NodeId) -> Vec<NodeId>) -> 
 }
 
 /// Each thread has its own, so that none waits for another.
-struct Message<K: Send, V: Send + Sync>(ThreadLocal<RefCell<FxHashMap<K, Arc<V>>>>);
+struct Cache<K: Send, V: Send + Sync>(ThreadLocal<RefCell<FxHashMap<K, Arc<V>>>>);
 
-impl<K: Hash + Eq + Send, V: Send + Sync> Message<K, V> {
+impl<K: Hash + Eq + Send, V: Send + Sync> Cache<K, V> {
     fn new() -> Self {
         Self(ThreadLocal::new())
     }
 
     fn get(&self, key: K, make: impl FnOnce() -> V) -> Arc<V> {
-        let message = self.0.get_or_default();
-        let known = message.borrow().get(&key).cloned();
+        let cache = self.0.get_or_default();
+        let known = cache.borrow().get(&key).cloned();
         known.unwrap_or_else(|| {
             let made = Arc::new(make());
-            message.borrow_mut().insert(key, made.clone());
+            cache.borrow_mut().insert(key, made.clone());
             made
         })
     }
@@ -161,11 +161,11 @@ pub struct Network<'a> {
     any_way: Epochs<'a>,
     /// By unit: each unit that has a link to it, and when that one's packets could get to it.
     senders: OnceLock<Vec<Vec<(NodeId, Spans)>>>,
-    unit_paths: Message<(NodeId, NodeId), Spans>,
-    device_paths: Message<(NodeId, NodeId, Certainty), Spans>,
-    contacts: Message<NodeId, Vec<(NodeId, Spans)>>,
-    earshot: Message<NodeId, Spans>,
-    news: Message<(NodeId, usize), Vec<Micros>>,
+    unit_paths: Cache<(NodeId, NodeId), Spans>,
+    device_paths: Cache<(NodeId, NodeId, Certainty), Spans>,
+    contacts: Cache<NodeId, Vec<(NodeId, Spans)>>,
+    earshot: Cache<NodeId, Spans>,
+    news: Cache<(NodeId, usize), Vec<Micros>>,
 }
 
 /// For a node whose parent is in doubt: whether something must hold under each of the parents, or under any.
@@ -229,11 +229,11 @@ impl<'a> Network<'a> {
             links,
             teams: over_time(facts, |tree, unit| if tree.is_crew(unit) { tree.team(unit) } else { Vec::new() }),
             senders: OnceLock::new(),
-            unit_paths: Message::new(),
-            device_paths: Message::new(),
-            contacts: Message::new(),
-            earshot: Message::new(),
-            news: Message::new(),
+            unit_paths: Cache::new(),
+            device_paths: Cache::new(),
+            contacts: Cache::new(),
+            earshot: Cache::new(),
+            news: Cache::new(),
         }
     }
 
