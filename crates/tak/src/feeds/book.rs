@@ -16,7 +16,10 @@ pub struct Order {
     /// Those of its inbox entries since it last began or ended.
     #[serde(default)]
     pub doubts: Vec<Doubt>,
-    /// On a unit, the later order of its issuer that came first.
+    /// Whether it came as one of a device's alerts, ahead of its entry and of its issuer's earlier orders.
+    #[serde(default)]
+    pub is_early: bool,
+    /// The later order of its issuer that came first.
     #[serde(default)]
     pub overtaken_by: Option<String>,
     /// The start of the node in which it was seen to arrive. Any other start has it from its disk.
@@ -43,6 +46,7 @@ impl From<Command> for Order {
             command,
             repeat: None,
             doubts: Vec::new(),
+            is_early: false,
             overtaken_by: None,
             arrived_in: None,
             is_missing: false,

@@ -74,6 +74,17 @@ impl<'a> States<'a> {
         self.listed.iter().any(|listed| listed.id == order.id)
     }
 
+    /// On a device. An order that an alert has overtaken must not pass for its issuer's last word.
+    fn take_in_turn(&self, book: &mut Book, order: Order) {
+        let Command { id, issuer, .. } = &order.command;
+        let later = self.listed.iter().skip_while(|other| other.id != *id).skip(1);
+        let later = later.filter(|it| it.issuer == *issuer && book.find(&it.id).is_some_and(|it| it.is_early));
+        match Vec::from_iter(later) {
+            later if order.stands() && !later.is_empty() => book.take_before(order, later, &self.unordered),
+            _ => book.take(order),
+        }
+    }
+
     /// Whether an order has ended in favour of another route, which has yet to be read from the inbox. A handset gets both at once.
     fn awaits_route(&self, ended: &Command, book: &Book) -> bool {
         let is_next = |order: &&Command| {
@@ -240,19 +251,23 @@ impl Inbox {
         let is_live = self.live_in == Some(sight::boot(node).await?);
         let mut wait = is_live.then_some(if book.is_open && book.is_current { HOLD_S } else { 1.0 });
         let mut entries = Vec::new();
-        loop {
+        let mut alerts = loop {
             let page =
                 ask!(node, Request::Inbox(CursorQuery { after: book.after.take(), wait: wait.take() }) => Inbox)?;
             book.after = Some(page.next);
             if page.entries.is_empty() {
-                break;
+                break page.alerts;
             }
             entries.extend(page.entries);
-        }
+        };
         let status = ask!(node, Request::Status => Status)?;
         // The inbox does not tell of expiry.
         let states = States::read(node, Some(Stale::Ok)).await?;
         let arrived_in = self.live_in.clone().filter(|boot| *boot == states.sight.boot);
+        // An evacuation whose entry waits for earlier orders goes out now.
+        alerts.retain(|alert| book.find(&alert.id).is_none());
+        alerts.sort_by_key(|alert| states.listed.iter().position(|order| order.id == alert.id));
+        entries.extend(alerts);
         // A new order waits for nothing, and those before it in the inbox go before it.
         book.is_open |= status.state == NodeState::Ready || (arrived_in.is_some() && !entries.is_empty());
         for (index, entry) in entries.iter().enumerate() {
@@ -262,7 +277,9 @@ impl Inbox {
             {
                 // Those that the command has too may end, and the inbox is not read again.
                 let doubts = entry.doubts.iter().filter(|doubt| !command.doubts.contains(doubt)).cloned().collect();
-                book.take(Order { repeat: entry.reason, doubts, arrived_in: arrived_in.clone(), ..command.into() });
+                let is_early = entry.entry_type == EntryType::Alert;
+                let order = Order { repeat: entry.reason, doubts, is_early, ..command.into() };
+                states.take_in_turn(&mut book, Order { arrived_in: arrived_in.clone(), ..order });
             }
         }
         let bound = states.listed.iter().filter(|order| !states.sight.is_stale && binds(&status, order));

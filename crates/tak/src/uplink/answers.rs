@@ -87,6 +87,12 @@ pub async fn save(
         ));
         Ok(())
     };
+    if awaits_entry(gateway, &order.id).await? {
+        return Err(CallError::Refused(ApiError::new(
+            ErrorCode::CatchingUp,
+            "the radio is still getting earlier orders",
+        )));
+    }
     let (text, loss) = reason.map(super::shortened).unzip();
     // The node's answer may have been given while this one waited, or after a backup of the gateway's disk.
     if waiting.has_waited() {
@@ -127,6 +133,16 @@ pub async fn save(
     _ = gateway.uplink.accepted.read(gateway).await;
     attempt.say(format!("Saved on the radio: {saved} for order {number}.{}", loss.unwrap_or_default()));
     Ok(())
+}
+
+/// The node takes no answer to an evacuation that is only among its alerts.
+async fn awaits_entry(gateway: &Gateway, id: &str) -> Result<bool, CallError> {
+    let (is_early, after) = {
+        let book = gateway.feeds.orders.borrow();
+        (book.find(id).is_some_and(|order| order.is_early), book.after.clone())
+    };
+    let query = CursorQuery { after, wait: None };
+    Ok(is_early && ask!(gateway.node, Request::Inbox(query) => Inbox)?.alerts.iter().any(|alert| alert.id == id))
 }
 
 pub async fn tallies(node: &Node) -> Result<Tallies, CallError> {
