@@ -41,6 +41,16 @@ So a cancellation that names no rival now replaces one that does. Comparisons ha
 
 That also let the cancellation which follows an expired replacement say what it is. I thought of a new type of inbox entry for it. But no expiry has an entry, so a client must already read an order's state to know that it is over.
 
+## What the swarm and the checker lacked
+
+| bug | the swarm | the checker |
+| --- | --- | --- |
+| 3582 | seldom moved someone who was out, and then raised their mayday or replaced their radio. Each seed with answers now does | judged maydays only on the posts, and no answer of a device that had two radios. It now judges both |
+| 3580 | seldom had two requests of one leader waiting. Each seed with leaders now has four | put two orders in sequence only if the first had been acknowledged |
+| 3583 | gave a replacement its old order's lifetime, so it never expired first. `replace_expires_s` does that | excused the `cancelled` entry |
+| 3581 | has no step that places a fix or stops a receiver. It still has none | still does not judge `safe` against positions |
+| 3585 | cancels only one route. It still does | |
+
 ## Limits
 
 - A request that was on its way when its radio restarted is not put in order with those of the next start. Their deadlines could tell, but only to within the delay of a reply, and to refuse an evacuation wrongly would be worse.

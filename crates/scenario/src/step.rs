@@ -164,6 +164,8 @@ pub struct CommandStep {
     pub cancel_by: Option<String>,
     /// Its route is changed then. A later cancellation is of the first replacement.
     pub replace_after_s: Option<f64>,
+    /// How long a replacement stands, by default `expires_s`.
+    pub replace_expires_s: Option<u32>,
     /// The units that each replace it, by default the issuer.
     pub replace_by: Vec<String>,
     /// Another unit on which its roll call is read, until that is whole with no one pending.
@@ -185,6 +187,7 @@ impl Default for CommandStep {
             cancel_after_s: None,
             cancel_by: None,
             replace_after_s: None,
+            replace_expires_s: None,
             replace_by: Vec::new(),
             watched_on: None,
             label: None,
@@ -545,6 +548,9 @@ impl CommandStep {
                 return Err("`replace_after_s` is only for kind = \"evacuate\"".to_owned());
             }
             Some(after_s) => within("replace_after_s", after_s, SECONDS)?,
+            None if self.replace_expires_s.is_some() => {
+                return Err("`replace_expires_s` needs `replace_after_s`".to_owned());
+            }
             None if !self.replace_by.is_empty() => return Err("`replace_by` needs `replace_after_s`".to_owned()),
             None => {}
         }

@@ -8,6 +8,7 @@ use echelon_incident::NodeId;
 
 use super::delivery::POOLED_LABEL;
 use super::{Passage, passage};
+use crate::chart::TOP;
 use crate::facts::commands::{Id, Roll};
 use crate::facts::{Call, Fate};
 use crate::findings::{Breach, Findings};
@@ -89,6 +90,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
             case.judge_answers(findings);
             case.judge_accounts(findings);
             case.judge_maydays(findings);
+            case.judge_new_radios(findings);
             for (roll, shown) in details.get(&*truth.name(device)).into_iter().flatten() {
                 case.judge_details(roll, shown, findings);
             }
@@ -133,12 +135,14 @@ fn replay(
         let Some(safety) = &roll.safety else { continue };
         let three = [RollList::Safe, RollList::Accounted, RollList::NotSafe];
         let [safe, accounted, not_safe] = three.map(|list| totals[list as usize] as u64);
+        // A replaced order gets the lists of a cancellation once its evacuation is over.
+        let is_over = roll.state == CommandState::Cancelled
+            || (roll.state == CommandState::Replaced && order.cancel_sent.min(order.may_lapse) <= roll.read.at);
         let is_misplaced = |&&(device, ..): &&(NodeId, RollList, i8)| {
             let shown = all[&device].last().expect("it has been shown").1;
             let count = |lists: [RollList; 3]| lists.map(|list| shown.0[list as usize]).iter().sum::<i8>();
             let is_named = count([RollList::Applied, RollList::Pending, RollList::Left]);
-            (roll.state != CommandState::Cancelled && count(three) != is_named)
-                || (shown.has(RollList::Safe) && !shown.has(RollList::Accepted))
+            (!is_over && count(three) != is_named) || (shown.has(RollList::Safe) && !shown.has(RollList::Accepted))
         };
         let odd = changes().find(is_misplaced).map(|change| truth.name(change.0));
         let adds_up = safety.safe == safe && safe + accounted + not_safe == roll.targets;
@@ -287,17 +291,34 @@ impl Case<'_> {
         }
     }
 
-    /// Once a post has listed a mayday, that start knows of it until someone may have cleared it.
+    /// "Safe" ends with the radio that said it.
+    fn judge_new_radios(&self, findings: &mut Findings) {
+        let faults = &self.truth.facts.faults;
+        for swap in faults.of(self.device).losses.iter().filter(|loss| loss.is_new_radio) {
+            let Some(safe) = self.sent_by(Answer::Safe, swap.started).next() else { continue };
+            let again = self.sent_by(Answer::Safe, NEVER).find(|call| call.sent >= swap.started);
+            let until = again.map_or(NEVER, |call| call.sent).min(faults.of(TOP).lost_at(swap.killed));
+            let enrolment = Call { node: TOP, sent: swap.started, done: swap.started, ..safe };
+            let is_safe = |shown: Shown| shown.has(RollList::Safe);
+            self.expect((enrolment, until), is_safe, "as safe despite its new radio", findings);
+        }
+    }
+
+    /// Once a post has listed a mayday, that start knows of it until someone may have cleared it. Any other unit that shows the caller
+    /// as out must get it from there, wherever the caller has gone.
     fn judge_maydays(&self, findings: &mut Findings) {
         let (truth, maydays) = (self.truth, &self.truth.facts.maydays);
-        if !self.has_called_mayday || !truth.tree.is_post(self.reader) {
-            return;
-        }
-        let starts = &truth.facts.faults.of(self.reader).starts;
-        for list in maydays.lists.iter().filter(|list| list.read.node == self.reader) {
+        let is_post = truth.tree.is_post(self.reader);
+        let (post, mut judged) = (if is_post { self.reader } else { TOP }, BTreeSet::new());
+        let starts = &truth.facts.faults.of(post).starts;
+        for list in maydays.lists.iter().filter(|list| self.has_called_mayday && list.read.node == post) {
             for &(id, _) in list.open.iter().filter(|(id, _)| maydays.get(*id).device == self.device) {
                 let cleared = maydays.clearings.iter().filter(|it| it.value == id).map(|it| it.call.sent);
                 let until = cleared.chain(starts.iter().copied().filter(|&start| start >= list.read.sent)).min();
+                if !is_post {
+                    judged.insert((id, until)).then(|| self.expect_mayday(list.read.at, until, findings));
+                    continue;
+                }
                 let mut later = self.reads(list.read.at, until.unwrap_or(NEVER), Shown::is_out);
                 let wrong = later.find(|roll| roll.read.sent > list.read.at);
                 findings.check(Promise::TrueAcknowledgments, wrong.is_none(), || {
@@ -306,6 +327,16 @@ impl Case<'_> {
                     })
                 });
             }
+        }
+    }
+
+    /// A unit asks for a leaver's mayday only once it counts that person as out, so the deadline runs from then.
+    fn expect_mayday(&self, listed: Micros, until: Option<Micros>, findings: &mut Findings) {
+        for (places, _) in self.stretches.iter().filter(|(_, shown)| shown.is_out()) {
+            let at = self.rolls[places.start].read.at.max(listed);
+            let ends = self.rolls.get(places.end).map(|roll| roll.read.at).into_iter().chain(until).min();
+            let listing = Call { node: TOP, sent: at, done: at, fate: Fate::Saved, is_stolen: false };
+            self.expect((listing, ends.unwrap_or(NEVER)), Shown::is_out, "as out despite a mayday", findings);
         }
     }
 

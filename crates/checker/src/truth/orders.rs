@@ -7,7 +7,7 @@ use crate::facts::commands::{Id, Issue, Wording};
 use crate::facts::{Call, Facts, Fate, Read, Write};
 use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
-use crate::time::{GRACE, SECOND, Secs};
+use crate::time::{AGE_ERROR_MAX, GRACE, SECOND, Secs};
 
 /// Whether a command stands at the check.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub struct Order<'a> {
     pub cancel_sent: Micros,
     /// The first call that may have replaced it, or [`NEVER`].
     pub replace_sent: Micros,
+    /// The first time at which a node may have expired a replacement of it, or [`NEVER`].
+    pub may_lapse: Micros,
     /// Whether another replacement of its evacuation may have been given, which it does not replace.
     pub has_rival: bool,
     /// The first call that cancelled it, unless another route may take its place.
@@ -185,6 +187,7 @@ impl<'a> Orders<'a> {
                 (old.cancel_sent, old.cancel) = (old.cancel_sent.min(is_over.max(write.call.sent)), None);
                 // It runs out with its replacement, and that is no cancellation.
                 old.expiry.0 = old.expiry.0.min(expiry);
+                old.may_lapse = old.may_lapse.min(expiry.saturating_sub(AGE_ERROR_MAX).max(write.call.sent));
                 // A replacement that may be lost is settled by what the nodes end up with.
                 let is_sure = new.is_some_and(|new| new.survives) || !seen[id.0 as usize].standing_at_the_end;
                 if old.end != End::Gone && is_sure {
@@ -291,6 +294,7 @@ fn order<'a>(
         rescued: survives && lost != NEVER,
         cancel_sent: cancels.first().map_or(NEVER, |call| call.sent),
         replace_sent: NEVER,
+        may_lapse: NEVER,
         has_rival: false,
         cancel: saved().next().copied(),
         is_falsely_cancelled,

@@ -224,7 +224,8 @@ impl Conductor {
             let units = Vec::from_iter(step.replace_by.iter().map(|unit| desk(self.tree(), unit)));
             for by in units.iter().copied().chain(units.is_empty().then_some(issuer)) {
                 let text = self.traffic().command_text(rng, step.text_bytes);
-                changes.push(RouteChange::new(at, by, text, step.expires_s, step.label.as_deref()));
+                let expires_s = step.replace_expires_s.unwrap_or(step.expires_s);
+                changes.push(RouteChange::new(at, by, text, expires_s, step.label.as_deref()));
             }
             let first = &mut changes[0];
             let later = cancel.take_if(|(cancel_at, _)| *cancel_at > at);

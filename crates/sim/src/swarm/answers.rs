@@ -63,5 +63,30 @@ pub fn with_answers(seed: u64, text: &str) -> String {
         draft.step_on(at_s, "burst", &[device]);
         draft.word("kind", "mayday");
     });
+    add(&mut draft, &leave_when_out);
     draft.finish()
+}
+
+/// Someone who is safe or accounted for leaves the unit that gave the order, and then calls mayday or gets a new radio.
+fn leave_when_out(draft: &mut Draft) {
+    let (at_s, tier) = (draft.quiet_moment() / 2.0, draft.pick(&[Tier::Division, Tier::Strike, Tier::Crew]));
+    let unit = NodeId(draft.rng.random_range(draft.tree.ids_below(NodeId::IC, tier)));
+    let (device, name) = (draft.device(unit), draft.tree.name(unit));
+    draft.step_on(at_s, "command", &[unit]);
+    draft.word("issuer", &name);
+    if draft.rng.random() {
+        draft.step_on(at_s + 4.0, "answer", &[device]);
+        draft.word("reply", "safe");
+        draft.key("over_s", 0);
+    } else {
+        draft.step_on(at_s + 4.0, "account", &[device]);
+        draft.word("by", &name);
+    }
+    draft.step_on(at_s + 8.0, "move", &[device]);
+    draft.word("to", "any");
+    let then_s = at_s + draft.pick(&[8.5, 15.0, 30.0]);
+    match draft.rng.random() {
+        true => super::plots::mayday(draft, then_s, device),
+        false => draft.step_on(then_s, "replace", &[device]),
+    }
 }

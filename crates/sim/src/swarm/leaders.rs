@@ -28,5 +28,23 @@ pub fn with_leaders(seed: u64, text: &str) -> String {
             draft.text.truncate(before);
         }
     }
+    let before = draft.text.len();
+    ask_while_cut_off(&mut draft);
+    if draft.text.parse::<Scenario>().is_err() {
+        draft.text.truncate(before);
+    }
     draft.finish()
+}
+
+/// Several requests wait on one radio, and then go at once.
+fn ask_while_cut_off(draft: &mut Draft) {
+    let (at_s, tier) = (draft.moment(), draft.pick(&[Tier::Division, Tier::Strike, Tier::Crew]));
+    let unit = NodeId(draft.rng.random_range(draft.tree.ids_below(NodeId::IC, tier)));
+    let leader = draft.device(unit);
+    draft.step_on(at_s - 10.0, "cut", &[leader]);
+    draft.some(&[("for_s", &["12", "25"])], 1.0);
+    draft.step_on(at_s - 8.0, "command", &[unit]);
+    draft.word("issuer", &draft.tree.name(unit));
+    draft.word("by", &draft.tree.name(leader));
+    draft.repeat(1.0, 4);
 }

@@ -29,7 +29,26 @@ pub fn with_routes(seed: u64, text: &str) -> String {
             draft.text.truncate(before);
         }
     }
+    let before = draft.text.len();
+    miss_short_route(&mut draft, plain.deputy);
+    if draft.text.parse::<Scenario>().is_err() {
+        draft.text.truncate(before);
+    }
     draft.finish()
+}
+
+/// A radio that has an evacuation is cut off for about as long as its replacement stands.
+fn miss_short_route(draft: &mut Draft, has_deputy: bool) {
+    let (at_s, unit) = (draft.quiet_moment(), draft.unit());
+    draft.step_on(at_s, "command", &[unit]);
+    draft.word("issuer", &draft.tree.name(unit));
+    draft.key("replace_after_s", 6);
+    draft.key("replace_expires_s", 10);
+    let by = draft.pick(&["[]", "[\"ic\"]", "[\"ic\", \"ic2\"]"][..2 + usize::from(has_deputy)]);
+    draft.key("replace_by", by);
+    let device = draft.device(unit);
+    draft.step_on(at_s + 4.0, "cut", &[device]);
+    draft.some(&[("for_s", &["10", "20", "40"])], 1.0);
 }
 
 /// Two posts that change it at once give rival routes.
