@@ -39,6 +39,7 @@
 //! | if there are messages, with each list of commands | the same node | all messages |
 //! | after a move, and after a `reassign` enters the inbox | the device | status |
 //! | every 500 ms, for 30 s after a cut ends | the post in charge | positions and roster of the unit that was cut off |
+//! | while a bridge lasts or a device strays, often | those nodes, and devices below them | status; on a stray, maydays. On `ic`, its last order's roll call with `last_seen` |
 //! | if the telemetry cap may be reached | each division | a standing poll on telemetry, so that whole events are counted before they are folded |
 //! | after `Check` | the deputy | status, roster, commands and maydays; roll calls as on any unit |
 //! | after `Check` | every other node | status; roster, positions, commands and maydays of the default unit; the summary of that unit and of each above it; all events, from no cursor until `more` is false; on a device, the whole inbox |
@@ -55,6 +56,8 @@
 //! come before any reply that they make possible. At first every node runs and every link is up. The checker works out
 //! which links exist from the tree, the devices' moves and [`Entry::Stays`]. [`Entry::Link`] speaks of a pair of nodes
 //! whether or not they have a link just then, so when a device moves, record which of its new links are down.
+
+use std::collections::BTreeMap;
 
 use echelon_api::{ApiError, Command, Partial, Reply, Request};
 use echelon_incident::{Catalogue, Duplex, Shape, Tier};
@@ -332,6 +335,9 @@ pub struct RollCallChange {
     pub partial: Option<Partial>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub targets_age_ms: Option<u64>,
+    /// All of them, if the read asked where people were last seen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub via: Option<BTreeMap<String, Vec<String>>>,
     pub changes: Vec<ListChange>,
 }
 

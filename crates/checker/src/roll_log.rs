@@ -75,6 +75,7 @@ impl RollLog {
             stale: roll.stale,
             partial: roll.partial.clone(),
             targets_age_ms: roll.targets_age_ms,
+            via: roll.last_seen.is_some().then(|| roll.via.clone()),
             changes: changes.collect(),
         }
     }

@@ -14,17 +14,18 @@ mod stays;
 mod thefts;
 pub mod tree;
 pub mod units;
+pub mod vias;
 mod writes;
 
 use std::collections::HashMap;
 
-use echelon_api::{Partial, Reply, Request};
+use echelon_api::{Command, CommandState, Commands, Maydays, Partial, Reply, Request};
 use echelon_incident::{Catalogue, NodeId};
 
 use crate::HistoryError;
 use crate::chart::Chart;
 use crate::findings::Findings;
-use crate::history::{Entry, Header, Micros, Outcome, Phase, Record, Usage};
+use crate::history::{Entry, Header, Micros, Outcome, Phase, Record, RollCallChange, Usage};
 use crate::report::Promise;
 use crate::roll_log::RollLog;
 use crate::spans::NEVER;
@@ -66,7 +67,7 @@ impl Setup {
     /// The units that a reply names as out of reach, or as behind.
     pub fn unseen(&self, partial: Option<&Partial>) -> Vec<NodeId> {
         let names = partial.into_iter().flat_map(|partial| partial.out_of_reach.iter().chain(&partial.behind));
-        names.filter_map(|name| self.tree.find(name)).collect()
+        names.filter_map(|name| self.tree.find(name)).filter(|&unit| !self.tree.is_repeater(unit)).collect()
     }
 
     fn device(&self, name: &str) -> Option<NodeId> {
@@ -96,6 +97,7 @@ pub struct Facts {
     pub messages: messages::Messages,
     pub pictures: pictures::Pictures,
     pub records: record::Records,
+    pub vias: vias::Vias,
     /// These three are by node.
     pub inboxes: Vec<inbox::Inbox>,
     pub moves: Vec<Vec<Write<NodeId>>>,
@@ -133,6 +135,7 @@ impl Facts {
             messages: messages::Messages::default(),
             pictures: pictures::Pictures::default(),
             records: record::Records::default(),
+            vias: vias::Vias::default(),
             inboxes: vec![inbox::Inbox::default(); nodes],
             moves: vec![Vec::new(); nodes],
             capabilities: vec![Vec::new(); nodes],
@@ -174,9 +177,7 @@ impl Facts {
             Entry::Clock { node: name, offset_s } => {
                 self.records.clocks.entry(node(name)?).or_default().push((at, *offset_s))
             }
-            Entry::RollCall(change) => {
-                self.commands.roll_call(&self.setup, self.read(&change.node, change.sent_us)?, change, findings);
-            }
+            Entry::RollCall(change) => self.take_roll_call(self.read(&change.node, change.sent_us)?, change, findings),
             Entry::Killed { node: name } => self.faults.kill(node(name)?, at),
             Entry::Started { node: name, disk } => {
                 let node = node(name)?;
@@ -256,8 +257,18 @@ impl Facts {
                 format!("{} gave {unheard:?} as unheard units, with stale {stale}", setup.shown(read))
             });
         }
+        match reply {
+            Reply::Maydays(Maydays { partial, .. }) | Reply::Commands(Commands { partial, .. }) => {
+                vias::check_partial(setup, read, partial.as_ref(), findings);
+            }
+            _ => {}
+        }
         match (request, reply) {
-            (Request::Status, Reply::Status(status)) => self.pictures.status(setup, read, status),
+            (Request::Status, Reply::Status(status)) => {
+                self.pictures.status(setup, read, status);
+                let name = setup.tree.name(read.node);
+                self.vias.note(setup, (read, None), status.via.iter().map(|carrier| (carrier, &name)), findings);
+            }
             (Request::Roster(_), Reply::Roster(roster)) => self.pictures.roster(setup, read, roster, findings)?,
             (Request::Summary(_), Reply::Summary(summary)) => self.pictures.summary(setup, read, summary)?,
             (Request::Positions(query), Reply::Positions(positions)) => {
@@ -273,7 +284,7 @@ impl Facts {
             }
             (Request::RollCall { .. }, Reply::RollCall(roll)) => {
                 let change = self.rolls.change(&setup.tree.name(read.node), read.sent, roll);
-                self.commands.roll_call(setup, read, &change, findings);
+                self.take_roll_call(read, &change, findings);
             }
             (Request::Inbox(query), Reply::Inbox(page)) => {
                 let inbox = &mut self.inboxes[read.node.0 as usize];
@@ -291,6 +302,23 @@ impl Facts {
             _ => return Err(HistoryError(format!("the reply of {} is not one to {request:?}", setup.shown(read)))),
         }
         Ok(())
+    }
+
+    fn take_roll_call(&mut self, read: Read, roll: &RollCallChange, findings: &mut Findings) {
+        let setup = &self.setup;
+        self.commands.roll_call(setup, read, roll, findings);
+        vias::check_partial(setup, read, roll.partial.as_ref(), findings);
+        if let Some(via) = &roll.via {
+            let named = via.iter().flat_map(|(carrier, names)| names.iter().map(move |name| (carrier, name)));
+            let Command { target, state, area, .. } = &roll.command;
+            let is_whole = !roll.stale && *state == CommandState::Standing && area.is_none();
+            self.vias.note(
+                setup,
+                (read, setup.tree.find(target).filter(|&it| is_whole && setup.tree.is_unit(it))),
+                named,
+                findings,
+            );
+        }
     }
 
     /// Judges what had to wait for replies that were still to come.

@@ -28,6 +28,7 @@ mod totals;
 mod tree;
 mod units;
 mod usage;
+mod vias;
 mod wholeness;
 
 use crate::findings::Findings;
@@ -86,6 +87,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     tree::judge(truth, findings);
     units::judge(truth, findings);
     thefts::judge(truth, findings);
+    vias::judge(truth, findings);
     record::judge(truth.facts, findings);
 
     critical::judge(truth, findings, report);

@@ -71,6 +71,13 @@ impl Truth<'_> {
         })
     }
 
+    /// When a device had a path to a unit, and none to any post but over a bridge or through a mate.
+    pub fn only_via(&self, device: NodeId, unit: NodeId) -> Spans {
+        let unbridged =
+            self.tree.posts().map(|post| self.network.unbridged_path(device, self.placements.of(device), post));
+        unbridged.fold(Spans::clone(&self.urgent_path(device, unit)), |all, one| all.minus(&one))
+    }
+
     /// The first moment from `since` on at which a device had a path to a unit, if that led only over a bridge or through a mate.
     pub fn first_reached_via(&self, device: NodeId, unit: NodeId, path: &Spans, since: Micros) -> Option<Micros> {
         let first = path.within(since, NEVER).first()?;

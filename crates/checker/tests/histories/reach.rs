@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use echelon_checker::Promise::{CountedOnce, Critical, Delivered};
+use echelon_api::Reply;
+use echelon_checker::Promise::{Converged, CountedOnce, Critical, Delivered};
 use echelon_checker::history::{Disk, Entry, Micros};
 
 use crate::model::{self, HIDDEN, s};
@@ -118,6 +119,48 @@ fn a_stray_with_a_mate_is_owed_its_evacuations_and_must_be_present() {
         roster.members.iter_mut().for_each(|member| member.present &= member.device != STRAY);
     });
     history.is_late(CountedOnce, "after 60 s with a path");
+}
+
+/// Whether an example says `words`, if `STRAY` gives this `via` at 90 s.
+fn with_via(via: Option<&str>, strays: Range<Micros>, words: &str) -> bool {
+    let mut history = History::with_repeater();
+    history.mates([STRAY, MATE]);
+    history.stray(STRAY, RELAYS, strays);
+    history.read_again(STRAY, s(90), |reply| matches!(reply, Reply::Status(_)));
+    alter!(history, STRAY, s(90)..s(91), Status(status) => status.via = via.map(Into::into));
+    history.says(words)
+}
+
+#[test]
+fn via_names_only_one_who_can_have_carried() {
+    let is_false = |via| with_via(Some(via), s(10)..s(95), "can't have carried");
+    assert_eq!([MATE, HIDDEN, "r1"].map(is_false), [false, true, true]);
+    assert!(with_via(Some(STRAY), s(10)..s(95), "is itself"));
+}
+
+#[test]
+fn via_is_given_after_a_minute_with_no_other_way() {
+    let is_missed = |via, from| with_via(via, s(from)..s(95), "gave no via");
+    assert_eq!([is_missed(None, 10), is_missed(Some(MATE), 10), is_missed(None, 40)], [true, false, false]);
+}
+
+#[test]
+fn a_detour_is_left_by_the_check() {
+    let mut history = History::with_repeater();
+    history.bridge(["d1-s1", "r1"], s(250)..s(260));
+    history.passes();
+    alter!(history, "d1-s1", model::CHECK.., Status(status) => status.via = Some("r1".into()));
+    history.is_late(Converged, "as via r1, at the check");
+}
+
+#[test]
+fn a_repeater_is_in_no_roll_call_and_makes_none_partial() {
+    let mut history = History::with_repeater();
+    alter!(history, "ic", s(20)..s(21), RollCall(roll) => roll.pending.push("r1".into()));
+    assert!(history.says("which is no device"));
+    let mut history = History::with_repeater();
+    alter!(history, "ic", s(20)..s(21), RollCall(roll) => roll.partial.get_or_insert_default().out_of_reach.push("r1".into()));
+    history.breaks(&[CountedOnce], "partial for the repeater r1");
 }
 
 /// Both are away from their relays from 21 s on, which is just after `o1` has come.
