@@ -144,6 +144,11 @@ impl<T> Endpoint<T> {
         self.identity.greeting
     }
 
+    /// What a peer has said in the hellos that have been answered, and have yet to open a session.
+    pub fn hellos_of(&self, peer: NodeId) -> impl Iterator<Item = Greeting> + '_ {
+        self.links.get(&peer).into_iter().flat_map(|link| link.offers.iter()).map(|offer| offer.session.greeting())
+    }
+
     /// For handshakes from now on. A hello that says otherwise and is still unanswered is given up, and [`Self::dial`] makes another.
     pub fn set_greeting(&mut self, greeting: Greeting) {
         if std::mem::replace(&mut self.identity.greeting, greeting) != greeting {

@@ -1,4 +1,4 @@
-//! A device that is looking for a crew hails many. A hail takes a sixth of a hello's air, and leaves no state at either end.
+//! A node that is looking for a way up hails many. A hail takes a sixth of a hello's air, and leaves no state at either end.
 
 use std::collections::VecDeque;
 
@@ -11,8 +11,10 @@ use crate::{MILLISECOND, Time};
 /// So many take the air of one frame. They go together, and the radio's queue has drained before the next.
 const BUNCH: usize = 8;
 const BUNCH_PERIOD: Time = 200 * MILLISECOND;
+/// A new list comes each second, so a long one goes in larger bunches.
+const BUNCHES_MAX: usize = 5;
 
-/// How far a device reaches.
+/// How far a node reaches.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Reach {
     /// The highest unit that it reaches, or else itself.
@@ -45,7 +47,8 @@ pub(crate) struct Hails {
 
 impl Hails {
     pub(crate) fn new(now: Time, crews: &[NodeId], packet: &Packet) -> Self {
-        let at = |index: usize| now + (index / BUNCH) as Time * BUNCH_PERIOD;
+        let bunch = BUNCH.max(crews.len().div_ceil(BUNCHES_MAX));
+        let at = |index: usize| now + (index / bunch) as Time * BUNCH_PERIOD;
         let waiting = crews.iter().enumerate().map(|(index, &crew)| (at(index), crew)).collect();
         Self { waiting, packet: packet.to_bytes() }
     }

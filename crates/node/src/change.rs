@@ -8,6 +8,7 @@ use std::sync::Arc;
 use echelon_crdt::{Card, CommandId, Entry, IdSet, StreamId, Sweep};
 use echelon_incident::{Amendment, Departure, NodeId, Topology, TreeChange};
 
+use crate::replica::Interest;
 use crate::wire::Section;
 
 pub type Changes = VecDeque<Change>;
@@ -94,6 +95,8 @@ pub enum Change {
     Upstream(NodeId),
     /// This neighbour sends up through us, and for other units than before.
     Side(NodeId),
+    /// Some may have come back in reach through this neighbour. With the side that it is known to have been served for.
+    Reached(NodeId, Box<Interest>),
     /// This neighbour has shown two starts that run at once.
     Twin(NodeId),
 

@@ -2,6 +2,8 @@
 //! change, or has lost its disk since, may not. So a unit sends the signed changes that say so to a child that it does not hear.
 //! No one knows where to dial a device, so a crew saves where it last heard each one that may need this.
 //! A crew that serves another's radio passes that on.
+//!
+//! A repeater is often added after a team has been cut off. So it sends those changes to the units that are out of its reach.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +26,9 @@ impl Framing<'_> {
         let (tree, me) = (&self.incident.tree, self.me);
         if tree.changes().is_empty() || self.is_device {
             return;
+        }
+        if tree.is_repeater(me) {
+            return self.summon_missing_units();
         }
         let own_period = self.own_net().map_or(Period::NONE, |net| Period::at_least(net.access.period()));
         let (second, period) = (self.now / SECOND, SUMMONS_PERIOD.at(self.replica.path_period + own_period) / SECOND);
@@ -49,6 +54,23 @@ impl Framing<'_> {
             if may_be_on && may_be_lost && may_hear && !self.peers.get(&child).is_some_and(|peer| peer.is_alive) {
                 self.summon(child, moves.map(|change| &**change));
             }
+        }
+    }
+
+    /// On a repeater. Each tick takes one of those whose parent is in reach, and one of the rest.
+    fn summon_missing_units(&mut self) {
+        let (tree, reach) = (&self.incident.tree, self.replica.reach());
+        let is_known_to_all =
+            |change: &TreeChange| self.incident.first_repeaters.iter().any(|first| **first == *change);
+        if self.own_particulars().all(is_known_to_all) {
+            return;
+        }
+        let missing = tree.units_in(tree.top()).minus(reach).minus(tree.retired()).minus(&tree.posts());
+        let missing = missing.iter().map(NodeId).filter(|&unit| !tree.is_hosted(unit) && !self.is_on_net(unit));
+        let is_highest = |&unit: &NodeId| tree.named_parent(unit).is_some_and(|parent| reach.contains(parent.0));
+        let (highest, rest): (Vec<_>, Vec<_>) = missing.partition(is_highest);
+        for units in [highest, rest].into_iter().filter(|units| !units.is_empty()) {
+            self.summon(units[(self.now / SECOND) as usize % units.len()], std::iter::empty());
         }
     }
 

@@ -74,9 +74,8 @@ impl Node {
                 // The next hail may be long in coming.
                 [invitation.clone(), invitation].into_iter().for_each(|copy| self.framer().transmit(copy));
             }
-            Incoming::Invited(crew) if self.incident.tree.is_crew(crew) => self.router().follow_invitation(crew),
-            Incoming::Invited(host) => {
-                self.router().ask_for_berth(host).into_iter().for_each(|hello| self.framer().transmit(hello));
+            Incoming::Invited(unit) => {
+                self.router().follow_invitation(unit).into_iter().for_each(|hello| self.framer().transmit(hello));
             }
             Incoming::Tipped(tip) => self.router().follow_tip(tip),
             Incoming::Hailed(..) | Incoming::Ignored => {}
@@ -92,9 +91,14 @@ impl Node {
         }
     }
 
-    /// For a peer whose hello has come.
+    /// For a peer whose hello has come. A crew of which no news has come may be a single resource's.
     fn asks_for_berth(&self, peer: NodeId) -> bool {
-        self.incident.tree.is_device(peer) && self.incident.tree.tier(self.me) < Tier::Crew
+        let tree = &self.incident.tree;
+        let is_single = |crew| tree.is_crew(crew) && (tree.is_hosted(crew) || !tree.is_placed(crew));
+        tree.is_device(peer)
+            && tree.tier(self.me) < Tier::Crew
+            && !tree.is_repeater(self.me)
+            && self.endpoint.hellos_of(peer).filter_map(|greeting| greeting.crew).any(is_single)
     }
 
     fn open_exchange(&mut self, id: NodeId) {

@@ -49,6 +49,10 @@ impl Routing<'_> {
                 view.insert_all(&tree.units_in(tree.division_of(place)));
                 view.insert_all(&self.replica.crews_moving_out_of(tree.division_of(place)));
             }
+            // A repeater calls to those who are missing.
+            if is_attached && tree.is_repeater(id) {
+                view.insert_all(&tree.units_in(tree.top()));
+            }
             // Its own word, echoed back, could outlast what it has seen since.
             if let Some(attachment) = exchange.advert().and_then(|advert| advert.attachment.as_ref()) {
                 view = view.minus(&attachment.below);
@@ -103,6 +107,7 @@ impl Routing<'_> {
 
     pub fn receive_advert(&mut self, id: NodeId, version: u32, advert: Advert) {
         self.receive_crew(id, version, advert.crew);
+        let is_passer_by = advert.attachment.is_some() && self.is_passer_by(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (was_attached, is_upstream) = (peer.is_attached(), peer.is_upstream);
         if peer.exchange.as_ref().and_then(|with| with.theirs.as_ref()).is_some_and(|(known, _)| *known >= version) {
@@ -133,6 +138,8 @@ impl Routing<'_> {
         exchange.theirs = Some((version, advert));
         if is_new_side {
             self.changes.push_back(Change::Side(id));
+            let before = if was_attached { Some(before) } else { is_passer_by.then(Interest::default) };
+            self.changes.extend(before.map(|before| Change::Reached(id, Box::new(before))));
         }
 
         self.route.is_stale = true;

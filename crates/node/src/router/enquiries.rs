@@ -9,7 +9,7 @@ use echelon_incident::NodeId;
 use echelon_link::Tip;
 
 use super::Routing;
-use super::search::{HAILS_AT_LEISURE, take_turn};
+use super::search::hails::{HAILS_AT_LEISURE, take_turn};
 use crate::peer::share_net;
 use crate::period::Timer;
 
@@ -63,7 +63,7 @@ impl Routing<'_> {
         let near = tree.chain_of_command(unit).chain(tree.ring_next(unit));
         let near: IdSet = near.filter(is_of_use).map(|unit| unit.0).collect();
         let far = tree.units_in(tree.top()).minus(tree.retired()).minus(&near);
-        let most = if is_searching { 1 } else { HAILS_AT_LEISURE };
+        let most = if is_searching || self.seeks_post() { 1 } else { HAILS_AT_LEISURE };
         let count = (far.len() as usize).div_ceil(TICKS_IN_A_ROUND).min(most);
         let [mut next_near, mut next_far] = self.route.hosts.enquiries.next;
         let mut asked = take_turn(&near, &mut next_near, 1);

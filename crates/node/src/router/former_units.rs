@@ -8,7 +8,7 @@ use echelon_crdt::{CommandId, IdSet, Receipts, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 
 use super::Routing;
-use super::search::take_turn;
+use super::search::hails::take_turn;
 
 /// Time for the confirmation of a cancellation to go back the way that it came.
 const CONFIRMED_WITHIN: Time = 60 * SECOND;

@@ -5,7 +5,7 @@
 //!
 //! A device that hears only another team's crew is that crew's *guest*, and the crew is its *host*, which `status`
 //! calls the `stranger`. The host's side then needs the commands, maydays and roster of the guest's team, as it does
-//! its own.
+//! its own. A repeater or a higher relay can be a host too, but is no crew to join, and so is never the `stranger`.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -48,11 +48,15 @@ pub struct Hosts {
 impl Routing<'_> {
     pub(super) fn is_strange(&self, crew: NodeId) -> bool {
         let tree = &self.incident.tree;
-        self.is_device && tree.team_of(crew) != tree.team_of(self.replica.crew_of(self.me))
+        self.is_device && !(tree.is_crew(crew) && tree.team_of(crew) == tree.team_of(self.replica.crew_of(self.me)))
     }
 
+    /// With that crew itself. Any other host stands alone.
     pub(super) fn crews_beside(&self, crew: NodeId) -> Vec<NodeId> {
         let tree = &self.incident.tree;
+        if !tree.is_crew(crew) {
+            return vec![crew];
+        }
         let may_be_on = |&other: &NodeId| tree.is_retired(crew) || !tree.is_retired(other);
         tree.units_of_tier(tree.team_of(crew), Tier::Crew).iter().map(NodeId).filter(may_be_on).collect()
     }
@@ -156,7 +160,7 @@ impl Routing<'_> {
             self.endpoint.session(crew).is_some_and(|session| session.confirmed_at() >= at_home_at + lost_after)
         };
         let serving = strange.iter().find(|&&(crew, peer)| peer.is_upstream && has_answered(crew));
-        let stranger = serving.map(|&(crew, _)| crew);
+        let stranger = serving.map(|&(crew, _)| crew).filter(|&crew| tree.is_crew(crew));
 
         let hosts = &mut self.route.hosts;
         hosts.at_home_at = at_home_at;

@@ -32,7 +32,7 @@ impl Routing<'_> {
             wanted
                 .extend(tree.spare_neighbours(me).filter(|&id| self.incident.settings.neighbours || tree.is_post(id)));
         }
-        wanted.extend(self.units_on_net());
+        wanted.extend(self.units_on_net().chain(self.route.found.iter()));
         wanted
     }
 
@@ -44,7 +44,7 @@ impl Routing<'_> {
             self.endpoint.forget(id);
         }
         for id in wanted {
-            let is_urgent = Some(id) == parent || self.route.hosts.dialled.contains(&id);
+            let is_urgent = Some(id) == parent || self.route.hosts.dialled.contains(&id) || self.route.found.has(id);
             let delay = if is_urgent { 0 } else { self.random.random_range(0..2 * SECOND) };
             let peer = self.peers.entry(id).or_default();
             if !std::mem::replace(&mut peer.is_dialled, true) {
@@ -123,8 +123,8 @@ impl Routing<'_> {
     /// For a new session, unless it is refused. Returns the last one's exchange, if there was one.
     pub fn open_exchange(&mut self, id: NodeId, theirs: Greeting) -> Result<Option<Box<Exchange>>, Refused> {
         let tree = &self.incident.tree;
-        // A device has links to crews alone, and dials them itself.
-        if (tree.is_device(id) && !tree.is_crew(self.me)) || (self.is_device && !self.peers.contains_key(&id)) {
+        // A device dials its links itself.
+        if self.is_device && !self.peers.contains_key(&id) {
             self.counters.handshakes_refused += 1;
             self.endpoint.forget(id);
             return Err(Refused);

@@ -15,6 +15,7 @@ use echelon_link::Session;
 
 use super::Routing;
 use super::hosts::Hosts;
+use super::search::found_ways::FoundWays;
 use crate::change::Change;
 use crate::peer::{Cue, Outbox};
 use crate::peer::{DEAD_AFTER, Peer, WATCHED_FOR, share_net};
@@ -65,6 +66,7 @@ pub struct Route {
     pub hosts: Hosts,
     /// Those that it dials only because an earlier tree gave them.
     pub(super) old_ways: Vec<NodeId>,
+    pub(super) found: FoundWays,
     detour_wanted_since: Option<Time>,
     /// Once this start has been level with an upstream, how long it waits there for word of whom that has heard.
     /// The wait begins again whenever the parent is out of reach, so only a parent that stays in reach cuts it short.
@@ -94,6 +96,7 @@ struct Offer {
     is_poor: bool,
     is_strange: bool,
     is_detour: bool,
+    is_makeshift: bool,
     /// A division's link to the deputy is its own, and any other way shares a neighbour's.
     is_not_to_post: bool,
     /// The hops, and a few more for a way that is not the present one.
@@ -176,6 +179,7 @@ impl Routing<'_> {
             is_poor,
             is_strange: self.is_strange(id),
             is_detour: Some(id) != parent,
+            is_makeshift: self.is_makeshift(path),
             is_not_to_post: !tree.is_post(id),
             length: path.len() + if peer.is_upstream { 0 } else { HOPS_TO_SAVE },
             is_change: !peer.is_upstream,
@@ -246,6 +250,7 @@ impl Routing<'_> {
                 {
                     0
                 }
+                (false, _) if kept.is_none() && best.is_some_and(|best| self.route.found.has(best.via)) => 0,
                 (false, _) => DETOUR_AFTER.at(period),
                 (true, true) => DETOUR_AFTER_ARRIVAL.at(period),
                 // A device relays for no one, so a wrong turn costs it little.

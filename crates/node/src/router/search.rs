@@ -1,19 +1,26 @@
-//! A radio may be in range of a crew that its card does not name, and that has never heard it. So one whose crews have long
-//! failed to lead to some unit above it hails all the others. A crew answers if it leads further, and only then is it dialled.
+//! A node may be in range of a relay that the tree does not give it, and that has never heard it. So a radio that has long failed
+//! to reach some unit above it hails all the others, and so does a unit that reaches no post. A relay answers if it leads further,
+//! and only then is it dialled. `hosts.rs` and `search/found_ways.rs` keep the links that come of that.
 //!
-//! A single resource may have no crew near. So while none leads to a post, it also hails the higher units, and asks one to host a crew.
+//! A single resource may never have a crew near. So it asks a higher unit that answers to host one.
 
-use echelon_crdt::{IdSet, SECOND, Time};
+pub(super) mod found_ways;
+pub(super) mod hails;
+
+use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 use echelon_link::{Reach, Tip, Transmit};
 use rand::seq::IndexedRandom;
 
+use self::hails::Turns;
 use super::Routing;
 use crate::peer::Peer;
 use crate::period::Timer;
 
 /// By then units have found their way round a fault, and agree on their root.
 const SEARCH_AFTER: Timer = Timer::new(10 * SECOND, 4);
+/// A unit that has no way up at all tries the likeliest after this long, as any spare link would have answered by then.
+const LIKELIEST_AFTER: Timer = Timer::new(2 * SECOND, 2);
 /// How many of the crews that have answered are dialled at once. Each gets a hello a second.
 const AT_ONCE: usize = 4;
 /// A slow link needs this long for a handshake.
@@ -23,39 +30,21 @@ const BERTH_AFTER: Time = 2 * SECOND;
 /// Room for the longest addition to a berth.
 const ADDITION_BYTES: u16 = 128;
 
-/// Hails in a tick, by a radio that hears no one or has a mayday open. They take about half of its air.
-const HAILS_IN_NEED: usize = 40;
-/// Each gap lengthens a hail, and so many fewer then fit in that air.
-const HAILS_PER_GAP: usize = 4;
-/// By one whose strike team is cut off.
-const HAILS_WITHOUT_DIVISION: usize = 16;
-/// By one that reaches a division or `ic`, or has only faint links. While a unit is dead, that is every radio under it.
-pub(super) const HAILS_AT_LEISURE: usize = 8;
-
 #[derive(Default)]
 pub struct Search {
-    /// Since when the root has been what it is, on a crew. On a device, since when a unit above has been out of reach.
+    /// Since when the root has been what it is, on a unit. On a device, since when a unit above has been out of reach.
     since: Time,
     /// The highest node that a live neighbour led to at the last tick, or else this one. It is `None` before the first.
     root: Option<NodeId>,
     /// Whether this device lacked a unit above it at the last tick.
     was_lacking: bool,
-    /// Where the next hails begin, in its own division and in the others.
-    next: [u32; 2],
+    pub(super) turns: Turns,
     /// The crews that have answered, each with until when it is dialled.
     pub(super) answered: Vec<(NodeId, Time)>,
     /// The one unit that is being asked for a berth, and until when.
-    host: Option<(NodeId, Time)>,
+    pub(super) host: Option<(NodeId, Time)>,
     /// Whether that has been dialled since the last tick.
     has_asked: bool,
-}
-
-/// Up to `count` of the crews from `next` on, going round once at most.
-pub(super) fn take_turn(crews: &IdSet, next: &mut u32, count: usize) -> Vec<NodeId> {
-    let (later, earlier) = (crews.intersection(&(*next..u32::MAX).into()), crews.intersection(&(0..*next).into()));
-    let turn: Vec<NodeId> = later.iter().chain(earlier.iter()).take(count).map(NodeId).collect();
-    *next = turn.last().map_or(*next, |last| last.0 + 1);
-    turn
 }
 
 impl Routing<'_> {
@@ -75,7 +64,7 @@ impl Routing<'_> {
     }
 
     fn is_lacking(&self, reach: &Reach) -> bool {
-        self.is_device && !(self.incident.tree.is_post(reach.root) && reach.gaps.is_empty())
+        !(self.incident.tree.is_post(reach.root) && reach.gaps.is_empty())
     }
 
     pub(super) fn has_root_settled(&self) -> bool {
@@ -87,14 +76,28 @@ impl Routing<'_> {
         self.has_root_settled() && self.is_lacking(&self.present_reach())
     }
 
+    /// On a unit, whether it hails the likeliest ways at least.
+    pub(super) fn seeks_post(&self) -> bool {
+        let (tree, search, path) = (&self.incident.tree, &self.route.hosts.search, self.replica.path_period);
+        let is_stranded = search.root == Some(self.me)
+            && self.now - search.since >= LIKELIEST_AFTER.at(path)
+            && self.now - self.started_at >= SEARCH_AFTER.at(path);
+        !(self.is_device || tree.is_hosted(self.me) || tree.is_post(self.present_root()) || self.route.wants_detour())
+            && (is_stranded || self.has_root_settled())
+            && (!tree.is_retired(self.me) || tree.leaving().contains(self.me.0))
+    }
+
+    /// On a device.
     pub(super) fn is_searching(&self) -> bool {
-        !self.is_child_on_net()
+        self.is_device
+            && !self.is_child_on_net()
             && (self.seeks_unit_above() || self.former_units_missed().next().is_some())
             && !self.replica.amendments.shut_out().contains(self.me.0)
     }
 
     /// At every tick.
     pub(super) fn review_search(&mut self) {
+        self.review_found_ways();
         let (mut reach, now) = (self.present_reach(), self.now);
         let (root, is_lacking) = (reach.root, self.is_lacking(&reach));
         let search = &mut self.route.hosts.search;
@@ -114,47 +117,15 @@ impl Routing<'_> {
             reach.gaps.extend(former.choose_multiple(self.random, Reach::GAPS_MAX.saturating_sub(reach.gaps.len())));
         }
         let crews = match is_searching {
-            true if self.seeks_unit_above() => self.crews_to_hail(&reach),
+            true if self.seeks_unit_above() => self.radios_hails(&reach),
             true => self.former_crews_to_hail(),
+            false if self.seeks_post() => self.units_hails(root),
             false => Vec::new(),
         };
         self.endpoint.hail(now, &crews, reach);
     }
 
-    /// Its own division gets three in four, if it has so many crews.
-    fn crews_to_hail(&mut self, &Reach { root, ref gaps }: &Reach) -> Vec<NodeId> {
-        let (tree, own) = (&self.incident.tree, self.replica.crew_of(self.me));
-        let count = match tree.tier(root) {
-            _ if tree.is_post(root) => HAILS_AT_LEISURE,
-            _ if self.peers.values().all(|peer| !peer.is_alive)
-                || self.replica.maydays.newest_of(self.me).is_some() =>
-            {
-                HAILS_IN_NEED - HAILS_PER_GAP * gaps.len()
-            }
-            Tier::Division | Tier::Device => HAILS_AT_LEISURE,
-            _ => HAILS_WITHOUT_DIVISION,
-        };
-        let known: IdSet = self.peers.keys().map(|crew| crew.0).collect();
-        let needs_berth = self.needs_berth();
-        let all = if needs_berth { tree.units_in(tree.top()) } else { tree.units_of_tier(tree.top(), Tier::Crew) };
-        let asked = self.route.hosts.search.host.map(|(host, _)| host);
-        let likeliest = tree.chain_of_command(tree.host_of(own)).chain(tree.ring_next(tree.host_of(own))).chain(asked);
-        let likeliest: IdSet = likeliest.filter(|_| needs_berth).map(|unit| unit.0).collect();
-        let unknown = all.minus(tree.retired()).minus(&known).minus(&likeliest);
-        let near = unknown.intersection(&tree.units_in(tree.division_of(own)));
-        let far = unknown.minus(&near);
-        let [next_near, next_far] = &mut self.route.hosts.search.next;
-        if *next_near == 0 {
-            // Were all to begin with the same crew, they would crowd it.
-            (*next_near, *next_far) = (own.0, own.0);
-        }
-        let mut crews = take_turn(&near, next_near, count - (count / 4).min(far.len() as usize));
-        crews.extend(take_turn(&far, next_far, count - crews.len()));
-        crews.extend(likeliest.iter().map(NodeId));
-        crews
-    }
-
-    fn needs_berth(&self) -> bool {
+    pub(super) fn needs_berth(&self) -> bool {
         let (tree, own) = (&self.incident.tree, self.replica.crew_of(self.me));
         self.is_searching()
             && tree.is_hosted(own)
@@ -165,10 +136,10 @@ impl Routing<'_> {
 
     /// For a unit above the crews that has answered a hail. A hello proves to it that a radio asks, and an enquiry fetches the additions.
     /// One that had a berth is asked too, as it may have lost its disk.
-    pub fn ask_for_berth(&mut self, host: NodeId) -> Option<Transmit> {
+    fn ask_for_berth(&mut self, host: NodeId) -> Option<Transmit> {
         (self.incident.tree.is_unit(host) && self.needs_berth()).then_some(())?;
         let berth = self.incident.tree.berth_of(host);
-        berth.into_iter().for_each(|crew| self.follow_invitation(crew));
+        berth.into_iter().for_each(|crew| self.dial_host(crew));
         let (search, until) = (&mut self.route.hosts.search, self.now + DIALLED_FOR.at(self.replica.path_period));
         let is_chosen = search.answered.iter().all(|&(crew, _)| Some(crew) == berth)
             && search.host.get_or_insert((host, until)).0 == host;
@@ -177,7 +148,7 @@ impl Routing<'_> {
         self.endpoint.dial(self.now, host).map(|(hello, _)| hello)
     }
 
-    /// Whether this unit answers a device that reaches only so far. When a unit returns, some crews hear of it before others,
+    /// Whether this unit answers a node that reaches only so far. When a unit returns, some crews hear of it before others,
     /// and must not draw their devices away.
     pub fn leads_beyond(&self, theirs: &Reach) -> bool {
         let tree = &self.incident.tree;
@@ -195,11 +166,25 @@ impl Routing<'_> {
         may_serve && (!tree.is_unit(theirs.root) || (was_of_use() && is_of_use(self.present_root())))
     }
 
-    pub fn follow_invitation(&mut self, crew: NodeId) {
-        let is_wanted = self.is_searching() && self.incident.tree.is_crew(crew) && !self.peers.contains_key(&crew);
+    /// Gives any hello that asks for a berth.
+    pub fn follow_invitation(&mut self, unit: NodeId) -> Option<Transmit> {
+        let tree = &self.incident.tree;
+        let is_single = tree.is_hosted(self.replica.crew_of(self.me));
+        match self.is_device {
+            _ if !tree.is_unit(unit) => {}
+            true if is_single && !tree.is_crew(unit) && !tree.is_repeater(unit) => return self.ask_for_berth(unit),
+            true => self.dial_host(unit),
+            false if self.seeks_post() && self.may_hail(unit) => self.dial_found_way(unit),
+            false => {}
+        }
+        None
+    }
+
+    fn dial_host(&mut self, unit: NodeId) {
+        let is_wanted = self.is_searching() && !self.peers.contains_key(&unit);
         let answered = &mut self.route.hosts.search.answered;
         if is_wanted && answered.len() < AT_ONCE {
-            answered.push((crew, self.now + DIALLED_FOR.at(self.replica.path_period)));
+            answered.push((unit, self.now + DIALLED_FOR.at(self.replica.path_period)));
             self.review_hosts();
         }
     }

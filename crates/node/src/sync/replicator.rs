@@ -177,6 +177,7 @@ impl Replicating<'_> {
                 self.introduce_to_deputy(id);
                 self.return_locations_to(id);
             }
+            Change::Reached(id, ref before) => self.rush_evacuations(id, before),
             Change::Tree(ref reshaping) => {
                 self.answer_all_as_crew();
                 self.review_departures_after(&reshaping.change);

@@ -9,6 +9,7 @@ mod merge;
 mod missing;
 mod outstanding;
 mod own_writes;
+mod passes;
 mod reopening;
 mod strays;
 pub(super) mod sweep;

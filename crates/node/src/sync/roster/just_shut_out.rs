@@ -48,7 +48,10 @@ impl Replicating<'_> {
             if self.incident.tree.is_post(id.issuer()) {
                 self.replica.amendments.barred.insert(radio, self.now);
                 self.changes.push_back(Change::Barred(radio));
-            } else if self.incident.tree.is_crew(self.me) {
+            } else if self.incident.tree.is_crew(self.me)
+                || self.incident.tree.is_repeater(self.me)
+                || self.peers.contains_key(&radio)
+            {
                 self.replica.amendments.withheld.insert((id, radio), self.now);
             }
         }
