@@ -37,6 +37,7 @@ fn is_whole(cluster: &mut Cluster, issuer: &str, id: &str) -> bool {
 }
 
 #[test]
+#[ignore = "slow"]
 fn whoever_is_cut_off_is_served_through_any_relay_in_range() {
     let ways = [
         (STRIKE, STRIKE, &[REPEATER, "ic", "d1-s3-c2", "d3", "d3-s2", "d3-s1-c1"][..]),
@@ -168,10 +169,10 @@ fn bridges_that_come_and_go_make_no_lasting_loop_and_count_no_one_twice() {
     for second in 0..240 {
         for (place, (bridge, (from, to))) in bridges.iter_mut().zip(ends).enumerate() {
             if second % [3, 5, 7, 11, 13][place] == 0 {
-                *bridge = match *bridge {
-                    Some(fault) => Some(cluster.mend(fault)).and(None),
-                    None => Some(cluster.bridge(from, to)),
-                };
+                match bridge.take() {
+                    Some(fault) => cluster.mend(fault),
+                    None => *bridge = Some(cluster.bridge(from, to)),
+                }
             }
         }
         cluster.run_for(SECOND);

@@ -159,24 +159,14 @@ fn a_packet_with_any_bit_changed_is_refused() {
 }
 
 #[test]
-fn a_captured_device_is_heard_by_no_unit_above_a_crew() {
-    let mut cluster = cluster();
-    let mut device = Captured::take(&mut cluster, DEVICE);
-    for unit in [STRIKE, "ic"] {
-        device.link(&mut cluster, unit);
-        let critical = critical_item(&cluster, DEVICE, 1, "let me in");
-        device.say(&mut cluster, unit, &[critical]);
-        assert!(cluster.at(unit).counter("handshakes_refused") > 0);
-    }
-    assert_eq!(device.heard, []);
-    assert_eq!(cluster.at("ic").criticals(), []);
+fn a_captured_device_speaks_for_no_one_else_to_any_unit_that_it_dials() {
+    [CREW, STRIKE, "d1", "ic"].into_iter().for_each(speaks_for_no_one_else_to);
 }
 
-#[test]
-fn a_captured_device_speaks_for_no_one_else() {
+fn speaks_for_no_one_else_to(unit: &str) {
     let mut cluster = cluster();
     let mut device = Captured::take(&mut cluster, DEVICE);
-    device.link(&mut cluster, CREW);
+    device.link(&mut cluster, unit);
     let [mate, other_crew] = [MATE, OTHER_CREW].map(|name| cluster.id(name));
     let card = |crew| Card { crew: Register { version: 9, value: crew }, ..Card::at_home(crew, Default::default()) };
     let totals = Totals::empty(&cluster.incident().settings.catalogue);
@@ -203,10 +193,10 @@ fn a_captured_device_speaks_for_no_one_else() {
         Item::Advert { version: 1, advert: Advert { path: vec![NodeId::IC], ..Advert::default() } },
         Item::Advert { version: 2, advert: Advert { attachment: carrying_a_crew, ..Advert::default() } },
     ];
-    lies.into_iter().for_each(|lie| assert_refused(&mut cluster, &mut device, CREW, UNAUTHORISED, lie));
+    lies.into_iter().for_each(|lie| assert_refused(&mut cluster, &mut device, unit, UNAUTHORISED, lie));
 
     let own = critical_item(&cluster, DEVICE, 1, "its own");
-    device.say(&mut cluster, CREW, &[own]);
+    device.say(&mut cluster, unit, &[own]);
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.at("ic").critical_texts(), ["its own"]);
     let shown = cluster.at("ic").member(MATE);
