@@ -174,6 +174,9 @@ pub struct Report {
     pub critical_ms: Spread,
     /// `critical_ms` of the events that had each label.
     pub labelled_critical_ms: BTreeMap<String, Spread>,
+    /// As [`ViaSpreads`], until the post in charge shows the mayday.
+    #[serde(default)]
+    pub via_mayday_ms: Spread,
     /// From a mayday with no relay in range until each crew-mate that hears its caller lists it.
     #[serde(default)]
     pub mates_mayday_ms: Spread,

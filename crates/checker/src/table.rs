@@ -43,6 +43,7 @@ impl Report {
             self.labelled_critical_ms.iter().map(|(label, &spread)| (format!("{label}: critical_ms"), spread));
         let others = [
             ("critical_ms", self.critical_ms),
+            ("via_mayday_ms", self.via_mayday_ms),
             ("mates_mayday_ms", self.mates_mayday_ms),
             ("position_age_ms", self.position_age_ms),
             ("summary_age_ms", self.summary_age_ms),

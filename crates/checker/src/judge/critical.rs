@@ -6,7 +6,7 @@ use std::sync::Arc;
 use echelon_api::EventClass;
 use echelon_incident::NodeId;
 
-use super::{Passage, passage, when};
+use super::{Passage, passage, wait_via, when};
 use crate::chart::TOP;
 use crate::facts::Fate;
 use crate::facts::events::{Log, Sample};
@@ -34,7 +34,7 @@ struct Critical<'a> {
 }
 
 pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
-    let (mut direct, mut late) = (Waits::default(), Waits::default());
+    let [mut direct, mut late, mut via]: [Waits; 3] = Default::default();
     let mut labelled: BTreeMap<&str, Waits> = BTreeMap::new();
     for device in truth.devices() {
         let emissions = truth.facts.events.of(device);
@@ -49,7 +49,14 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
                 event.judge_holders(findings);
 
                 let path = truth.while_in_charge(|post| event.path(post));
-                match passage(&path, detail.due, truth.seen_in_command(key), event.lost().min(truth.facts.now)) {
+                let (seen, until) = (truth.seen_in_command(key), event.lost().min(truth.facts.now));
+                if detail.is_mayday()
+                    && let Some(reached) =
+                        truth.first_reached_via(device, truth.post_in_charge(sample.sent), &path, detail.due)
+                {
+                    wait_via(reached, seen, until).into_iter().for_each(|wait| via.push(wait));
+                }
+                match passage(&path, detail.due, seen, until) {
                     Passage::Direct(wait) => {
                         direct.push(wait);
                         detail.label.iter().for_each(|label| labelled.entry(label).or_default().push(wait));
@@ -61,6 +68,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
         }
     }
     (report.critical_ms, report.rejoin.critical_ms) = (direct.spread(), late.spread());
+    report.via_mayday_ms = via.spread();
     report.labelled_critical_ms =
         labelled.into_iter().map(|(label, waits)| (label.to_owned(), waits.spread())).collect();
 }

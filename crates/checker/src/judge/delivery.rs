@@ -7,7 +7,7 @@ use echelon_api::{CommandKind, EntryType};
 use echelon_incident::NodeId;
 
 use super::roll_call::{Confirmation, Confirmations};
-use super::{Passage, passage, when};
+use super::{Passage, passage, wait_via, when};
 use crate::facts::commands::Id;
 use crate::facts::inbox::Appearance;
 use crate::findings::{Breach, Findings};
@@ -17,7 +17,7 @@ use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, SETTLING, Secs};
 use crate::truth::Truth;
 use crate::truth::orders::{End, Order};
-use crate::waits::{Waits, wait};
+use crate::waits::Waits;
 
 pub(super) const POOLED_LABEL: &str = "all";
 
@@ -221,11 +221,9 @@ impl Errand<'_> {
             .then(|| confirmed.map_or(NEVER, |confirmed| confirmed.at));
         let confirmation = named.map(|named| passage(&path, due, named, owed_until));
         let reached = truth.first_reached_via(device, order.issuer, &path, due).filter(|_| is_in_area);
-        if let Some(reached) = reached.filter(|&reached| reached <= seen && reached < owed_until.min(left)) {
-            // However short the path was, the wait runs on until the order has come.
-            let counts = |at: Micros| at != NEVER || reached + GRACE <= owed_until.min(left);
+        if let Some(reached) = reached.filter(|&reached| reached <= seen) {
             for (waits, at) in [(&mut waits.applied_via, Some(seen)), (&mut waits.confirmed_via, named)] {
-                at.into_iter().filter(|&at| counts(at)).for_each(|at| waits.push(wait(reached, at)));
+                at.and_then(|at| wait_via(reached, at, owed_until.min(left))).into_iter().for_each(|it| waits.push(it));
             }
         }
         if is_in_area

@@ -135,6 +135,12 @@ fn passage(path: &Spans, due: Micros, seen: Micros, owed_until: Micros) -> Passa
     }
 }
 
+/// From when a bridge or a mate first gave a path. However short that was, the wait runs on until `seen`, which may be [`NEVER`].
+fn wait_via(reached: Micros, seen: Micros, owed_until: Micros) -> Option<Micros> {
+    let counts = if seen == NEVER { reached + GRACE <= owed_until } else { reached <= seen && reached < owed_until };
+    counts.then(|| wait(reached, seen))
+}
+
 /// For an example.
 fn when(seen: Micros) -> String {
     if seen == NEVER { "never".to_owned() } else { format!("at {}", Secs(seen)) }

@@ -70,6 +70,7 @@ fn a_short_pass_has_no_deadline_but_its_waits_are_measured_from_its_start() {
     let via = &history.report().orders["orders"].via;
     assert_eq!((via.applied_ms.n, via.applied_ms.max), (4, Some(40_300.0)));
     assert_eq!((via.confirmed_ms.n, via.confirmed_ms.max), (4, Some(40_600.0)));
+    assert_eq!(history.report().via_mayday_ms.max, Some(40_300.0));
 }
 
 #[test]
