@@ -625,7 +625,8 @@ impl Access {
     /// When [`Self::grant`] may next give something.
     pub fn due(&self) -> Time {
         let turn = self.turn.filter(|&(at, size, _)| size.is_some() || self.wants_door(at)).map(|(at, ..)| at);
-        let other = if self.is_lost { self.blind_knock_at } else { self.round_at().unwrap_or(Time::MAX) };
+        let other =
+            if self.is_lost { self.blind_knock_at } else { self.round_beside_repeater_at().unwrap_or(Time::MAX) };
         [turn, self.alarm_at(), self.plea_at(), self.carry_at()].into_iter().flatten().fold(other, Time::min)
     }
 
@@ -640,7 +641,7 @@ impl Access {
             }
             _ if is_alarm || is_plea => (Some(self.caller), None),
             Some((at, None, caller)) if now - at < self.timing.door() && self.knocks_now(at) => (Some(caller), None),
-            _ if self.round_at().is_some_and(|at| at <= now) => return Some(self.grant_burst(now)),
+            _ if self.round_beside_repeater_at().is_some_and(|at| at <= now) => return Some(self.grant_burst(now)),
             _ if self.is_lost && self.blind_knock_at <= now => (None, None),
             _ => return None,
         };
@@ -689,7 +690,7 @@ impl Access {
             wish: self.wish,
             need: self.need,
             is_lost: self.is_lost,
-            is_cut_off: false,
+            cut_off: None,
             is_first: false,
             taken: 0,
             via: self.straying.via(),

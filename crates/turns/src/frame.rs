@@ -66,6 +66,12 @@ pub(crate) struct Via {
     pub is_repeat: bool,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CutOff {
+    /// Whether it has just heard a repeater call, which its own head may not have.
+    pub hears_repeater: bool,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Frame {
     /// The head of the sender's net.
@@ -80,8 +86,8 @@ pub(crate) struct Frame {
     pub need: Need,
     /// Whether the sender's head is not serving it, so that the standby should.
     pub is_lost: bool,
-    /// Whether the sender has no way to a post, so that a repeater should serve it.
-    pub is_cut_off: bool,
+    /// For a sender that has no way to a post but a repeater.
+    pub cut_off: Option<CutOff>,
     /// Whether it begins a station's turn.
     pub is_first: bool,
     /// How long the round lasts from when this frame is heard, in steps.
@@ -183,11 +189,11 @@ impl Frame {
         let role = if self.is_lost { LOST_CHILD } else { self.role as u8 };
         let kind = role | u8::from(self.call.is_some()) << 2;
         let outer = if self.via.is_some() { CARRIED } else { kind };
-        let first = 1 | if self.is_cut_off { CUT_OFF } else { outer } << 1 | self.wish.0 << 4;
+        let first = 1 | if self.cut_off.is_some() { CUT_OFF } else { outer } << 1 | self.wish.0 << 4;
         let flags = (self.need.min(Need::Urgent) as u64) << 1 | u64::from(self.is_first);
         let mut bytes = vec![first];
         put(&mut bytes, (u64::from(self.net.0) << 3 | flags, self.from, self.taken));
-        bytes.extend(self.is_cut_off.then_some(outer));
+        bytes.extend(self.cut_off.map(|it| outer | u8::from(it.hears_repeater) << 3));
         let via = |via: Via| u64::from(via.mate.0) << 4 | u64::from(via.is_repeat) << 3 | u64::from(kind);
         self.via.into_iter().for_each(|it| put(&mut bytes, via(it)));
         self.call.iter().for_each(|call| call.write(&mut bytes));
@@ -228,8 +234,8 @@ impl Frame {
         let (net, is_first) = (NodeId((flags >> 3) as u32), flags & 1 == 1);
         let need = [Need::None, Need::Spare, Need::Soon, Need::Urgent][(flags >> 1 & 3) as usize];
         let kind = (first & 1 == 1).then_some(first >> 1 & 7)?;
-        let is_cut_off = kind == CUT_OFF;
-        let kind = if is_cut_off { take::<u8>(&mut bytes)? & 7 } else { kind };
+        let inner: Option<u8> = if kind == CUT_OFF { Some(take(&mut bytes)?) } else { None };
+        let (kind, cut_off) = (inner.map_or(kind, |it| it & 7), inner.map(|it| CutOff { hears_repeater: it & 8 == 8 }));
         let via: Option<u64> = if kind == CARRIED { Some(take(&mut bytes)?) } else { None };
         let kind = via.map_or(kind, |via| via as u8 & 7);
         let via = via.map(|via| Via { mate: NodeId((via >> 4) as u32), is_repeat: via & 8 == 8 });
@@ -253,7 +259,7 @@ impl Frame {
             wish,
             need,
             is_lost,
-            is_cut_off,
+            cut_off,
             is_first,
             taken,
             via,

@@ -19,6 +19,11 @@ impl Routing<'_> {
         self.incident.tree.repeaters().contains(repeater.0).then_some(repeater)
     }
 
+    /// It is taken as soon as there is a session, as to wait for its advert would cost a turn of a pass that may be short.
+    pub(super) fn way_through_repeater(&self) -> Option<NodeId> {
+        self.repeater_on_net().filter(|id| self.peers.get(id).is_some_and(|peer| peer.is_alive))
+    }
+
     /// At every tick.
     pub(super) fn review_repeaters(&mut self) {
         let (tree, now) = (&self.incident.tree, self.now);
@@ -44,7 +49,7 @@ impl Routing<'_> {
             net.access.set_cut_off(now, is_cut_off);
         }
         if self.repeater_on_net() != had {
-            self.join_net();
+            self.choose_neighbours();
         }
     }
 }

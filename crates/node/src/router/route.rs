@@ -291,6 +291,7 @@ impl Routing<'_> {
         // On another crew's net, a device has no other way to choose from.
         let host = self.units_on_net().next().filter(|&head| chosen.is_none() && head != parent);
         upstreams.extend(host.filter(|&head| self.is_returning_to(head)));
+        upstreams.extend(self.way_through_repeater().filter(|repeater| !upstreams.contains(repeater)));
         upstreams.extend(self.crews_on_islands(&upstreams));
         upstreams
     }

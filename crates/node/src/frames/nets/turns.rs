@@ -44,6 +44,12 @@ impl Framing<'_> {
             // All else may be for a session that is gone, and could fill every turn.
             self.add_hello(sending, caller);
         }
+        // A pass may be short, and the order waits for this letter. So it takes only what is small enough to go twice.
+        if is_to_caller && sending.grant.question.is_some() && sending.net.access.is_repeater(caller) {
+            let has_gone = self.add_letter(sending, caller, Takes::Urgent, false);
+            self.add_letter(sending, caller, Takes::Presence, !has_gone);
+            return true;
+        }
         let outbox = self.peers.get(&caller).and_then(|peer| peer.exchange.as_ref()).map(|with| &with.outbox);
         let is_urgent = outbox.is_some_and(|it| it.has_waiting(Class::Maydays) || it.has_waiting(Class::Urgent));
         let is_urgent = is_urgent && self.need_of_peer(sending.net, caller, false) >= Need::Urgent;
