@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Action, Entry, IdSet, MILLISECOND, Receipts, SECOND, Time};
+use echelon_crdt::{Action, Entry, EventId, IdSet, MILLISECOND, Receipts, SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Grant};
 
@@ -32,8 +32,11 @@ impl Exchange {
         if is_upstream { !self.resync.is_current() } else { self.resync.is_answering() || self.awaits_word() }
     }
 
+    /// A link that is behind on critical events counts only a caller's first. Copies of all the later ones would keep it behind.
     fn owes_new_mayday(&self, replica: &Replica, now: Time) -> bool {
-        let called_at = |key: Key| replica.maydays.open().get(&key.event()?)?.at;
+        let counts =
+            |id: &EventId| !self.is_behind_on_criticals() || replica.maydays.open_of(id.device()).next() == Some(*id);
+        let called_at = |key: Key| replica.maydays.open().get(&key.event().filter(counts)?)?.at;
         self.outbox.has_any(Class::Maydays, |key| called_at(key).is_some_and(|at| now - at < MAYDAY_NEW_FOR))
     }
 

@@ -415,7 +415,7 @@ impl Exchange {
         })
     }
 
-    fn is_behind_on_criticals(&self) -> bool {
+    pub(super) fn is_behind_on_criticals(&self) -> bool {
         [Class::Urgent, Class::Repair]
             .into_iter()
             .flat_map(|class| self.outbox.backlog(class))
