@@ -1,5 +1,8 @@
 //! The stations that a caller gives turns to, and whose turn is next.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use echelon_incident::{NodeId, Role};
@@ -38,6 +41,9 @@ pub(crate) const ROUTINE_MAX: Time = 7 * SECOND;
 pub(crate) const REST: Time = 15 * SECOND;
 /// A stray's turn takes the air of five, as it is sent twice over each of two hops.
 pub(crate) const CARRIED_ROUTINE: Time = 7 * SECOND;
+/// A station is overdue, and has a turn even in a roll call, once it has waited so many of its net's shortest routines, and half as
+/// long again as the present one. Its positions and its word on who is present have a minute to cross two nets.
+const OVERDUE_ROUTINES: Time = 6;
 /// The most turns for old telemetry in one round of a crowded net.
 const SPARE_TURNS_MAX: usize = 2;
 /// A frame with an acknowledgment, and one with a short record too.
@@ -50,7 +56,7 @@ const NEWCOMERS_WITHIN_DOORS: u8 = 28;
 /// A newcomer knocks about once in ten doors, so one that has no rivals gets six tries in this many.
 const HEARD_WITHIN_FREE_DOORS: u8 = 64;
 /// It knocks only once in a round, so more doors in one round are no further chance.
-const FREE_DOORS_IN_A_ROUND_MAX: u8 = 8;
+pub(crate) const FREE_DOORS_IN_A_ROUND_MAX: u8 = 8;
 /// A station that is opening its session goes ahead of the others for so many turns, unless it misses this many in a row.
 const OPENING_TURNS: u8 = 10;
 const OPENING_MISSES_MAX: u8 = 4;
@@ -149,12 +155,14 @@ pub(crate) struct Roll {
     turns_heard: (f64, f64),
     /// How many doors there have been since a station was last heard that had been absent, or unknown.
     doors_since_newcomer: u8,
-    /// How many of those were free: their rounds left no station waiting, so none had cause to knock.
+    /// How many of those were free: their rounds left out no station that had cause to knock.
     free_doors: u8,
     /// How long those who wanted a turn have lately had to wait.
     pub wait: Time,
     /// Whether the last round had no room for some who were due.
     has_left_some: bool,
+    /// Whether any of those has cause to knock. On a crowded net, a station first waits for two periods.
+    has_left_knockers: bool,
     /// Whether the last round was a roll call.
     pub is_roll_call: bool,
     /// When its turns should be heard to end.
@@ -173,6 +181,7 @@ impl Roll {
             free_doors: u8::MAX,
             wait: 0,
             has_left_some: false,
+            has_left_knockers: false,
             is_roll_call: false,
             doors_at: LONG_AGO,
         }
@@ -317,6 +326,18 @@ impl Roll {
         all
     }
 
+    /// The one that has waited longest first.
+    pub fn overdue(&self, now: Time, callers: Time) -> Vec<NodeId> {
+        let routine = self.spacing(callers);
+        let is_overdue = |it: &Station| {
+            let limit = (it.routine(routine) * 3 / 2).max(OVERDUE_ROUTINES * self.routine);
+            it.misses <= 3 && it.served_at > LONG_AGO && now - it.served_at >= limit
+        };
+        let mut all = Vec::from_iter(self.stations.iter().filter(|(_, it)| is_overdue(it)).map(|(&id, _)| id));
+        all.sort_by_key(|id| self.stations[id].served_at);
+        all
+    }
+
     pub fn is_pressing(&self) -> bool {
         self.stations.values().any(Station::is_pressing)
     }
@@ -343,9 +364,14 @@ impl Roll {
     /// For each round. Its doors are no chance to be heard unless it `is_fair`.
     pub fn count_doors(&mut self, doors: u8, is_fair: bool) {
         self.doors_since_newcomer = self.doors_since_newcomer.saturating_add(doors);
-        if is_fair && !self.has_waiting() {
+        if is_fair && !self.has_left_knockers {
             self.free_doors = self.free_doors.saturating_add(doors.min(FREE_DOORS_IN_A_ROUND_MAX));
         }
+    }
+
+    /// Whether this round's doors would be free, and more of those must go by.
+    pub fn wants_free_doors(&self) -> bool {
+        !(self.has_heard_all_newcomers() || self.has_left_knockers)
     }
 
     pub fn has_heard_all_newcomers(&self) -> bool {
@@ -381,6 +407,13 @@ impl Roll {
         all.into_iter().take(2).map(|(_, id)| (id, self.timing.size_for(SHORT_LETTER_BYTES, true))).collect()
     }
 
+    /// How far apart routine turns are, on a channel with so many callers.
+    fn spacing(&self, callers: Time) -> Time {
+        let turn = self.timing.key_up + self.timing.air(ROUTINE_TURN_BYTES) + self.gap(false);
+        let spaced = |times: Time, most| (times * self.present() as Time * turn * callers).min(most);
+        self.routine.max(spaced(ROUTINE_SPACING, ROUTINE_MAX)).max(spaced(ROUTINE_SPACING_MIN, REST))
+    }
+
     /// The turns of the next round. Those who have waited longest go first. A newcomer's first turns put off all that can wait.
     /// The channel is shared by so many `callers`, and the stations are `owed` so much of it.
     pub fn plan(
@@ -396,9 +429,7 @@ impl Roll {
                 || it.misses < if it.heard_at == LONG_AGO { UNHEARD_MISSES_MAX } else { FORGOTTEN_AFTER_MISSES }
         });
         let (timing, gap) = (self.timing, self.gap(false));
-        let all_routine = self.present() as Time * (timing.key_up + timing.air(ROUTINE_TURN_BYTES) + gap);
-        let spaced = |times: Time, most| (times * all_routine * callers).min(most);
-        let routine = self.routine.max(spaced(ROUTINE_SPACING, ROUTINE_MAX)).max(spaced(ROUTINE_SPACING_MIN, REST));
+        let routine = self.spacing(callers);
         let routine = if self.expects_newcomers() { routine + 2 * SECOND } else { routine };
         // Telemetry gives way.
         let routine = if is_crowded { routine.max(ROUTINE_MAX) } else { routine };
@@ -409,9 +440,16 @@ impl Roll {
         let is_due = |station: &Station| station.misses == 0 && now - station.served_at >= station.routine(routine);
         let goes_early = !is_crowded && self.stations.values().any(is_due);
         let has_openings = self.openings().next().is_some();
+        // Each step of catching up takes a round, so rounds stay short meanwhile.
+        let is_lull = has_air_to_spare
+            && self.has_heard_all_newcomers()
+            && !self.stations.values().any(|it| it.is_awaited() && it.misses <= 3);
+        // Where a round takes seconds, a second copy is the best use of air that no one else wants.
+        let goes_twice = has_air_to_spare && !is_crowded && timing.scaled(SECOND) > 2 * SECOND;
         let turn = |(&id, station): (&NodeId, &Station)| {
             let (waited, modest) = (now - station.served_at, station.wish.min(modest_max));
-            let routine = station.routine(routine);
+            let (routine, owes_acknowledgment) =
+                (station.routine(routine), station.owes == Some(Reply::Acknowledgment));
             let (rank, size) = match () {
                 () if !station.is_present() && station.may_have_faded(now) && has_air_to_spare && !is_crowded => {
                     (now - station.called_at >= timing.scaled(FADED_PERIOD)).then_some((2, for_two))?
@@ -422,22 +460,22 @@ impl Roll {
                 () if station.is_urgent() && has_openings => (0, modest.max(for_two)),
                 () if station.owes == Some(Reply::Full) => (1, station.wish.max(Size::FRAME)),
                 () if station.need >= Need::Soon => (1, station.wish),
-                // Old telemetry takes only what is left of a round. More than one frame would draw further turns for its losses.
-                () if station.need == Need::Spare && is_crowded && waited < routine => {
-                    (has_air_to_spare && station.misses == 0).then_some((3, Size::FRAME))?
+                () if station.need == Need::Spare && has_air_to_spare && !is_crowded => {
+                    (1 + u8::from(waited < routine && !owes_acknowledgment), station.wish)
                 }
-                () if station.need == Need::Spare && has_air_to_spare => (1 + u8::from(waited < routine), station.wish),
                 () if waited >= routine - if goes_early || station.misses > 0 { routine / 4 } else { 0 } => {
                     (1, if station.need == Need::Spare { modest } else { station.wish })
                 }
-                () => (station.owes == Some(Reply::Acknowledgment)).then_some((1, modest))?,
+                () if owes_acknowledgment => (1, modest),
+                // Old telemetry takes only what is left of a round. More than one frame would draw further turns for its losses.
+                () => (station.need == Need::Spare && is_lull && station.misses == 0).then_some((3, Size::FRAME))?,
             };
             // One that may have gone is given less and less, but room to say twice that it is there.
+            let twice = size.max(timing.size_for(timing.frames(station.wish).1, true));
             let size = match station.misses {
-                // Someone waits for what it has lost, or its next turn is far off, so it has room for a second copy.
-                1..3 if size <= Size::FRAME && rank > 0 && (station.is_awaited() || is_crowded) => {
-                    size.max(timing.size_for(timing.frames(station.wish).1, true))
-                }
+                // A second copy costs less than a third round.
+                1..3 if size <= Size::FRAME && rank > 0 => twice,
+                0 if size < Size::FRAME && goes_twice => twice,
                 // Its wish is too old to go by.
                 0..3 if waited > ROUTINE_MAX && rank > 0 => size.max(for_two),
                 0..3 => size,
@@ -473,8 +511,12 @@ impl Roll {
             Some((id, size))
         };
         let wanted = due.iter().filter(|(rank, ..)| *rank < 2).count();
-        let turns = Vec::from_iter(due.into_iter().map_while(fit).take(timing.frame_bytes / CALLING_BYTES));
+        let turns = Vec::from_iter(due.iter().copied().map_while(fit).take(timing.frame_bytes / CALLING_BYTES));
         self.has_left_some = turns.len() < wanted;
+        let may_knock =
+            |it: &Station| !is_crowded || it.need >= Need::Urgent || now - it.called_at > 2 * self.rotation();
+        let mut left_out = due.iter().take(wanted).skip(turns.len());
+        self.has_left_knockers = left_out.any(|(_, _, id, _)| may_knock(&self.stations[id]));
         turns
     }
 

@@ -70,7 +70,7 @@ impl Framing<'_> {
     pub fn note_letter(&mut self, role: Role, id: NodeId) {
         let is_crowded = self.peers.nets.iter().filter_map(|nets| nets.get(role)).any(|net| net.access.is_crowded());
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        exchange.on_net.get_or_insert_default().note_letter(self.now, role, is_crowded);
+        exchange.on_net.get_or_insert_default().note_letter(self.now, role, is_crowded, exchange.period.time());
         exchange.telemetry.is_on_crowded_net = is_crowded;
         let Some(net) = self.peers.nets.as_mut().and_then(|nets| nets.get_mut(role)) else { return };
         if id == net.access.net() {

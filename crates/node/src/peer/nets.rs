@@ -177,8 +177,12 @@ pub struct OnNet {
     /// As of its last letter: whether the net had no air to spare, and whether cards kept coming, so that one was always on its way.
     pub is_crowded: bool,
     pub is_changing: bool,
+    /// Likewise, whether the receipts of a command were likely to be on their way.
+    is_confirming: bool,
     /// When the last few letters with cards came, the latest first.
     pub cards_at: [Option<Time>; 3],
+    /// When a command last came.
+    ordered_at: Option<Time>,
     /// The commands and maydays that the peer has just acknowledged, each with when, and the units that its side then stood for.
     given: VecDeque<(Time, Key)>,
     given_for: Vec<NodeId>,
@@ -188,6 +192,11 @@ pub struct OnNet {
 impl Exchange {
     /// Whether the session crosses a net on which a routine comparison would cost much, and find only what is on its way.
     pub fn is_on_busy_net(&self) -> bool {
+        self.is_on_changing_net() || self.on_net.as_ref().is_some_and(|on_net| on_net.is_confirming)
+    }
+
+    /// The same, whatever commands have come.
+    pub fn is_on_changing_net(&self) -> bool {
         self.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded || on_net.is_changing)
     }
 
@@ -226,17 +235,22 @@ impl Exchange {
 
 impl OnNet {
     const CHANGING_FOR: Time = 12 * SECOND;
+    const CONFIRMING_PERIODS: Time = 10;
     const CROSSES_FOR: Time = 25 * SECOND;
 
     pub fn note_item(&mut self, now: Time, item: &Item) {
         self.courier.note_item(now, item);
+        if matches!(item, Item::Command { .. }) {
+            self.ordered_at = Some(now);
+        }
         if matches!(item, Item::Card { .. }) && self.cards_at[0] != Some(now) {
             self.cards_at.rotate_right(1);
             self.cards_at[0] = Some(now);
         }
     }
 
-    pub fn note_letter(&mut self, now: Time, role: Role, is_crowded: bool) {
+    pub fn note_letter(&mut self, now: Time, role: Role, is_crowded: bool, period: Time) {
+        self.is_confirming = self.ordered_at > Some(now - Self::CONFIRMING_PERIODS * period);
         (self.heard_on, self.is_crowded) = (Some(role), is_crowded);
         self.opened_at.get_or_insert(now);
         self.is_changing =

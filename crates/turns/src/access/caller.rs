@@ -7,7 +7,7 @@ use super::station::LONG_PERIOD;
 use super::{ALARM, Access, Grant, Need, PERIOD_STEP, Slot};
 use crate::frame::{Call, Frame};
 use crate::load::{Load, Packed};
-use crate::roll::ROUTINE_MAX;
+use crate::roll::{FREE_DOORS_IN_A_ROUND_MAX, ROUTINE_MAX};
 use crate::timing::Size;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
@@ -222,6 +222,8 @@ impl Access {
             }
             () if self.is_calling_roll() && now - self.doors_at < 2 * self.timing.scaled(DOORS_PERIOD) => 1,
             () if self.is_hushed() || !self.is_busy() => resting,
+            // A crew vouches for no later time until enough free doors have gone by, so those go ahead of old telemetry.
+            () if self.is_crowded && self.roll.wants_free_doors() && !is_thin => FREE_DOORS_IN_A_ROUND_MAX,
             () if now - self.doors_at >= self.timing.scaled(DOORS_PERIOD) * self.floor.callers() => FEW_DOORS,
             () => earned,
         };

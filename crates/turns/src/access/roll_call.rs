@@ -1,5 +1,5 @@
 //! A round of a roll call. Its call has a question, and each of its turns that is shorter than a frame is a *slot* for an answer.
-//! The owner says whom it awaits. The only other turns are for stations that have something urgent.
+//! The owner says whom it awaits. The only other turns are for stations that have something urgent, or are overdue.
 
 use echelon_incident::{NodeId, Role};
 
@@ -19,6 +19,7 @@ const FEW_WHOLE_TURNS: usize = 5;
 pub(super) const COPIES_MAX: usize = 3;
 /// A flood of maydays must not hide who has an order.
 const URGENT_TURNS_MAX: usize = 2;
+const OVERDUE_TURNS_MAX: usize = 2;
 
 /// A head needs about this long after its start to open its sessions. It allows a little longer than its standby does.
 const COVERED_FOR: Time = 10 * SECOND;
@@ -97,6 +98,12 @@ impl Access {
         // Two frames hold a hello or a mayday twice.
         let wholes = urgent.len() + seats.iter().filter(|&&(_, seat)| seat == Seat::Whole).count();
         let whole = Size(Size::FRAME.0 + u8::from(wholes <= FEW_WHOLE_TURNS));
+        // A round that follows an order is long enough as it is.
+        let mut overdue = self.roll.overdue(self.polled_at, self.floor.callers());
+        let has_whole_turn = |&station: &NodeId| urgent.contains(&station) || seats.contains(&(station, Seat::Whole));
+        overdue.retain(|station| !(grant.is_order || seats.is_empty() || has_whole_turn(station)));
+        overdue.truncate(OVERDUE_TURNS_MAX);
+        let late = |station| (station, Size(Size::FRAME.0 + u8::from(self.roll.misses(station) > Some(0))));
         let size = |(station, seat): (NodeId, Seat)| {
             let Seat::Answer(bytes) = seat else { return (station, whole) };
             let letters = vec![(Letter { to: None, bytes: vec![0; bytes] }, None)];
@@ -105,7 +112,8 @@ impl Access {
             let bytes = copies * each - RADIO_HEADER_BYTES - timing.between_bytes();
             (station, (0..Size::FRAME.0).map(Size).find(|&it| timing.frames(it).1 >= bytes).unwrap_or(Size::FRAME))
         };
-        let mut others = Vec::from_iter(seats.into_iter().filter(|(id, _)| !urgent.contains(id)).map(size));
+        let seats = seats.into_iter().filter(|(id, _)| !(urgent.contains(id) || overdue.contains(id)));
+        let mut others = Vec::from_iter(seats.map(size).chain(overdue.iter().copied().map(late)));
         // Many short slots must not wait for a few hellos.
         others.sort_by_key(|&(station, size)| (size >= Size::FRAME, station));
         let mut took = 0;

@@ -19,6 +19,8 @@ const RIVALS: [u32; 8] = [1, 1, 2, 3, 6, 10, 4, 16];
 const RIVALS_OF_NEWCOMERS: [u32; 4] = [5, 8, 5, 14];
 /// Long rounds are few chances, so luck alone could keep a newcomer silent for half a minute.
 const KNOCKS_WITHIN: Time = 5 * SECOND;
+/// A crowded net has few doors, so there a newcomer takes its first chances. A crowd loses only so many rounds by that.
+const SURE_KNOCKS: usize = 2;
 /// A newcomer that has knocked in vain may be in a crowd, and is so many times less likely to knock at a *thin* door. One in twenty
 /// of those then has a single knock even among 500 radios, which is as many as a caller takes.
 const THINNING: [u32; 3] = [1, 4, 12];
@@ -112,6 +114,9 @@ impl Access {
         let is_newcomer = self.turn_had_at == LONG_AGO;
         let all: &[u32] = if is_newcomer { &RIVALS_OF_NEWCOMERS } else { &RIVALS };
         let knocks = self.knocks as usize;
+        if is_newcomer && self.is_crowded && knocks < SURE_KNOCKS {
+            return self.wants_door(at);
+        }
         let is_good_chance = is_newcomer && knocks > 0 && !self.is_thin && self.doors >= MANY_DOORS;
         let is_overdue = is_good_chance && at - self.sent_until > self.timing.scaled(KNOCKS_WITHIN);
         let rivals = if is_overdue { 1 } else { all[knocks.min(all.len() - 2 + knocks % 2)] };

@@ -10,7 +10,7 @@ use super::broadcasts::{is_news, owes_many_cards};
 use crate::frames::fill::Filled;
 use crate::frames::turn::{Carries, Turn};
 use crate::frames::{Framing, Sent};
-use crate::peer::{Class, Key, Net};
+use crate::peer::{Class, Exchange, Key, Net};
 use crate::wire::{Remark, Verdict};
 
 /// An acknowledgment tells of nine frames, so no more than this many go without one.
@@ -35,6 +35,8 @@ const HELLO_PERIODS_MAX: Time = 30 * SECOND;
 /// Each station has its own list of who is present. This keeps news of that to a few hundredths of the air.
 const PRESENCE_BYTES_PER_PERIOD: Time = 6;
 const PRESENCE_REST_MAX: Time = 18 * SECOND;
+/// Totals that go later than this after they fell due as news are a repeat.
+const LAST_WORD_FOR: Time = 40 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Takes {
@@ -78,12 +80,14 @@ impl Framing<'_> {
             || self.endpoint.session(id).is_some_and(|session| 2 * session.awaited() >= AWAITED_MAX);
         let has_yet_to_ask = exchange.resync.is_peer_filled().is_none()
             && self.incident.tree.tier(id) > self.incident.tree.tier(self.me);
-        let is_about_to_compare = !self.peers[&id].has_given_all() && (has_yet_to_ask || !exchange.is_on_busy_net());
+        let is_about_to_compare =
+            !self.peers[&id].has_given_all() && (has_yet_to_ask || !exchange.is_on_changing_net());
         let reply = |sent: &Sent| match *sent {
             Sent::Key(Class::Roster, Key::Remark(serial)) if is_all_clear(serial) => Reply::InTime,
             Sent::Key(Class::Roster, Key::Remark(_)) => Reply::Full,
             Sent::Key(_, Key::Advert) if is_about_to_compare => Reply::Full,
             Sent::Key(Class::Orders, _) | Sent::Readings(_) => Reply::Acknowledgment,
+            _ if self.is_last_word(exchange, sent) => Reply::InTime,
             _ if is_routine(sent) => Reply::AtLeisure,
             Sent::Key(_, key) if !is_awaited && is_news(key) && carried.len() <= NEWS_AT_LEISURE_MAX => {
                 Reply::AtLeisure
@@ -92,6 +96,15 @@ impl Framing<'_> {
             _ => Reply::Acknowledgment,
         };
         carried.iter().map(reply).max().unwrap_or(Reply::AtLeisure)
+    }
+
+    /// Whether it is news that no other may follow, so that its loss must be known in time.
+    pub(super) fn is_last_word(&self, exchange: &Exchange, sent: &Sent) -> bool {
+        match sent {
+            Sent::Key(_, Key::Summary(_)) => exchange.scheduler.repeat_at > Some(self.now - LAST_WORD_FOR),
+            Sent::Key(_, Key::MaydayFix(_)) => true,
+            _ => false,
+        }
     }
 
     pub(super) fn add_handshakes(&mut self, sending: &mut Sending) {
@@ -269,12 +282,14 @@ impl Framing<'_> {
                     Carries::All(exchange.scheduler.shares.choose_lead(|class| due[class as usize]))
                 }
             };
-            let is_rested = exchange.on_net.as_ref().is_none_or(|on_net| on_net.presence_at <= now);
+            // A station that has missed its turn may have missed the last report with the call.
+            let has_missed = sending.net.access.is_crowded() && matches!(sending.net.access.misses(id), Some(1 | 2));
+            let is_rested = has_missed || exchange.on_net.as_ref().is_none_or(|on_net| on_net.presence_at <= now);
             // A device has little use for who is present until it knows who they are, unless that takes long.
             let lacks_roster = exchange.interest.is_device()
                 && owes_many_cards(&exchange.outbox)
                 && !exchange.interest.has_long_roster(framing.replica);
-            let may_ride = is_whole || (takes == Takes::Presence && exchange.presence.due_at <= now);
+            let may_ride = is_whole || (takes == Takes::Presence && (has_missed || exchange.presence.due_at <= now));
             let has_presence = may_ride && role.tells_presence && is_rested && !lacks_roster;
             Some(Turn {
                 carries,
@@ -299,12 +314,17 @@ impl Framing<'_> {
         if let Some(report) = token.iter().find_map(report_bytes).filter(|_| !role.is_upstream) {
             // A unit stops vouching for what it has not been told lately.
             let most = PRESENCE_REST_MAX / if self.incident.tree.is_unit(id) { 4 } else { 1 };
+            // It then rides on each routine turn's acknowledgment, however far apart those are.
+            let most = if sending.net.access.has_waiting() { most } else { most * 2 / 3 };
             let rest = sending.net.access.period() * report.len() as Time / PRESENCE_BYTES_PER_PERIOD;
             self.peers.exchange_mut(id)?.on_net.get_or_insert_default().presence_at = now + rest.min(most);
         }
+        // Such a station has mostly missed a broadcast, and has no time to wait for another routine turn.
+        let has_last_word = |with: &Exchange| token.iter().any(|sent| self.is_last_word(with, sent));
+        let is_late = sending.net.access.is_crowded() && self.peers[&id].exchange.as_deref().is_some_and(has_last_word);
         if ask > Ask::Never {
             let reply = self.reply_to(id, &token, payload.len() <= DOUBLED_BYTES_MAX / 2);
-            sending.net.access.expect(id, if owes_key { reply.max(Reply::Acknowledgment) } else { reply });
+            sending.net.access.expect(id, if owes_key || is_late { reply.max(Reply::Acknowledgment) } else { reply });
         }
         let is_routine = token.iter().all(is_routine);
         let ask = if is_routine { ask.min(Ask::Later) } else { ask };
@@ -319,8 +339,8 @@ impl Framing<'_> {
             with.awaits_word() && !Class::ALL[..=Class::Roster as usize].iter().any(|&it| with.outbox.has_waiting(it))
         });
         let bytes = self.endpoint.seal_letter(now, id, (&payload, ask, token), key_room)?;
-        let is_doubled =
-            is_calling && (is_opening || is_last || is_evacuating || owes_key || bytes.len() <= DOUBLED_BYTES_MAX);
+        let is_doubled = is_calling
+            && (is_opening || is_last || is_late || is_evacuating || owes_key || bytes.len() <= DOUBLED_BYTES_MAX);
         sending.told_twice.extend((is_doubled || copies.is_some()).then_some(id));
         sending.grant.load.add(Letter { to: Some(id), bytes }, copies.unwrap_or(1 + usize::from(is_doubled)));
         if is_whole || owes_key || !payload.is_empty() {

@@ -13,7 +13,7 @@ use crate::replica::Replica;
 
 /// An older order is part of a backlog, and takes its turn.
 const PRESSING_FOR: Time = 10 * SECOND;
-/// How long a child's hello to the standby may be put off.
+/// How long a child's hello to the standby may be put off on a crowded net.
 const STANDBY_DIALLED_WITHIN: Time = 60 * SECOND;
 const HEAD_FINDS_WAY_WITHIN: Time = 10 * SECOND;
 const HASTY_ORDERS_MAX: usize = 3;
@@ -196,7 +196,9 @@ impl Framing<'_> {
             // The standby may be the only way up. But a head that has just started needs a little time to find its own.
             let is_cut_off = head.and_then(|with| with.root()).is_some_and(|root| !self.incident.tree.is_post(root));
             let patience = if is_cut_off { HEAD_FINDS_WAY_WITHIN } else { STANDBY_DIALLED_WITHIN };
-            sent == 0 && is_busy && !net.access.is_lost() && self.now - due < patience
+            // A crew's hellos would take the turns in which it is catching up.
+            let is_catching_up = !is_cut_off && head.is_some_and(|with| !with.resync.is_level());
+            sent == 0 && is_busy && !net.access.is_lost() && (self.now - due < patience || is_catching_up)
         };
         let has_turn = net.role != Role::Child
             || [net.access.net(), net.access.caller()].contains(&id)

@@ -13,7 +13,7 @@ use crate::change::Change;
 use crate::disk::Row;
 use crate::disk::record::Fact;
 use crate::peer::{Class, Cue, DEAD_AFTER, Key, Source};
-use crate::period::Timer;
+use crate::period::{Period, Timer};
 use crate::replica::Call;
 use crate::signing::{Statement, seal_in};
 use crate::sync::Replicating;
@@ -38,6 +38,9 @@ const ENDED_MAX: usize = 8;
 #[derive(Default)]
 pub struct MaydayWatch {
     follow_at: Time,
+    /// When callers that have moved may next be followed, and each caller's count of events when that was last done.
+    moves_at: Time,
+    followed: Vec<(NodeId, u64)>,
     strays_at: Time,
     /// When this unit last saved a move.
     pub(super) moved_at: Time,
@@ -398,10 +401,24 @@ impl Replicating<'_> {
         }
     }
 
+    /// Across slow nets, the period for repeats would take most of a position's minute. So one that has changed goes as often as on links.
+    fn follow_moving_callers(&mut self) {
+        let (period, watch) = (FOLLOW_PERIOD.at(Period::NONE), &mut self.state.maydays);
+        if self.is_device || self.now < watch.moves_at || FOLLOW_PERIOD.at(self.replica.path_period) == period {
+            return;
+        }
+        let seen = |device: NodeId| Some((device, self.replica.location(device)?.events));
+        let before = std::mem::replace(&mut watch.followed, self.replica.maydays.callers().filter_map(seen).collect());
+        let moved = Vec::from_iter(watch.followed.iter().filter(|it| before.binary_search(it).is_err()).map(|it| it.0));
+        watch.moves_at = if moved.is_empty() { self.now } else { self.now + period };
+        moved.into_iter().for_each(|device| self.spread_location(device.into(), None, &[Way::Up, Way::Down]));
+    }
+
     /// At every tick.
     pub(crate) fn review_maydays(&mut self) {
         self.review_clearings();
         self.add_heard_callers();
+        self.follow_moving_callers();
         if self.now < self.state.maydays.follow_at {
             return;
         }

@@ -18,6 +18,8 @@ const PERIOD_TO_DEVICE: Timer = Timer::new(12 * SECOND, 8);
 const PERIOD_ONCE_SETTLED: Time = 2 * SECOND;
 /// On a net they would take a tenth of the air, so totals that keep changing go so many times less often.
 const NET_THINNING: Time = 4;
+/// They go half as often again on a net whose period is this long.
+const SLOW_PERIOD: Time = 3 * SECOND;
 /// Readings cross a net in lumps, so there totals have come to rest only once none has come for the path's period, or for this.
 const SETTLED_AFTER_MAX: Time = 10 * SECOND;
 /// On a poor link they would take all the air, so each period is this much longer.
@@ -131,15 +133,25 @@ impl Replicating<'_> {
             }
             let period = if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT };
             let period = period.times(if exchange.on_net.is_some() { NET_THINNING } else { 1 }).at(exchange.period);
+            let is_on_slow_net = exchange.period.time() >= SLOW_PERIOD;
+            let period = if is_on_slow_net { 2 * period } else { period };
             let silence = 2 * PERIOD_TO_DEVICE.at(replica.path_period);
             let is_to_post = way == Way::Up || exchange.interest.has_over(replica.tree(), replica.tree().top());
             let rising = divisions.iter().filter(|_| is_to_post && goes_up).map(|division| (NodeId(division), 0));
             let needed = exchange.summaries_needed(replica.tree()).map(|unit| (unit, period));
             // A crew's own totals stand still between any two of its turns. A crowded net has air only for the end of all changes.
-            let is_at_rest = !exchange.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded)
+            let is_at_rest = !(is_on_slow_net || exchange.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded))
                 || replica.summaries.get(&replica.tree().top()).is_none_or(|top| top.is_settled);
+            let all = Vec::from_iter(rising.chain(needed));
+            // A broadcast of one summary takes over half the air of one with four, so the others go with the first that is due.
+            let is_repeated = |&(unit, period): &(NodeId, Time)| {
+                let last = exchange.summaries_sent.get(&unit).zip(replica.summaries.get(&unit)).filter(|_| period > 0);
+                last.is_some_and(|(&(at, _), summary)| now - at >= period + extra && summary.at > Some(at - silence))
+            };
+            let goes_early = exchange.on_net.is_some() && all.iter().any(is_repeated);
             let mut any = false;
-            for (unit, period) in rising.chain(needed).collect::<Vec<_>>() {
+            for (unit, period) in all {
+                let period = if goes_early { period / 4 } else { period };
                 let Some(summary) = replica.summaries.get(&unit) else { continue };
                 // A unit passes settled totals on to its net sooner than others, so it must be told when they have settled.
                 let tells_settling = has_nets && !exchange.interest.is_device() && period > 0;
