@@ -2,6 +2,7 @@
 
 use echelon_api::{Reply, Request};
 use echelon_incident::Tier;
+use echelon_scenario::{Promise, Scenario};
 use echelon_sim::{Cluster, Options, SECOND, run};
 use echelon_suites::*;
 
@@ -43,10 +44,32 @@ fn a_resting_device_does_not_wait_for_its_turn_to_report_a_position() {
     }
 }
 
+/// A timer for the whole path once held each position for up to 45 s, and 7 of these seeds were late. About one in ten still is.
+#[test]
+fn team_mates_follow_a_caller_in_time_on_long_range_radios() {
+    let text = "shape = '1x1x3x10'
+        duration_s = 200
+        startup_s = 240
+        net = { tiers = ['crew', 'strike'], kbps = 3.5, key_up_ms = 30 }
+        load = { events_per_s = 0.033, commands_per_min = 0, moves_per_h = 0, capability_changes_per_h = 0 }
+        step = [
+            { at_s = 10, every_s = 30, times = 7, do = 'command', nodes = 'ic' },
+            { at_s = 1, every_s = 5, times = 6, do = 'burst', kind = 'mayday', nodes = { tier = 'device', count = 1 } },
+        ]";
+    let is_late = |&seed: &u64| {
+        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+        assert!(!report.has_lasting_wrong(), "seed {seed}:\n{report}");
+        report.promises[&Promise::Critical].violations > 0
+    };
+    let late = Vec::from_iter((1..=10).filter(is_late));
+    assert!(late.len() <= 4, "{late:?}");
+}
+
+/// About every other seed shows it, and the first that does ends the test.
 #[test]
 #[should_panic(expected = "bug 3440")]
 fn open_the_picture_keeps_its_minute_on_long_range_radios() {
-    for seed in 1..=3 {
+    for seed in 1..=40 {
         let text = format!(
             "shape = '1x2x3x10'
             duration_s = 400
