@@ -30,6 +30,9 @@ On the scenario of the open test below, 2 of 60 seeds fail. Both were traced, an
 - In one, a radio heard only two of its head's frames in the last 7.5 s, and the head none of its own. It was called 14 times meanwhile. Its reply was true, as its link was out.
 - In the other, the radio's own link was sound. Its head sent it two new adverts in the last 4 s, and it began a comparison. The head's uplink was not traced.
 
+A third, one of 80 seeds on a later build, had two fades at once. The standby heard nothing of the head for 1.8 s, and began to call. A resting radio heard six of those rounds in 3 s, and in its own fade none of the head's, so it gave the head up.
+Its crew-mates were still taking the head's turns, which it could have counted as word of the head. That was not tried.
+
 ## Cost
 One short turn after some lost acknowledgments.
 

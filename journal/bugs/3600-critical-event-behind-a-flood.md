@@ -1,20 +1,30 @@
-Status: open
+Status: fixed
 
 # 3600: On half-duplex links, a critical event can miss its minute behind hundreds of maydays
 
 ## Found by
-[Scenario 66224](3600-66224.toml), which was among those that once failed, after [the changes for bad days](../bad-days.md).
+[Scenario 66224](../../scenarios/once-failed/66224.toml), after [the changes for bad days](../bad-days.md).
 
 ## How it showed
-One critical event of 986 reached `ic` after 61.2 s. On `389950af` the slowest took 48.7 s. On ten other seeds, a critical event was late in one on `389950af`, and in three on `79721b0f`.
-That is too few to tell a change from chance.
-One of the ten also broke `counted_once` on each build. Whether that was only late was not checked.
+One critical event of 986 reached `ic` after 61.2 s. Under 20 redraws of the losses, 8 runs were late, and the slowest event took 80 s.
 
 ## Cause
-It is not traced. The scenario fills both divisions' uplinks with about 200 maydays, and has never had much slack ([K26](K26-maydays-cross-again.md)).
+The scenario sends about three maydays a second up each division's link. A link that is behind on critical events sends few copies, except of a mayday that is under 5 s old, and here there always was one.
+So each mayday crossed 2.5 times where the loss calls for 1.4. Maydays took 700 B/s of one uplink, and other critical events 96 B/s of the 115 that they needed.
+
+## Fix
+Such a link repeats at full pace only a caller's first open mayday. A later one still goes ahead of other events, and goes again as soon as it is known to be lost.
+
+| under 20 redraws | late | slowest event of each run, s |
+| --- | ---: | ---: |
+| before | 8 | 33 to 80 |
+| the fix | 0 | 33 to 53 |
+| the fix, and acknowledgments that wait 100 ms for a ride | 0 | 30 to 52 |
+
+The last row gained too little to keep, though bare acknowledgments take a tenth of that link.
 
 ## What failed
-Each was tried on the scenario's own seed and on those ten.
+These came before the link's air had been counted. Each was tried on the scenario's own seed and on ten others.
 
 | change, while the uplink has over 16 critical events to send | its own seed | others that broke a promise |
 | --- | --- | ---: |
@@ -25,8 +35,7 @@ Each was tried on the scenario's own seed and on those ten.
 | a late mayday does not go round the ring of divisions | in time | 4 |
 | nor does it at any other time, while the uplink answers | in time | 5 |
 
-The last two would have made the test pass, but only by drawing its losses afresh. Neither was kept.
+The last two would have made the test pass, but only by drawing its losses afresh.
 
 ## Test
-The scenario was right, and the node fails it. It has left `scenarios/once-failed` for the expected failure `open_a_critical_event_keeps_its_minute_behind_maydays_on_half_duplex_links`, which tries 64 seeds.
-Another test requires that its own seed breaks no other promise, and is under 5 s late. A second reader refused the change, as it is looser, and the fix is still owed.
+The scenario is in `scenarios/once-failed`, unchanged. For a time it was an expected failure instead, which a second reader refused.
