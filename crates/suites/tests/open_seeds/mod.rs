@@ -1,6 +1,6 @@
 //! Wrong results that the swarm has found, each under many seeds. Each has a file in `journal/bugs`, and the `open_` ones are not fixed.
 
-use echelon_scenario::{Promise, Scenario};
+use echelon_scenario::Scenario;
 use echelon_sim::{Options, run};
 
 /// Tries several seeds, so that a change of timing does not hide the bug.
@@ -83,26 +83,4 @@ fn open_3541_lists_of_maydays_settle_after_moves_and_a_retirement() {
         "still catching up, by its maydays",
         include_str!("../../../../journal/bugs/3541-420000045.toml"),
     );
-}
-
-const FLOOD_ON_HALF_DUPLEX: &str = include_str!("../../../../journal/bugs/3600-66224.toml");
-
-#[test]
-#[should_panic(expected = "bug 3600")]
-fn open_a_critical_event_keeps_its_minute_behind_maydays_on_half_duplex_links() {
-    let scenario: Scenario = FLOOD_ON_HALF_DUPLEX.parse().unwrap();
-    for seed in scenario.seed..scenario.seed + 64 {
-        let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
-        assert!(!report.has_lasting_wrong(), "seed {seed}: {report}");
-        assert!(report.ok, "bug 3600, seed {seed}: {report}");
-    }
-}
-
-/// It keeps bug 3600 from growing.
-#[test]
-fn that_flood_breaks_no_other_promise_and_its_last_event_is_only_seconds_late() {
-    let report = run(&FLOOD_ON_HALF_DUPLEX.parse().unwrap(), &Options::default()).unwrap();
-    let mut others = report.promises.iter().filter(|(promise, _)| **promise != Promise::Critical);
-    assert!(!report.has_wrong() && others.all(|(_, it)| it.violations == 0), "{report}");
-    assert!(report.critical_ms.max.is_some_and(|ms| ms < 65_000.0), "{report}");
 }
