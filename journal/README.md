@@ -179,5 +179,6 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A newcomer's first turns](net-openings.md)
 - [One transfer for all who are behind](net-transfers.md)
 - [What goes last on a net](net-spare-air.md)
+- [Air by deadline on slow and crowded nets](net-deadlines.md)
 - [The promises that were weakened, and whether they can hold again](weakened-promises.md)
 - [Four promises about keys that were weakened](weakened-promises-on-keys.md)
