@@ -110,7 +110,7 @@ impl Peers {
     /// At every tick.
     pub fn report_vias(&mut self, now: Time, replica: &Replica, me: NodeId) {
         let tree = replica.tree();
-        if tree.is_device(me) || tree.repeaters().is_empty() {
+        if tree.is_device(me) {
             return;
         }
         self.review_carriers(now, tree, me);
