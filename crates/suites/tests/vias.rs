@@ -93,3 +93,17 @@ fn on_a_net_radios_are_via_the_standby_while_their_head_is_dead() {
     cluster.start(CREW, echelon_sim::StartDisk::Kept);
     expect_vias(&mut cluster, &["ic"], &id, [None, None]);
 }
+
+#[test]
+fn a_team_behind_a_ridge_is_via_the_repeater_whichever_of_its_relays_hears_that() {
+    for bridged in [STRIKE, "d1-s1-c2"] {
+        let mut cluster = settled("shape = '1x2x2x2'\nrepeaters = 1");
+        let id = cluster.at("d1").evacuate(CREW);
+        cluster.cut(STRIKE);
+        let bridge = cluster.bridge(bridged, "r1");
+        expect_vias(&mut cluster, &["ic", "d1"], &id, [Some("r1"); 2]);
+        assert!(roll_call(&mut cluster, STRIKE, &id).via.is_empty());
+        cluster.mend(bridge);
+        expect_vias(&mut cluster, &["ic", "d1"], &id, [None, None]);
+    }
+}

@@ -37,7 +37,11 @@ impl Node {
         self.endpoint.set_period(nets.radio, access.period());
         nets.all.retain(|net| net.role != role);
         nets.all.reserve_exact(1);
-        nets.all.push(Net::new(role, access, now + JOINING_FOR));
+        let mut net = Net::new(role, access, now + JOINING_FOR);
+        if tree.is_repeater(me) {
+            net.roll_call.set_on_repeater();
+        }
+        nets.all.push(net);
         nets.all
             .last_mut()
             .filter(|_| role == Role::Head)

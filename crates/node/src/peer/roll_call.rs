@@ -17,6 +17,8 @@ use crate::wire::Question;
 // These times suit 20 kbps. They are stretched for a slower radio.
 /// For how long roll calls may have the net to themselves. After that they get half of it.
 const CREDIT_MAX: Time = 5 * SECOND;
+/// A repeater's roll call must first open every session, and its pass may be too short for anything else.
+const REPEATERS_CREDIT_MAX: Time = 12 * SECOND;
 /// A unit is asked in every round while it says that its own roll call goes on, for this long at most without a new receipt.
 const UNIT_AWAITED_FOR: Time = 10 * SECOND;
 /// The first rest of a station that has had its tries. Each is twice as long as the last.
@@ -98,6 +100,7 @@ pub struct RollCall<Q> {
     asked: VecDeque<(Round, Q)>,
     /// For how much longer rounds may be kept for roll calls.
     credit: Time,
+    credit_max: Time,
     /// When the last burst began, and how long its round was if that was a roll call.
     burst_at: Time,
     took: Time,
@@ -135,6 +138,7 @@ impl<Q> RollCall<Q> {
             answering: BTreeMap::new(),
             asked: VecDeque::new(),
             credit: CREDIT_MAX * second / SECOND,
+            credit_max: CREDIT_MAX * second / SECOND,
             burst_at: LONG_AGO,
             took: 0,
             evacuated_at: LONG_AGO,
@@ -152,8 +156,13 @@ impl<Q> RollCall<Q> {
     }
 
     /// Other orders leave most of it for an evacuation.
+    pub fn set_on_repeater(&mut self) {
+        self.credit_max = self.stretched(REPEATERS_CREDIT_MAX);
+        self.credit = self.credit_max;
+    }
+
     fn has_credit_for(&self, order: Order) -> bool {
-        self.credit > if order.is_evacuation { 0 } else { self.stretched(CREDIT_MAX) * 2 / 3 }
+        self.credit > if order.is_evacuation { 0 } else { self.credit_max * 2 / 3 }
     }
 
     /// For each fresh order, before a burst is planned.
@@ -166,7 +175,7 @@ impl<Q> RollCall<Q> {
         if order.is_evacuation {
             // What older orders have spent must not hold it up, unless evacuations keep coming.
             let since = now - std::mem::replace(&mut self.evacuated_at, now);
-            let most = self.stretched(CREDIT_MAX);
+            let most = self.credit_max;
             self.credit = if since >= most { self.credit.max(most.min(since / 2)) } else { self.credit };
         }
     }
@@ -184,7 +193,7 @@ impl<Q> RollCall<Q> {
     fn review(&mut self, now: Time, callers: usize, awaited: &[Awaited]) {
         let ours = (now - std::mem::replace(&mut self.burst_at, now)) / callers as Time;
         let earned = if std::mem::take(&mut self.took) > 0 { 0 } else { ours };
-        self.credit = self.credit.saturating_add(earned).min(self.stretched(CREDIT_MAX));
+        self.credit = self.credit.saturating_add(earned).min(self.credit_max);
         let mut before = std::mem::take(&mut self.waits);
         for &each in awaited {
             let last = before.remove(&(each.order, each.station)).filter(|wait| wait.unconfirmed <= each.unconfirmed);
