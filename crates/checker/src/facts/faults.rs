@@ -76,10 +76,10 @@ impl NodeFaults {
         with_room.iter().find(|(from, to)| to - from >= LAG).map_or(NEVER, |(from, _)| from + LAG)
     }
 
-    /// The start that loses what a full disk had shown at `seen`, if it can't have been saved by then, or by the time of the
+    /// The start, or the switching off, that loses what a full disk had shown at `seen`, if it can't have been saved by then, or by the time of the
     /// copy that is put back: or else [`NEVER`].
     pub fn lost_unsaved_at(&self, seen: Micros) -> Micros {
-        let next = self.starts.iter().copied().find(|&start| start > seen);
+        let next = self.starts.iter().copied().chain(self.gone).find(|&start| start > seen);
         let saved = self.entry_saved_by(seen);
         next.filter(|&start| saved > start).unwrap_or_else(|| self.lost_at(saved))
     }

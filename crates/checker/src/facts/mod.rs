@@ -259,7 +259,7 @@ impl Facts {
         }
         match reply {
             Reply::Maydays(Maydays { partial, .. }) | Reply::Commands(Commands { partial, .. }) => {
-                vias::check_partial(setup, read, partial.as_ref(), findings);
+                self.vias.note_partial(setup, read, partial.as_ref(), findings);
             }
             _ => {}
         }
@@ -307,7 +307,7 @@ impl Facts {
     fn take_roll_call(&mut self, read: Read, roll: &RollCallChange, findings: &mut Findings) {
         let setup = &self.setup;
         self.commands.roll_call(setup, read, roll, findings);
-        vias::check_partial(setup, read, roll.partial.as_ref(), findings);
+        self.vias.note_partial(setup, read, roll.partial.as_ref(), findings);
         if let Some(via) = &roll.via {
             let named = via.iter().flat_map(|(carrier, names)| names.iter().map(move |name| (carrier, name)));
             let Command { target, state, area, .. } = &roll.command;

@@ -18,7 +18,11 @@ pub struct Ways {
 }
 
 #[derive(Default)]
-pub struct Vias(pub Vec<Ways>);
+pub struct Vias {
+    pub ways: Vec<Ways>,
+    /// Each reply that gave a repeater as behind.
+    pub behind: Vec<(Read, NodeId)>,
+}
 
 impl Vias {
     /// Each of `named` is a carrier, and one whom it reaches.
@@ -39,14 +43,17 @@ impl Vias {
                 format!("{} gave {name} as via {carrier}, which is itself or a second way", setup.shown(read))
             });
         }
-        self.0.push(Ways { read, covers, carriers });
+        self.ways.push(Ways { read, covers, carriers });
     }
-}
 
-/// No reply waits for a repeater, whether it flies or has landed.
-pub fn check_partial(setup: &Setup, read: Read, partial: Option<&Partial>, findings: &mut Findings) {
-    let mut names = partial.into_iter().flat_map(|partial| partial.out_of_reach.iter().chain(&partial.behind));
-    if let Some(name) = names.find(|name| setup.tree.find(name).is_some_and(|it| setup.tree.is_repeater(it))) {
-        findings.fail(Promise::CountedOnce, || format!("{} was partial for the repeater {name}", setup.shown(read)));
+    /// A repeater is never out of reach, as no one is in it. What it carries may be behind.
+    pub fn note_partial(&mut self, setup: &Setup, read: Read, partial: Option<&Partial>, findings: &mut Findings) {
+        let Some(Partial { out_of_reach, behind, .. }) = partial else { return };
+        let repeater = |name: &String| setup.tree.find(name).filter(|&it| setup.tree.is_repeater(it));
+        if let Some(name) = out_of_reach.iter().find(|name| repeater(name).is_some()) {
+            findings
+                .fail(Promise::CountedOnce, || format!("{} was partial for the repeater {name}", setup.shown(read)));
+        }
+        self.behind.extend(behind.iter().filter_map(repeater).map(|repeater| (read, repeater)));
     }
 }

@@ -1,4 +1,5 @@
-//! That `via` names only one who can have carried, and is given for all whom nothing else reaches.
+//! That `via` names only one who can have carried, and is given for all whom nothing else reaches. And that no reply waits for a
+//! repeater that has landed.
 
 use echelon_incident::NodeId;
 
@@ -17,6 +18,11 @@ const OUTDATED_AFTER: Micros = 75 * SECOND;
 
 pub fn judge(truth: &Truth, findings: &mut Findings) {
     let faults = &truth.facts.faults;
+    for &(read, repeater) in &truth.facts.vias.behind {
+        findings.check_as(Breach::Late, Promise::CaughtUp, may_have_carried(truth, read, read.node, repeater), || {
+            format!("{} was partial for the repeater {}, which had landed", truth.shown(read), truth.name(repeater))
+        });
+    }
     let has_other_ways = |node| !faults.of(node).bridges.is_empty() || faults.of(node).astray.first().is_some();
     if !truth.tree.stations().any(has_other_ways) {
         return;
@@ -26,7 +32,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         Some((device, truth.steady_part(&only_via, device, TOP))).filter(|it| it.1.first().is_some())
     };
     let reached = Vec::from_iter(truth.devices().filter_map(reached));
-    for ways @ Ways { read, carriers, .. } in &truth.facts.vias.0 {
+    for ways @ Ways { read, carriers, .. } in &truth.facts.vias.ways {
         for (&node, &carrier) in carriers {
             let what = || format!("{} gave {} as via {}", truth.shown(*read), truth.name(node), truth.name(carrier));
             findings.check(Promise::CountedOnce, may_have_carried(truth, *read, node, carrier), || {

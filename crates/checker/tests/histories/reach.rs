@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use echelon_api::Reply;
-use echelon_checker::Promise::{Converged, CountedOnce, Critical, Delivered};
+use echelon_checker::Promise::{CaughtUp, Converged, CountedOnce, Critical, Delivered};
 use echelon_checker::history::{Disk, Entry, Micros};
 
 use crate::model::{self, HIDDEN, s};
@@ -162,6 +162,12 @@ fn a_repeater_is_in_no_roll_call_and_makes_none_partial() {
     let mut history = History::with_repeater();
     alter!(history, "ic", s(20)..s(21), RollCall(roll) => roll.partial.get_or_insert_default().out_of_reach.push("r1".into()));
     history.breaks(&[CountedOnce], "partial for the repeater r1");
+
+    let mut history = History::with_repeater();
+    alter!(history, "ic", s(20)..s(21), RollCall(roll) => roll.partial.get_or_insert_default().behind.push("r1".into()));
+    history.is_late(CaughtUp, "which had landed");
+    history.bridge(["d1-s1", "r1"], s(15)..s(25));
+    history.passes();
 }
 
 /// Both are away from their relays from 21 s on, which is just after `o1` has come.
