@@ -204,6 +204,39 @@ fn a_repeater_that_has_landed_makes_nothing_stale_or_partial() {
 }
 
 #[test]
+fn maydays_that_are_still_crossing_a_repeater_keep_the_list_partial_under_their_teams_name() {
+    let mut cluster = behind_a_ridge("1x2x2x2", STRIKE, 1);
+    (0..8).for_each(|seed| _ = cluster.at(DEVICE).emit(critical("mayday", &garble(900, seed))));
+    cluster.run_for(30 * SECOND);
+    cluster.bridge(STRIKE, REPEATER);
+    cluster.expect("all have come", |cluster| {
+        let list = list(cluster, "ic");
+        let named = list.partial.iter().flat_map(|partial| partial.behind.iter().chain(&partial.out_of_reach));
+        assert!(named.clone().all(|name| name != REPEATER) && (list.maydays.len() == 8 || named.count() > 0));
+        list.partial.is_none()
+    });
+}
+
+#[test]
+fn a_repeater_that_is_added_after_the_cut_is_found_too() {
+    for (seed, heard) in (1..).zip([STRIKE, CREW, DEVICE]) {
+        let mut cluster = behind_a_ridge("2x2x2x2", STRIKE, seed);
+        let unit = NewUnit { unit: "Air Attack".into(), repeater: true, ..NewUnit::default() };
+        let key = key_from(&mut cluster, "ic", Request::AddUnit { unit, key: None });
+        cluster.start_new(REPEATER, &key);
+        if heard == DEVICE {
+            // A radio has no address, and learns of it from its crew.
+            let pass = cluster.bridge(CREW, REPEATER);
+            cluster.expect("its crew has been found", |cluster| reaches_ic(cluster, DEVICE));
+            cluster.run_for(20 * SECOND);
+            cluster.mend(pass);
+        }
+        cluster.bridge(heard, REPEATER);
+        cluster.expect_service(DEVICE);
+    }
+}
+
+#[test]
 fn no_one_hails_while_all_is_well_and_a_search_keeps_to_its_share_of_the_air() {
     let mut cluster = settled("1x20x5x1", 1);
     let bytes_to_strangers = |cluster: &mut Cluster, node: &str| {

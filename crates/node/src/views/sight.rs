@@ -5,6 +5,7 @@ use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
 use super::{Sources, View};
+use crate::peer::Peer;
 
 /// How many names a doubt's text gives.
 const NAMES_IN_A_TEXT: usize = 5;
@@ -119,8 +120,9 @@ impl View<'_> {
         for (id, peer) in self.peers.holding_back(&self.incident.tree) {
             let (tree, unit) = (&self.incident.tree, self.replica.unit_of(id));
             let has_scope = peer.exchange.as_ref().is_some_and(|with| with.interest.touches(tree, scope));
-            if (peer.is_upstream || has_scope || tree.contains(scope, unit)) && !behind.contains(&self.name(unit)) {
-                behind.push(self.name(unit));
+            let name = self.name(if tree.is_repeater(unit) { self.beyond_repeater(peer, scope) } else { unit });
+            if (peer.is_upstream || has_scope || tree.contains(scope, unit)) && !behind.contains(&name) {
+                behind.push(name);
             }
         }
         // The maydays of a crew that is moving out go to its new chain.
@@ -129,6 +131,13 @@ impl View<'_> {
         let above = tree.lineage(scope).find(has_all).filter(|&unit| tree.place(unit) != tree.place(scope));
         let whole_on = above.map(|unit| self.name(unit)).or_else(|| self.larger_host(scope));
         Partial { whole_on, out_of_reach, behind, absent: absent.len() }.if_any()
+    }
+
+    /// A repeater has no maydays of its own, so those that it holds back are named for where they come from.
+    fn beyond_repeater(&self, peer: &Peer, scope: NodeId) -> NodeId {
+        let (tree, Some(with)) = (&self.incident.tree, &peer.exchange) else { return scope };
+        let mut units = with.root().filter(|_| peer.is_upstream).into_iter().chain(with.interest.places());
+        units.find(|&unit| !tree.is_repeater(unit)).unwrap_or(scope)
     }
 
     fn unplaced_since(&self) -> Option<Time> {
