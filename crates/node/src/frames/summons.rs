@@ -23,6 +23,9 @@ const TOLD_AGAIN_EVERY: Time = 120 * SECOND;
 impl Framing<'_> {
     /// At every tick. Each child has its own second.
     pub fn summon_silent_units(&mut self) {
+        if self.now - self.replica.started_at < SECOND && !self.saver.meta.filled {
+            self.announce_new_relay();
+        }
         let (tree, me) = (&self.incident.tree, self.me);
         if tree.changes().is_empty() || self.is_device {
             return;
@@ -71,6 +74,17 @@ impl Framing<'_> {
         let (highest, rest): (Vec<_>, Vec<_>) = missing.partition(is_highest);
         for units in [highest, rest].into_iter().filter(|units| !units.is_empty()) {
             self.summon(units[(self.now / SECOND) as usize % units.len()], std::iter::empty());
+        }
+    }
+
+    /// On a unit's new relay that heads a net. Its children would otherwise each spend a letter and a hello on finding that they have the wrong key.
+    fn announce_new_relay(&mut self) {
+        let replacement = self.incident.tree.changes_of(self.me).find(|change| change.is_replacement());
+        let Some((replacement, nets)) = replacement.zip(self.peers.nets.as_mut()) else { return };
+        let (radio, news) = (nets.radio, postcard::to_stdvec(&**replacement).expect("a change serialises"));
+        let Some(net) = nets.get_mut(Role::Head) else { return };
+        for child in net.children(self.replica) {
+            net.answer(child, self.endpoint.summon_at(child, Address::on_net(radio, child), &news).bytes);
         }
     }
 

@@ -11,6 +11,8 @@ pub enum Cue {
     SideChanged,
     /// The tree has changed in our side's division, or in its own chain. What was compared by the old tree does not count.
     TreeChanged { is_of_chain: bool },
+    /// Likewise, but units have only left the division. What a round under way has compared covers all that is left.
+    DivisionShrank,
     /// Some record may differ, and nothing else is sure to bring it.
     MayDiffer,
     /// The link has been dead.

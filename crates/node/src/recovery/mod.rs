@@ -207,8 +207,15 @@ impl Recovering<'_> {
             let moved = self.replica.last_move(id);
             moved.is_exact && watch.is_over(moved.by, path)
         };
+        // A radio that has gone to another crew's net is called no more, but its link would count as alive for a minute.
+        let has_left = |id: NodeId| {
+            let is_on_net = self.peers[&id].exchange.as_ref().is_some_and(|with| with.on_net.is_some());
+            let is_called =
+                self.peers.nets.iter().flat_map(|nets| &nets.all).any(|net| net.access.misses(id).is_some());
+            is_on_net && !is_called && self.incident.tree.is_device(id) && !children.contains(id.0)
+        };
         let is_awaited = |id: NodeId| match self.peers.get(&id).filter(|peer| peer.is_alive) {
-            Some(_) if has_just_moved(id) => false,
+            Some(_) if has_just_moved(id) || has_left(id) => false,
             Some(peer) => !peer.has_given_all() && (peer.is_attached() || watch.may_yet_attach(now, path, id)),
             None => !waited,
         };

@@ -106,7 +106,7 @@ pub struct Replica {
     off_shift: IdSet,
     /// For the moves that it has heard of since the start.
     last_moves: BTreeMap<NodeId, LastMove>,
-    started_at: Time,
+    pub started_at: Time,
     /// When a post's revocation last took anything back, or else the start.
     voided_at: Time,
     /// When this start last learned that a post's key is distrusted.

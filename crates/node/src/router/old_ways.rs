@@ -39,7 +39,11 @@ impl Routing<'_> {
         // A unit that has just been added has only those records that have overtaken it.
         // A deputy's may be orders, which were refused.
         let is_new = *is_fresh && change.name().is_some() && !self.incident.tree.is_deputy(change.unit);
-        let cue = if is_new { Cue::MayDiffer } else { Cue::TreeChanged { is_of_chain } };
+        let cue = match () {
+            () if is_new => Cue::MayDiffer,
+            () if !is_of_chain && new.divisions.minus(&old.divisions).is_empty() => Cue::DivisionShrank,
+            () => Cue::TreeChanged { is_of_chain },
+        };
         if is_of_chain || old.divisions != new.divisions {
             self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, cue));
         }

@@ -82,6 +82,8 @@ pub struct Sender {
     /// Whether it is given only the telemetry that a unit below `ic` needs.
     pub is_confined: bool,
     pub is_on_crowded_net: bool,
+    /// Whether readings leave the link to the first probes of a comparison.
+    pub is_paused: bool,
     pub sent_at: Time,
     /// On a link down, when to give the peer what it may have missed before it attached. `Time::MAX` once that is done.
     pub fill_in_at: Option<Time>,
@@ -204,6 +206,7 @@ impl Sender {
 
     /// Drops all that is owed. The cursors stay, as the receiver's do.
     pub fn clear(&mut self) {
+        self.is_paused = false;
         *self = Self {
             cursors: std::mem::take(&mut self.cursors),
             summaries: std::mem::take(&mut self.summaries),
@@ -218,9 +221,14 @@ impl Sender {
 
     /// Whether many tracks have yet to cross for the first time.
     pub fn is_introducing(&self) -> bool {
+        self.unintroduced().nth(STALEST_MIN).is_some()
+    }
+
+    /// The tracks that have yet to cross for the first time.
+    pub fn unintroduced(&self) -> impl Iterator<Item = &TrackId> {
         let is_known =
             |id: &TrackId| self.cursors.get(&id.device).is_some_and(|cursor| cursor.incarnation == id.incarnation);
-        self.news.keys().filter(|id| !is_known(id)).nth(STALEST_MIN).is_some()
+        self.news.keys().filter(move |id| !is_known(id))
     }
 
     /// Whether a device that is back from a silence has news that could go now.
@@ -234,6 +242,9 @@ impl Sender {
 
     /// How many tracks could go now, counting no further than `enough`.
     pub fn ready(&self, enough: usize) -> usize {
+        if self.is_paused {
+            return 0;
+        }
         self.news.values().filter(|news| news.is_free).take(enough).count() + self.summaries.due().count()
     }
 

@@ -138,16 +138,30 @@ pub struct Stock {
     pub(crate) cancels: IdSet,
 }
 
-/// The answer to a probe. Bit n of each mask is for the probe's range n.
+/// The answer to a probe. Bit n of a mask is for the probe's range or print n.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     pub probe: u32,
-    /// In a leaf, this means that the sender lacks that record.
-    pub differs: u16,
-    /// The sender holds nothing there.
-    pub empty: u16,
+    /// In a leaf or a list, this means that the sender lacks that record.
+    pub differs: u64,
+    /// The ranges in which the sender holds nothing. For a list, it is the digest of the places that seem to agree.
+    pub detail: u32,
     /// The sender has yet to catch up on that section, so this proves nothing. A `Mark` follows once it has.
     pub is_early: bool,
+}
+
+/// How a probe describes its sender's records.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    Digests,
+    /// Each range holds one of the sender's places at most, and the receiver sends whatever else it holds there.
+    Leaf,
+    /// It has no ranges, but a print of each place in a span of this width.
+    List {
+        width: u64,
+        salt: u8,
+        prints: Vec<u8>,
+    },
 }
 
 /// What a probe says of its sender.
@@ -204,11 +218,10 @@ pub struct Background {
 /// What is sent once, rather than read from the replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Remark {
-    /// The digests of adjoining ranges of a section, each given by its width. In a `leaf`, each range holds one of the
-    /// sender's records at most, and the receiver sends whatever else it holds there.
+    /// The digests of adjoining ranges of a section, each given by its width.
     Probe {
         section: Section,
-        leaf: bool,
+        form: Form,
         from: u64,
         ranges: Vec<(u64, [u8; 4])>,
         asker: Asker,

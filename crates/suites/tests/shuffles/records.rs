@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use echelon_incident::{Cause, Departure, NodeId};
-use echelon_node::wire::{Advert, Asker, Attachment, Dating, Item, LastItem, Remark, Section};
+use echelon_node::wire::{Advert, Asker, Attachment, Dating, Form, Item, LastItem, Remark, Section};
 use echelon_sim::{Cluster, SECOND};
 use echelon_suites::*;
 use rand::seq::SliceRandom;
@@ -43,7 +43,7 @@ impl Records {
             let asker = Asker { advert: 1, is_filled: false };
             Item::Remark {
                 serial,
-                remark: Remark::Probe { section, leaf: true, from: 0, ranges: vec![(0, [1; 4])], asker },
+                remark: Remark::Probe { section, form: Form::Leaf, from: 0, ranges: vec![(0, [1; 4])], asker },
             }
         };
         let questions =

@@ -76,8 +76,11 @@ fn is_shareable(key: Key) -> bool {
                 | Key::Clearing(_)
                 | Key::Amendment(_)
                 | Key::TreeChange(_)
+                | Key::TreeSaved(_)
                 | Key::Departure(_)
                 | Key::Sweep(_)
+                | Key::Dates(_, false)
+                | Key::MaydayAges(_, false)
         )
 }
 
@@ -248,8 +251,11 @@ impl Framing<'_> {
         let mut bulletin = self.compose_runs(sending, &listeners, runs);
         let is_transfer = bulletin.bytes() > SHORT_PARTS_MAX * sending.grant.load.part_bytes()
             && sending.net.access.may_begin_transfer();
-        if is_transfer && scope != Scope::Evacuations {
-            self.add_own_shares(sending, &mut bulletin);
+        if scope != Scope::Evacuations {
+            if is_transfer {
+                self.add_own_shares(sending, &mut bulletin);
+            }
+            self.add_verdicts(&mut bulletin);
         }
         let Some((payload, frames)) = bulletin.finish() else { return };
         for (id, _, token) in &frames {

@@ -18,8 +18,7 @@ const OWN_BYTES_MAX: usize = 900;
 const VERDICTS_BYTES: usize = 30;
 
 impl Framing<'_> {
-    /// Adds the rest of what each listener's comparison waits for, and the verdicts that it can then have. By letters those would
-    /// take two more rounds: one for the acknowledgment of the transfer, and one for the verdicts.
+    /// Adds the rest of what each listener's comparison waits for.
     pub(super) fn add_own_shares(&mut self, sending: &Sending, bulletin: &mut Bulletin) {
         let is_behind = |id: &NodeId| self.peers[id].exchange.as_ref().is_some_and(|it| it.resync.is_answering());
         let behind = Vec::from_iter(bulletin.carried().map(|(id, _)| id).filter(is_behind));
@@ -35,6 +34,11 @@ impl Framing<'_> {
             Some((id, self.compose(id, turn, sending.net.item_bytes())?))
         };
         bulletin.add(behind.iter().filter_map(share).collect());
+    }
+
+    /// Adds the verdicts that each listener can have once it has read the rest. By letters those would take two more rounds: one for
+    /// the acknowledgment of the broadcast, and one for the verdicts.
+    pub(super) fn add_verdicts(&self, bulletin: &mut Bulletin) {
         let verdicts = |(id, sent)| {
             let mut payload = Vec::new();
             self.peers[&id].exchange.as_ref()?.add_riding_verdicts(sent, &mut payload, VERDICTS_BYTES);

@@ -1,12 +1,15 @@
 //! One step of a comparison: digests of adjoining ranges of records, and the other side's verdict on them.
 
+mod list;
+
 use std::ops::Range;
 
 use echelon_crdt::{MILLISECOND, Time};
 
+use self::list::{List, PLACES_MAX, by_place};
 use super::shared::Record;
 use crate::peer::Key;
-use crate::wire::{Asker, Remark, Section, Verdict};
+use crate::wire::{Asker, Form, Remark, Section, Verdict};
 
 /// The most that a round has under way at once on a short link.
 pub const PROBES_MAX: usize = 8;
@@ -16,8 +19,8 @@ pub const ANSWERS_MAX: usize = 32 * PROBES_MAX;
 /// A few times what a probe takes on the air.
 const TRIP_PER_RANGE: Time = 300 * MILLISECOND;
 
-/// A sixteenth of the largest division, and a little more.
-const WHOLE_RANGE_MAX: usize = 160;
+/// So many lists take less of a net's air than the further round trip of a search would.
+const LISTS_MAX: usize = 3;
 
 /// The most ranges of a probe that is skipped.
 const SKIPPED_MAX: usize = 4;
@@ -35,6 +38,8 @@ pub struct Probe {
     asked_about: Vec<Record>,
     /// In any of our own, how many of those were cards.
     cards: usize,
+    /// A list is a leaf too. Only one of our own has ranges, which are its places in the order of their prints.
+    list: Option<List>,
 }
 
 fn count_cards(records: &[Record]) -> usize {
@@ -43,8 +48,21 @@ fn count_cards(records: &[Record]) -> usize {
 
 /// Salted with its range, so that records whose hashes collide in one split are told apart in the next.
 fn digest(records: &[Record], range: &Range<u64>) -> [u8; 4] {
+    salted_sum(records, range.end).to_le_bytes()
+}
+
+fn salted_sum(records: &[Record], salt: u64) -> u32 {
     let sum = records.iter().fold(0u64, |sum, record| sum.wrapping_add(record.hash));
-    ((sum.wrapping_mul(range.end.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1) >> 32) as u32).to_le_bytes()
+    (sum.wrapping_mul(salt.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1) >> 32) as u32
+}
+
+/// One more than it is, so that a range which runs to the end takes one byte and not ten.
+fn width_of(range: &Range<u64>) -> u64 {
+    if range.end == u64::MAX { 0 } else { range.end - range.start + 1 }
+}
+
+fn range_from(start: u64, width: u64) -> Range<u64> {
+    start..start.saturating_add(width.wrapping_sub(1))
 }
 
 /// Whether a mark covers it. Receipts change so often that no two nodes would agree on them for long.
@@ -72,7 +90,7 @@ fn places_in_each_range(places: usize) -> usize {
 
 impl Probe {
     pub fn new(section: Section, whole: Range<u64>, records: &[Record], split: bool) -> Self {
-        let places = || records.chunk_by(|one, other| one.place == other.place).map(|there| there[0].place);
+        let places = || by_place(records).map(|there| there[0].place);
         let step = if split { places_in_each_range(places().count()) } else { places().count().max(1) };
         let mut start = whole.start;
         let ends = places().step_by(step).skip(1).chain([whole.end]);
@@ -85,15 +103,49 @@ impl Probe {
             ranges,
             asked_about: if leaf { records.to_vec() } else { Vec::new() },
             cards: count_cards(records),
+            list: None,
         }
     }
 
-    pub fn from_wire(section: Section, leaf: bool, mut start: u64, widths: Vec<(u64, [u8; 4])>) -> Self {
-        let range = |(width, digest): (u64, _)| {
-            let end = start.saturating_add(width.wrapping_sub(1));
-            (std::mem::replace(&mut start, end)..end, digest)
+    /// Lists that cover the range between them. There are none if it has too many places, or so few that a leaf is shorter.
+    pub fn lists(section: Section, whole: Range<u64>, records: &[Record], salt: u8) -> Vec<Self> {
+        let places = Vec::from_iter(by_place(records).map(|there| there[0].place));
+        // Few of these cards ever differ, and no one is waiting for them.
+        let most = if section == Section::OtherTeams && whole == (0..u64::MAX) { 1 } else { LISTS_MAX };
+        if !(2..=most * PLACES_MAX).contains(&places.len()) {
+            return Vec::new();
+        }
+        let step = places.len().div_ceil(places.len().div_ceil(PLACES_MAX));
+        let mut start = whole.start;
+        let list = |end| {
+            let span = std::mem::replace(&mut start, end)..end;
+            let records = within(records, &span);
+            let (list, places) = List::new(span, records, salt);
+            let ranges = places.into_iter().map(|place| place..place + 1);
+            let ranges = ranges.map(|range| (range.clone(), digest(within(records, &range), &range))).collect();
+            Self { section, leaf: true, ranges, asked_about: records.to_vec(), cards: 0, list: Some(list) }
         };
-        Self { section, leaf, ranges: widths.into_iter().map(range).collect(), asked_about: Vec::new(), cards: 0 }
+        places.into_iter().step_by(step).skip(1).chain([whole.end]).map(list).collect()
+    }
+
+    /// `None` for a list that is too long.
+    pub fn from_wire(section: Section, form: Form, mut start: u64, widths: Vec<(u64, [u8; 4])>) -> Option<Self> {
+        let leaf = form != Form::Digests;
+        let list = match form {
+            Form::List { width, salt, prints } => Some(List::unpack(range_from(start, width), salt, &prints)?),
+            Form::Digests | Form::Leaf => None,
+        };
+        let range = |(width, digest): (u64, _)| {
+            let range = range_from(start, width);
+            start = range.end;
+            (range, digest)
+        };
+        let ranges = widths.into_iter().map(range).collect();
+        Some(Self { section, leaf, ranges, asked_about: Vec::new(), cards: 0, list })
+    }
+
+    pub fn is_list(&self) -> bool {
+        self.list.is_some()
     }
 
     pub fn ranges(&self) -> impl Iterator<Item = &Range<u64>> {
@@ -104,13 +156,7 @@ impl Probe {
     /// `is_dense` is whether most of the ranges around it have differed.
     pub fn is_worth_skipping(&self, round_trip: Time, is_dense: bool) -> bool {
         let most = if is_dense { SKIPPED_MAX } else { SKIPPED_MAX.min((round_trip / TRIP_PER_RANGE) as usize) };
-        !self.leaf && !self.is_answered_in_full() && (2..=most).contains(&self.ranges.len())
-    }
-
-    /// Whether a short range that differs is sent whole. On a net, one broadcast of its cards takes less air than each station's
-    /// search of them.
-    pub fn is_answered_in_full(&self) -> bool {
-        self.section == Section::OtherTeams && self.ranges.len() > 1
+        !self.leaf && (2..=most).contains(&self.ranges.len())
     }
 
     /// How many more cards its span has, now that it has these records.
@@ -119,19 +165,29 @@ impl Probe {
     }
 
     pub fn span(&self) -> Range<u64> {
+        if let Some(list) = &self.list {
+            return list.span.clone();
+        }
         self.ranges.first().zip(self.ranges.last()).map_or(0..0, |(first, last)| first.0.start..last.0.end)
     }
 
     pub fn to_wire(&self, asker: Asker) -> Remark {
-        // Each width is sent as one more, so that a range which runs to the end takes one byte and not ten.
-        let width = |range: &Range<u64>| if range.end == u64::MAX { 0 } else { range.end - range.start + 1 };
-        let ranges = self.ranges.iter().map(|(range, digest)| (width(range), *digest)).collect();
-        Remark::Probe { section: self.section, leaf: self.leaf, from: self.span().start, ranges, asker }
+        let form = match &self.list {
+            Some(list) => Form::List { width: width_of(&list.span), salt: list.salt, prints: list.pack() },
+            None if self.leaf => Form::Leaf,
+            None => Form::Digests,
+        };
+        let ranges = self.ranges.iter().filter(|_| self.list.is_none());
+        let ranges = ranges.map(|(range, digest)| (width_of(range), *digest)).collect();
+        Remark::Probe { section: self.section, form, from: self.span().start, ranges, asker }
     }
 
     /// The verdict of the side that holds `records`, and those of them that it must send.
     pub fn answer(&self, serial: u32, records: &[Record]) -> (Verdict, Vec<Record>) {
-        let mut verdict = Verdict { probe: serial, differs: 0, empty: 0, is_early: false };
+        if let Some(list) = &self.list {
+            return list.answer(serial, records);
+        }
+        let mut verdict = Verdict { probe: serial, differs: 0, detail: 0, is_early: false };
         let mut owed = Vec::new();
         for (index, (range, theirs)) in self.ranges.iter().enumerate() {
             let records = within(records, range);
@@ -139,18 +195,28 @@ impl Probe {
                 continue;
             }
             let is_theirs = |record: &Record| self.leaf && digest(&[*record], range) == *theirs;
-            verdict.differs |= u16::from(!records.iter().any(is_theirs)) << index;
-            verdict.empty |= u16::from(records.is_empty()) << index;
-            let goes_whole = self.is_answered_in_full() && records.len() <= WHOLE_RANGE_MAX;
-            owed.extend(records.iter().filter(|record| (self.leaf || goes_whole) && !is_theirs(record)));
+            verdict.differs |= u64::from(!records.iter().any(is_theirs)) << index;
+            verdict.detail |= u32::from(records.is_empty()) << index;
+            owed.extend(records.iter().filter(|record| self.leaf && !is_theirs(record)));
         }
         (verdict, owed)
     }
 
+    /// Whether a verdict may have missed a difference, as two prints of our list were alike.
+    pub fn is_in_doubt(&self, verdict: Verdict) -> bool {
+        let is_agreed = |record: &&Record| self.findings(verdict).all(|it| !it.range.contains(&record.place));
+        let agreed = || Vec::from_iter(self.asked_about.iter().filter(is_agreed).copied());
+        self.list.as_ref().is_some_and(|list| !list.is_settled_by(verdict, &agreed()))
+    }
+
     /// Those of `records` that it shows its sender to have.
-    pub fn agreed<'a>(&'a self, records: &'a [Record]) -> impl Iterator<Item = &'a Record> {
+    pub fn agreed(&self, records: &[Record]) -> Vec<Record> {
+        if let Some(list) = &self.list {
+            let [agreed, _] = list.sort(records);
+            return agreed;
+        }
         let agreed = self.ranges.iter().filter(|(range, theirs)| digest(within(records, range), range) == *theirs);
-        agreed.flat_map(|(range, _)| within(records, range))
+        agreed.flat_map(|(range, _)| within(records, range)).copied().collect()
     }
 
     /// A verdict on a leaf says nothing of a record that has come since. Most of those are its own answer, and the rest
@@ -167,7 +233,7 @@ impl Probe {
         let differing = self.ranges.iter().enumerate().filter(move |(index, _)| verdict.differs >> index & 1 == 1);
         differing.map(move |(index, (range, sent))| Finding {
             range,
-            is_final: self.leaf || verdict.empty >> index & 1 == 1,
+            is_final: self.leaf || verdict.detail >> index & 1 == 1,
             sent: *sent,
         })
     }

@@ -1,7 +1,8 @@
 //! Finds what a link's cursors can't: after a new session, a new upstream or an outage, and now and then regardless.
 //!
 //! The lower node sends digests of ranges of the shared records, and splits those that differ. Every step is a
-//! short remark that stands alone, so five seconds of contact makes five seconds of progress.
+//! short remark that stands alone, so five seconds of contact makes five seconds of progress. On a net, where a round trip takes
+//! seconds, it lists its records instead (`probe/list.rs`).
 //!
 //! [`Resync`] decides when to ask what. This file joins it to the node: it lends it the records and the link, and acts on
 //! what it finds.
@@ -133,6 +134,7 @@ impl Replicating<'_> {
                 || has_word_waiting
                 || exchange.is_on_busy_net()
                 || estimate.is_some_and(|estimate| estimate.is_lossy()),
+            is_on_net: exchange.on_net.is_some(),
             is_crowded: exchange.on_net.as_ref().is_some_and(|on_net| on_net.is_crowded),
             has_word_waiting,
             is_gathering,
@@ -145,6 +147,13 @@ impl Replicating<'_> {
             let mut uplink = Uplink { exchange, replica: self.replica, side, is_filled, now: self.now };
             resync.tick(self.now, &conditions, &mut uplink, self.random)
         });
+        // In a turn of several frames, one or another would often be lost.
+        let is_probe =
+            |remark: &Remark| matches!(remark, Remark::Probe { section: Section::Orders | Section::Roster, .. });
+        exchange.telemetry.is_paused = exchange.on_net.is_some()
+            && !self.is_device
+            && !exchange.resync.is_informed()
+            && exchange.outbox.count_remarks(is_probe) > 0;
         for step in steps {
             match step {
                 Step::Began => {
@@ -177,9 +186,11 @@ impl Replicating<'_> {
 
     pub(in crate::sync) fn receive_comparison(&mut self, id: NodeId, serial: u32, remark: Remark) {
         match remark {
-            Remark::Probe { section, leaf, from, ranges, asker } => {
-                self.receive_probe(id, serial, asker, Probe::from_wire(section, leaf, from, ranges));
-            }
+            Remark::Probe { section, form, from, ranges, asker } => match Probe::from_wire(section, form, from, ranges)
+            {
+                Some(probe) => self.receive_probe(id, serial, asker, probe),
+                None => self.counters.items_malformed += 1,
+            },
             Remark::Verdict(verdict) => self.receive_verdict(id, verdict),
             Remark::Mark(section, mark) => {
                 self.peers.exchange_mut(id).into_iter().for_each(|with| with.resync.take_mark(section, mark));

@@ -4,7 +4,7 @@ use echelon_crdt::{CommandId, SECOND, Time};
 use echelon_incident::NodeId;
 
 use crate::peer::Exchange;
-use crate::peer::{Class, Key};
+use crate::peer::{Class, Key, share_net};
 use crate::period::{Period, Timer};
 use crate::sync::Replicating;
 
@@ -33,6 +33,10 @@ impl RecentCommands {
 impl Replicating<'_> {
     /// A session has opened. A child gets the commands that the last one left undelivered, and those that have just come.
     pub(in crate::sync) fn pass_on_recent_commands(&mut self, child: NodeId, last: Option<&Exchange>) {
+        // On a net its first letter says what it lacks, and the roll call brings an evacuation sooner still.
+        if share_net(self.incident, self.me, child) {
+            return;
+        }
         let replica = &self.replica;
         let Some(exchange) = self.peers.exchange_mut(child).filter(|_| replica.parent_of(child) == Some(self.me))
         else {

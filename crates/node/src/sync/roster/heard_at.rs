@@ -89,6 +89,8 @@ impl Replicating<'_> {
         let with = peer.exchange.as_mut()?;
         let may_go = with.addresses_told.get(&to).is_none_or(|radios| !radios.contains(radio.0))
             && count_queued(&with.outbox) < OWN_QUEUED_MAX
+            // On a net a crew's addresses take half as much air as its first readings.
+            && (with.on_net.is_none() || with.telemetry.unintroduced().next().is_none())
             && (!is_crew || (with.resync.is_current() && with.advert().is_some_and(|it| !it.word.heard.is_empty())));
         may_go.then_some(())?;
         with.addresses_told.entry(to).or_default().insert(radio.0);

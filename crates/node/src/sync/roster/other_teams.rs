@@ -68,7 +68,7 @@ impl Exchange {
 
     /// For a card of another team that the peer lacks.
     pub(in crate::sync) fn owe_card_last(&mut self, device: NodeId) {
-        if self.resync.owed_cards.is_empty() && !self.awaits_word() && self.cards_queued().nth(FEW_CARDS).is_none() {
+        if self.resync.owed_cards.is_empty() && self.cards_queued().nth(FEW_CARDS).is_none() {
             self.outbox.mark_capabilities(device);
         } else {
             self.resync.owed_cards.devices.insert(device.0);

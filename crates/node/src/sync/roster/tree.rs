@@ -281,7 +281,10 @@ impl Replicating<'_> {
         if !tree.is_crew(me) || (self.progress.ready && self.peers.is_level_with_upstream()) {
             due.extend(ours);
         }
-        due.retain(|&id| self.saver.has_saved_row(Row::TreeChange(id)));
+        // Each word of another that has saved the change makes its row unsaved again.
+        if due.extract_if(.., |id| !self.saver.has_saved_row(Row::TreeChange(*id))).count() > 0 {
+            self.saver.save_soon(self.now);
+        }
         for id in due {
             let is_move = self.replica.tree().change(id).is_some_and(|held| held.change.is_move());
             let mut nodes = IdSet::of(me.0);

@@ -62,10 +62,17 @@ impl Replicating<'_> {
         let (mut verdict, mut owed) = probe.answer(serial, &records);
         if exchange.on_net.is_some() && exchange.interest.is_device() {
             // A head that is catching up passes on all that is new to it, though its standby has done so already.
-            for record in
-                probe.agreed(&records).filter(|it| matches!(it.key, Key::Command(_, Part::Body) | Key::Mayday(_)))
+            for record in probe
+                .agreed(&records)
+                .iter()
+                .filter(|it| matches!(it.key, Key::Command(_, Part::Body) | Key::Mayday(_)))
             {
-                exchange.note_held(self.now, record.key);
+                // A list's word is in doubt until its sender has checked the verdict.
+                match (probe.is_list(), record.key.event()) {
+                    (false, _) => exchange.note_held(self.now, record.key),
+                    (true, Some(mayday)) => _ = exchange.outbox.withdraw_mayday(mayday),
+                    (true, None) => exchange.outbox.forget(record.key),
+                }
             }
         }
         verdict.is_early = !self.progress.readiness.can_answer(probe.section);
@@ -83,7 +90,7 @@ impl Replicating<'_> {
         let asks_for_slice = is_of_many_cards && is_refilling && exchange.resync.is_peer_filled() == Some(true);
         if asks_for_slice {
             // It is to send its slice, and not to search for what the others have brought so far.
-            verdict.empty = verdict.differs;
+            verdict.detail = verdict.differs as u32;
         }
         let mut awaited = Vec::new();
         let cards = || exchange.outbox.owed(Class::Roster).filter(|key| matches!(key, Key::Card(_)));
@@ -92,7 +99,8 @@ impl Replicating<'_> {
             awaited.extend(cards());
         }
         owed.retain(|record| !(matches!(record.key, Key::Mayday(_)) && exchange.was_just_given(self.now, record.key)));
-        for record in owed.extract_if(.., |_| probe.section == Section::OtherTeams) {
+        let are_many = owed.len() > MANY_CARDS;
+        for record in owed.extract_if(.., |_| probe.section == Section::OtherTeams && are_many) {
             if let Key::Card(device) = record.key
                 && !exchange.is_pending(record.key)
             {

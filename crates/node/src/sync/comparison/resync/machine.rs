@@ -54,6 +54,7 @@ pub struct Conditions {
     pub is_side_changing: bool,
     /// A routine round would find little but a backlog that is already on its way, or the link has no air for one.
     pub is_busy: bool,
+    pub is_on_net: bool,
     /// The link crosses a net that has no air to spare.
     pub is_crowded: bool,
     /// We have all that those below hold, and have yet to tell the upstream that it has too.
@@ -200,7 +201,7 @@ impl Resync {
 // When rounds run.
 impl Resync {
     pub fn note(&mut self, now: Time, cue: Cue) {
-        if matches!(cue, Cue::NewRole | Cue::SideGrew | Cue::TreeChanged { .. }) {
+        if matches!(cue, Cue::NewRole | Cue::SideGrew | Cue::TreeChanged { .. } | Cue::DivisionShrank) {
             self.other_teams.outdate();
         }
         match cue {
@@ -220,6 +221,11 @@ impl Resync {
                 (self.is_informed, self.is_informed_for_side) = (false, false);
                 (self.is_level, self.is_current) = (false, false);
             }
+            // On a net, changes can come faster than the passes that each would call for.
+            Cue::DivisionShrank if self.period != Period::NONE && self.round.is_some() && !self.has_taken_all() => {
+                self.start_by(now)
+            }
+            Cue::DivisionShrank => self.note(now, Cue::TreeChanged { is_of_chain: false }),
             Cue::SideChanged => self.urgent = true,
             Cue::MayDiffer => self.start_by(now + SETTLING.at(self.period)),
             Cue::LinkRevived => self.due = Some(now + SETTLING.at(self.period)),

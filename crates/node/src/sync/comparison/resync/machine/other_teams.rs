@@ -47,7 +47,8 @@ impl OtherTeams {
             self.outdate();
         }
         if self.round.is_none() && conditions.other_teams == Cards::AllSent && std::mem::take(&mut self.is_due) {
-            let round = Round::new(now, [Section::OtherTeams].into_iter(), false);
+            // A crew's devices wait for this, and it has few rivals for the air.
+            let round = Round::new(now, [Section::OtherTeams].into_iter(), conditions.is_unit && !self.is_level);
             self.round = Some(Box::new((round, Stall::default())));
         }
         self.round.iter_mut().for_each(|it| it.0.send_probes(conditions, upstream));

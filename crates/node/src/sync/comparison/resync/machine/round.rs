@@ -55,6 +55,8 @@ pub(super) struct Round {
     proofs: [Proof; 2],
     /// Whether the upstream says that it has caught up on a section whose mark has not come.
     is_mark_due: bool,
+    /// That of the last list.
+    salt: u8,
     /// The streams whose ages it has asked for.
     pub undated: BTreeSet<StreamId>,
     /// On a unit that has just started, the streams of standing commands that the upstream lacked, and so may have swept.
@@ -120,7 +122,7 @@ impl Round {
         self.outdated.extend(sections);
     }
 
-    fn ask_again_if_outdated(&mut self) {
+    fn ask_again_if_outdated(&mut self, split: bool) {
         for section in std::mem::take(&mut self.outdated) {
             if self.is_open(section)
                 || self
@@ -130,7 +132,7 @@ impl Round {
             {
                 self.outdated.push(section);
             } else {
-                self.unasked.insert(Unasked::new(section, &EVERYTHING, false));
+                self.unasked.insert(Unasked::new(section, &EVERYTHING, split));
             }
         }
     }
@@ -155,7 +157,7 @@ impl Round {
         upstream.drop_delivered(&mut self.gifts);
         self.ask_for_later_cards();
         self.unvouched.retain(|&stream| upstream.owes_stock(stream));
-        self.ask_again_if_outdated();
+        self.ask_again_if_outdated(conditions.is_on_net);
         self.check_marks(conditions, upstream);
         self.send_probes(conditions, upstream);
         let has_ended = |section: &Section| !self.is_open(*section) && !self.finished.contains(section);
@@ -209,7 +211,15 @@ impl Round {
             else {
                 return;
             };
-            let probe = Probe::new(section, start..end, &upstream.shared(section, start..end), split);
+            let records = upstream.shared(section, start..end);
+            self.salt = self.salt.wrapping_add(1);
+            let may_list = split && conditions.is_on_net;
+            let lists = if may_list { Probe::lists(section, start..end, &records, self.salt) } else { Vec::new() };
+            if !lists.is_empty() {
+                self.asked.extend(lists.into_iter().map(|list| (upstream.ask(&list), Box::new(list))));
+                continue;
+            }
+            let probe = Probe::new(section, start..end, &records, split);
             if split && probe.is_worth_skipping(trip, is_dense) {
                 self.unasked.extend(probe.ranges().map(|range| Unasked::new(section, range, true)));
             } else {
@@ -245,22 +255,21 @@ impl Round {
         let is_early = proof.map(|proof| proof.is_needed = true).is_some();
         // A range that is only to be split needs no list yet.
         let settled = probe.findings(verdict).filter(|finding| finding.is_final).map(|finding| finding.range.clone());
-        let span = settled.reduce(|first, last| first.start..last.end);
+        let span = settled.reduce(|first, last| first.start.min(last.start)..first.end.max(last.end));
         let may_be_outdated =
             probe.section == Section::Roster && probe.findings(verdict).filter(|finding| !finding.is_final).count() > 1;
-        let span = if may_be_outdated || probe.is_answered_in_full() { Some(probe.span()) } else { span };
+        let span = if may_be_outdated { Some(probe.span()) } else { span };
         let records = span.map(|span| shared(probe.section, span)).unwrap_or_default();
         // Most of what differed has then come since. One more probe shows that, where a search of each range would take many.
         let is_outdated = may_be_outdated && probe.cards_gained(&records) > MANY_CARDS;
-        self.unasked.extend(is_outdated.then(|| Unasked::new(probe.section, &probe.span(), true)));
+        let asks_again = is_outdated || probe.is_in_doubt(verdict);
+        self.unasked.extend(asks_again.then(|| Unasked::new(probe.section, &probe.span(), true)));
         let differing = verdict.differs.count_ones() as usize;
         let is_dense = differing > 1 && 4 * differing >= 3 * probe.ranges().count();
         let mut lacked = Vec::new();
         for finding in probe.findings(verdict).filter(|finding| finding.is_final || !is_outdated) {
             if !finding.is_final {
-                // If the answer has changed our records, that is likely to have ended the difference.
-                let split = !probe.is_answered_in_full() || finding.is_about(within(&records, finding.range));
-                self.unasked.insert(Unasked { is_dense, ..Unasked::new(probe.section, finding.range, split) });
+                self.unasked.insert(Unasked { is_dense, ..Unasked::new(probe.section, finding.range, true) });
                 continue;
             }
             let records = within(&records, finding.range);

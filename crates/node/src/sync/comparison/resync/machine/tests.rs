@@ -6,6 +6,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::sync::probe::mark_of;
+use crate::wire::Form;
 
 /// One end's records: in each section, the places that it holds.
 #[derive(Default, Clone, PartialEq, Debug)]
@@ -46,11 +47,11 @@ impl Upstream for Link {
     }
 
     fn ask(&mut self, probe: &Probe) -> u32 {
-        let Remark::Probe { section, leaf, from, ranges, .. } = probe.to_wire(Asker::default()) else {
+        let Remark::Probe { section, form, from, ranges, .. } = probe.to_wire(Asker::default()) else {
             panic!("it is no probe")
         };
         self.probes_sent += 1;
-        self.probes.push_back((self.probes_sent, Probe::from_wire(section, leaf, from, ranges)));
+        self.probes.push_back((self.probes_sent, Probe::from_wire(section, form, from, ranges).unwrap()));
         self.probes_sent
     }
 
@@ -344,7 +345,7 @@ fn an_answer_waits_for_its_records_and_for_clearings_that_the_disk_could_not_lis
 #[test]
 fn a_verdict_may_ride_only_with_all_its_records() {
     let (mut resync, cards) = (Resync::default(), [1, 2].map(|device| Key::Card(NodeId(device))));
-    let verdict = Verdict { probe: 0, differs: 1, empty: 0, is_early: false };
+    let verdict = Verdict { probe: 0, differs: 1, detail: 0, is_early: false };
     resync.answer_after(Section::Roster, cards.into(), Remark::Verdict(verdict));
     assert_eq!([1, 2].map(|sent| resync.verdicts_if(|key| cards[..sent].contains(&key)).count()), [0, 1]);
     resync.await_listing(NodeId(1));
@@ -419,4 +420,56 @@ fn on_a_net_routine_rounds_grow_rare_until_one_finds_a_difference() {
     on_net.link.theirs = Records::of(Section::Roster, [7]);
     on_net.link.ours = Records::of(Section::Roster, [8]);
     assert!(rounds_in_ten_minutes(&mut on_net) > when_rare && on_net.link.ours == on_net.link.theirs);
+}
+
+impl Bench {
+    fn on_net(ours: Records, theirs: Records) -> Self {
+        let mut bench = Self::new(ours, theirs);
+        (bench.conditions.is_on_net, bench.resync.period) = (true, Period::at_least(3 * SECOND));
+        bench
+    }
+
+    fn trips_until_level(&mut self) -> usize {
+        for trips in 0..10 {
+            self.tick();
+            if self.resync.is_level() {
+                return trips;
+            }
+            std::mem::take(&mut self.link.probes).iter().for_each(|(serial, probe)| _ = self.answer(*serial, probe));
+        }
+        panic!("it is never level")
+    }
+}
+
+#[test]
+fn on_a_net_one_round_trip_nearly_always_settles_a_teams_roster_and_like_prints_hide_nothing() {
+    let trips = Vec::from_iter((0..200).map(|draw| {
+        let cards =
+            |lacked| Records::of(Section::Roster, (0..150).filter(|it| it % 15 != lacked).map(|it| 150 * draw + it));
+        let mut bench = Bench::on_net(cards(0), cards(7));
+        let trips = bench.trips_until_level();
+        assert_eq!(bench.link.ours, bench.link.theirs, "draw {draw}");
+        trips
+    }));
+    let again = trips.iter().filter(|&&trips| trips > 1).count();
+    assert!((1..=20).contains(&again), "{again} of them were listed again");
+}
+
+#[test]
+fn a_list_that_is_too_long_for_its_verdict_is_refused() {
+    let read =
+        |bytes| Probe::from_wire(Section::Roster, Form::List { width: 0, salt: 0, prints: vec![0; bytes] }, 0, vec![]);
+    assert!(read(80).is_some() && read(82).is_none());
+}
+
+#[test]
+fn on_a_net_only_a_division_that_grows_makes_a_first_round_compare_its_roster_again() {
+    for (cue, trips) in [(Cue::DivisionShrank, 1), (Cue::TreeChanged { is_of_chain: false }, 2)] {
+        let mut bench = Bench::on_net(Records::of(Section::Roster, [1, 2]), Records::of(Section::Roster, [1, 2, 3]));
+        bench.tick();
+        bench.resync.note(0, cue);
+        assert_eq!(bench.trips_until_level(), trips, "{cue:?}");
+        bench.resync.note(0, cue);
+        assert!(!bench.resync.is_level(), "{cue:?}");
+    }
 }
