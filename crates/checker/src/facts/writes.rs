@@ -54,6 +54,8 @@ pub struct Pending {
     slot: Option<(Kind, usize)>,
     /// For the clearing of a mayday, whose slot is that of its event or notice.
     clearing: Option<usize>,
+    /// It was made on a leader's radio, which may never hear the relay's reply.
+    is_leaders: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -175,7 +177,7 @@ impl Facts {
             _ => return Err(HistoryError(format!("call {id} is a read; record it as one when it is answered"))),
         };
         self.last_write = self.last_write.max(self.now);
-        match self.pending.insert(id, Pending { call, slot, clearing }) {
+        match self.pending.insert(id, Pending { call, slot, clearing, is_leaders: by.is_some() }) {
             None => Ok(()),
             Some(_) => Err(HistoryError(format!("two calls in flight have the id {id}"))),
         }
@@ -187,7 +189,12 @@ impl Facts {
             // What a stolen relay has saved may or may not count anywhere else.
             Outcome::Reply(_) if pending.call.is_stolen => return Ok(()),
             Outcome::Reply(_) => Fate::Saved,
-            Outcome::Refused(error) if error.code == ErrorCode::OutcomeUnknown => return Ok(()),
+            Outcome::Refused(error) if error.code == ErrorCode::OutcomeUnknown => {
+                if !pending.is_leaders {
+                    self.judge_unknown_outcome(pending.call, findings);
+                }
+                return Ok(());
+            }
             Outcome::Refused(_) | Outcome::NotSent => Fate::Refused,
             Outcome::Unknown => return Ok(()),
         };
@@ -252,6 +259,16 @@ impl Facts {
             (Kind::Answer, _) => self.commands.answers[slot].call = call,
         }
         Ok(())
+    }
+
+    /// A node knows whether it has saved its own client's write, unless its disk fails meanwhile.
+    fn judge_unknown_outcome(&self, call: Call, findings: &mut Findings) {
+        let faults = self.faults.of(call.node);
+        let has_failed = [&faults.disk_full, &faults.unreadable].iter().any(|it| it.touches(call.sent, self.now));
+        findings.check(Promise::Saved, has_failed, || {
+            let name = self.setup.tree.name(call.node);
+            format!("a write sent to {name} at {} ended in outcome_unknown, on a sound disk", Secs(call.sent))
+        });
     }
 
     /// For events, commands and messages, which always need the disk, and never wait for a node to catch up.

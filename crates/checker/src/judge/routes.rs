@@ -3,6 +3,7 @@
 use echelon_api::{CommandState, EntryType};
 use echelon_incident::NodeId;
 
+use crate::facts::Call;
 use crate::facts::inbox::Appearance;
 use crate::findings::Findings;
 use crate::report::Promise;
@@ -64,13 +65,27 @@ fn judge_inbox(truth: &Truth, old: &Order, new: &Order, device: NodeId, findings
 
     // Whoever still has the old route in an inbox is owed the new one, wherever that radio has gone.
     let has_old = entries.iter().any(|entry| is_shown(entry, old) && entry.lost == NEVER && !entry.was_unsaved);
-    let is_owed = has_old
-        && new.end == End::Standing
-        && new.done + GRACE <= truth.facts.now
+    let has_old = has_old
         && truth.tree.exists(device)
         && truth.facts.inboxes[device.0 as usize].read_out
         && !truth.placements.of(device).was_replaced();
+    let is_owed = has_old && new.end == End::Standing && new.done + GRACE <= truth.facts.now;
     findings.check_settled(Promise::Delivered, !is_owed || entries.iter().any(|entry| is_shown(entry, new)), || {
         format!("{} still had that route at the check, and not its replacement", what())
     });
+
+    // To cancel the only replacement calls the evacuation off, also for a radio that has only ever had the old route.
+    let is_kept = |call: Call| !call.is_stolen && truth.facts.faults.of(call.node).keeps(call.done);
+    let is_called_off = new.cancel.is_some_and(|call| is_kept(call) && call.done + GRACE <= truth.facts.now)
+        && old.expiry.0.min(new.expiry.0) > truth.facts.now;
+    let ends_it = |entry: &Appearance| entry.kind == EntryType::Cancelled && [old.id, new.id].contains(&entry.id);
+    let is_later = |entry: &Appearance| {
+        let order = truth.orders.get(entry.id).filter(|order| order.id != new.id);
+        order.is_some_and(|order| order.issue.replaces.contains(&old.id))
+    };
+    if has_old && is_called_off {
+        findings.check_settled(Promise::CancelWins, entries.iter().any(|it| ends_it(it) || is_later(it)), || {
+            format!("{} still had that route at the check, though its replacement was cancelled", what())
+        });
+    }
 }

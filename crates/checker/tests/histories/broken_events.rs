@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use echelon_api::{Emitted, Event, EventClass, Reply};
+use echelon_api::{ApiError, Emitted, ErrorCode, Event, EventClass, Reply};
 use echelon_checker::Promise::*;
 use echelon_checker::history::{Disk, Entry, Micros, Outcome};
 
@@ -86,6 +86,28 @@ fn a_success_on_a_full_disk() {
     history.note(s(29), Entry::DiskFull { node: WITNESS.into(), full: true });
     history.note(s(31), Entry::DiskFull { node: WITNESS.into(), full: false });
     history.breaks(&[Saved], "while the disk was full");
+}
+
+#[test]
+fn an_unknown_outcome_is_right_only_from_a_failing_disk_or_a_leaders_radio() {
+    let unsure_at = |at| {
+        let mut history = History::new();
+        *history.write_at(at).1 = Outcome::Refused(ApiError::new(ErrorCode::OutcomeUnknown, "who knows"));
+        history
+    };
+    // A critical event, a command, a cancellation and a move.
+    for at in [s(30), s(40), s(55), s(70)] {
+        unsure_at(at).breaks(&[Saved], "on a sound disk");
+    }
+
+    let full_until = |end| {
+        let mut history = unsure_at(s(30));
+        history.note(s(29) + 900_000, Entry::DiskFull { node: WITNESS.into(), full: true });
+        history.note(end, Entry::DiskFull { node: WITNESS.into(), full: false });
+        history
+    };
+    full_until(s(30) + 1).passes();
+    full_until(s(30) - 1).breaks(&[Saved], "on a sound disk");
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod reach;
 mod repeats;
 mod reshaping;
 mod roll_calls;
+mod routes;
 mod seeming;
 mod sight;
 mod thefts;

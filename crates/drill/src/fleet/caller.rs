@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use echelon_api::Request;
-use echelon_daemon::{CallError, Client};
+use echelon_daemon::{CallError, Client, Doubt};
 use echelon_scenario::{Outcome, POLL_WAIT_S};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::sleep;
@@ -56,7 +56,9 @@ impl Caller {
         };
         let answer = match result {
             Ok(reply) => Outcome::Reply(reply),
-            Err(CallError::Refused(error)) => Outcome::Refused(error),
+            Err(CallError::Refused(error) | CallError::OutcomeUnknown(Doubt::Unconfirmed(error))) => {
+                Outcome::Refused(error)
+            }
             Err(CallError::OutcomeUnknown(_)) => return Ok(Outcome::Unknown),
             Err(CallError::Unreachable(cause)) if was_listening => return Err(Unreachable(cause)),
             Err(CallError::Unreachable(_)) => return Ok(Outcome::NotSent),
