@@ -48,6 +48,13 @@ impl GivenFix {
         self.is_surely_after(other, gap) && (self.is_measured || !other.is_measured)
     }
 
+    /// Widens its error and its bounds in time, so that it binds wherever and whenever `other` would.
+    fn cover(&mut self, other: &Self) {
+        let reach_m = Haversine.distance(self.point.into(), other.point.into()) + other.error_m.unwrap_or(0.0);
+        self.error_m = Some(reach_m.max(self.error_m.unwrap_or(0.0)));
+        (self.earliest, self.latest) = (self.earliest.min(other.earliest), self.latest.max(other.latest));
+    }
+
     /// Whether it is outside by more than the margin, its error and `further_m`.
     pub fn is_clear_of(&self, ground: &Ground, further_m: f64) -> bool {
         ground.distance_m(self.point) > Area::MARGIN_M + self.error_m.unwrap_or(0.0) + further_m
@@ -62,8 +69,8 @@ fn seconds(span: Time) -> f64 {
 pub struct Course {
     /// In the order of their arrival, each with the most that its speed can have been, in m/s.
     kept: Vec<(GivenFix, f64)>,
-    /// For each source, the latest time of those that there was no room for, while they may count.
-    dropped: BTreeMap<Option<SourceId>, Time>,
+    /// For each source, one that covers all those that there was no room for, while they may count.
+    folded: BTreeMap<Option<SourceId>, (GivenFix, f64)>,
 }
 
 impl Course {
@@ -94,15 +101,15 @@ impl Course {
             self.kept.retain(|(kept, _)| !fix.replaces(kept, BASELINE_MIN));
             self.kept.push((fix, speed));
         }
-        let is_replaced =
-            |source, latest| fix.is_measured && fix.source == source && fix.earliest > Some(latest + BASELINE_MIN);
-        self.dropped
-            .retain(|&source, &mut latest| latest >= fix.latest - Area::FIX_LASTS && !is_replaced(source, latest));
+        let is_replaced = |old: &GivenFix| fix.is_measured && fix.is_surely_after(old, BASELINE_MIN);
+        self.folded.retain(|_, (old, _)| old.latest >= fix.latest - Area::FIX_LASTS && !is_replaced(old));
         if self.kept.len() > KEPT_MAX {
             // A measured fix counts for a minute, and any other point may count for good.
             let oldest = self.fixes().position(|fix| fix.is_measured).unwrap_or(0);
-            let (GivenFix { source, latest, .. }, _) = self.kept.remove(oldest);
-            self.dropped.entry(source).and_modify(|known| *known = latest.max(*known)).or_insert(latest);
+            let (old, speed) = self.kept.remove(oldest);
+            let (all, fastest) = self.folded.entry(old.source).or_insert((old, speed));
+            all.cover(&old);
+            *fastest = fastest.max(speed);
         }
     }
 
@@ -126,7 +133,7 @@ impl Course {
             fix.is_clear_of(ground, speed * seconds(now - fix.earliest.unwrap_or(since).max(since)))
         };
         self.recent(now).next().is_some()
-            && self.dropped.values().all(|&latest| latest < since)
+            && self.folded.values().filter(|(fix, _)| fix.latest >= since).all(is_clear)
             && self.kept.iter().filter(|(fix, _)| counts(fix)).all(is_clear)
     }
 }
