@@ -91,6 +91,7 @@ impl Replicating<'_> {
                 self.merge_summary(
                     unit,
                     Published { at: time(age), oldest: time(oldest), totals, members, is_settled },
+                    peer,
                 );
             }
             Item::Critical { track, number, sample } => {
@@ -306,7 +307,7 @@ impl Replicating<'_> {
     }
 
     pub fn merge_readings(&mut self, Received { updates, summaries, .. }: Received, from: NodeId) {
-        summaries.into_iter().for_each(|(unit, summary)| self.merge_summary(unit, summary));
+        summaries.into_iter().for_each(|(unit, summary)| self.merge_summary(unit, summary, from));
         updates.into_iter().for_each(|update| self.merge_update(update, Some(from)));
     }
 }

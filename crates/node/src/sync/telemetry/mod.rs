@@ -35,6 +35,8 @@ pub struct Telemetry {
     clashes: clashes::Clashes,
     /// For each unit whose summary this node publishes, when its count of events last changed.
     events_counted_at: BTreeMap<NodeId, Time>,
+    /// For each unit, the neighbour that last sent its summary, and a hash of those totals.
+    summaries_told: BTreeMap<NodeId, (NodeId, u32)>,
 }
 
 impl Telemetry {
@@ -48,6 +50,7 @@ impl Telemetry {
             parked: Default::default(),
             clashes: Default::default(),
             events_counted_at: BTreeMap::new(),
+            summaries_told: BTreeMap::new(),
         }
     }
 

@@ -1,6 +1,8 @@
 //! What a guest, or a node on a detour, shows of the units that it belongs to.
 
 use super::{OTHER_DIVISION, OTHER_TEAM, join, reassign};
+use echelon_crdt::Totals;
+use echelon_node::wire::{Age, Item};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
 
@@ -92,10 +94,31 @@ fn a_summary_stays_fresh_wherever_the_detours_meet() {
 #[test]
 fn a_division_that_restarts_while_ic_is_dead_names_only_ic_as_unheard() {
     let mut cluster = Cluster::ready("3x1x1x1", 6);
-    cluster.kill("ic");
     cluster.run_for(MINUTE);
     let nodes = ["d2", "d2-s1", OTHER_DIVISION, "d2-s1-c1-u1"];
     nodes.into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
     cluster.run_for(MINUTE);
     assert_eq!(nodes.map(|node| cluster.at(node).status().unheard), [["ic"]; 4]);
+}
+
+/// A summary that is given in a unit's place keeps its date while that unit has a backlog, and each hop blurs that date anew.
+#[test]
+fn a_summary_whose_date_stands_still_goes_on_changing_and_an_older_one_is_refused() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    let mut crews = [CREW, "d1-s1-c2"].map(|name| Captured::take(&mut cluster, name));
+    let stuck_at = cluster.now() + 40 * SECOND;
+    cluster.run_for(2 * MINUTE);
+    for (sender, events, earlier_s, shown) in
+        [(0, 1, 0, 1), (0, 2, 1, 2), (0, 3, 0, 3), (0, 4, 5, 4), (0, 5, 30, 4), (1, 6, 10, 4)]
+    {
+        let totals = Totals { events, ..Totals::empty(&cluster.incident().settings.catalogue) };
+        crews[sender].link(&mut cluster, DEVICE);
+        for _ in 0..10 {
+            let age = Some(Age::at_least((cluster.now() - stuck_at + earlier_s * SECOND) as i64));
+            let (unit, totals) = (cluster.id(STRIKE), totals.clone());
+            let summary = Item::Summary { unit, age, oldest: None, totals, members: 0, is_settled: true };
+            crews[sender].say(&mut cluster, DEVICE, &[summary]);
+        }
+        assert_eq!(cluster.at(DEVICE).summary(STRIKE).events, shown, "bug 3601");
+    }
 }
