@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3540: An issuer releases a retired radio that a post still awaits
 
@@ -10,10 +10,11 @@ A radio moved itself into a serving crew just after its own team was retired. Th
 At the check both posts had the radio as `pending` for that order. The roll call on `d2` had it as `left` and `released`. The radio had been switched off by then, and its team had been retired as gone.
 
 ## Cause
-This is from reading. A retired radio is awaited while its card puts it in a serving crew (`Replica::staying_on`). A division holds no such card once that crew has left it, so it sees only the retirement.
+A retired radio is awaited while its card puts it in a serving crew (`Replica::staying_on`). A division holds no such card once that crew has left it, so it saw only the retirement.
 
 ## Fix
-None was tried. A post holds the card, and could say in the receipts that the radio stays on. It would also have to say when that ends.
+The departure names the radio, and every node holds that. So an evacuation awaits each retired radio that it follows with a crew that still serves. That ends when the crew is retired, the radio is revoked,
+or a post, which has its card, says in the receipts that it went home with another crew. [The journal](../last-wrong-answers.md#a-retired-radio-that-left-with-a-serving-crew) has the options.
 
 ## Test
-`open_3540_an_issuer_awaits_a_retired_radio_whose_serving_crew_has_left_it` is expected to fail.
+Three tests at the end of `roll_calls::retirees`, and `an_issuer_awaits_a_retired_radio_whose_serving_crew_has_left_it`, which plays the scenario. It passed 64 seeds of it.

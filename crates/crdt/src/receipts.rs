@@ -69,6 +69,8 @@ impl Receipts {
     pub const CARRIED_OFF: u8 = 46;
     /// Those who were in a reassignment's target when it was given, unknown to its issuer. It does not move them.
     pub const LEFT_BEHIND: u8 = 47;
+    /// The same rung of an evacuation: retired radios that left with a serving crew, and that a post knows to have gone home since.
+    pub const WENT_HOME: u8 = Self::LEFT_BEHIND;
     /// Those whom an issuer on an old disk had named, and whose cards then took them out before their crews were heard.
     pub const POSSIBLE: u8 = 48;
     /// Those of them that it has since found not to have come back. Also those whom a post enrolled after a reassignment.

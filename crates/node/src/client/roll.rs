@@ -78,10 +78,15 @@ impl Lookup<'_> {
     pub fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
         let (replica, tree, receipts) = (&self.replica, &self.incident.tree, self.replica.receipts_of(id));
         let receipts = receipts.as_deref();
-        let mut roll = Roll { released: receipts.map(|all| self.released(all)).unwrap_or_default(), ..Roll::default() };
+        let mut roll =
+            Roll { released: receipts.map(|all| self.released(entry, all)).unwrap_or_default(), ..Roll::default() };
         roll.released.join(&self.shut_out_with_another(id));
         let under_twins = IdSet::union(replica.twins(id).map(|(id, twin)| replica.leaving_under(id, twin)));
         roll.released.join(&IdSet::union([&replica.leaving_under(id, entry), &under_twins]));
+        let taken_retirees = IdSet::union(replica.retirees_taken_along(id).into_iter().map(|(_, radios)| radios));
+        if !entry.is_dead() {
+            roll.released.join(&replica.yet_to_apply(id, &taken_retirees));
+        }
         // A retirement can overtake an enrolment, and no radio is named before that has come.
         let unnamed = roll.released.intersection(tree.retired());
         roll.released =
@@ -166,10 +171,11 @@ impl Lookup<'_> {
         roll.applied.join(&inherited);
         roll.targets = IdSet::union([&own_targets, &inherited]);
         // A retirement on paper takes no one off the ground.
-        // Only those who hold its card know that one has joined a serving crew, so that counts only where it is awaited.
+        // Only some nodes know that one has joined a serving crew, so that counts only where it is awaited.
         let confirming = if entry.cancel.is_some() { &rung(Receipts::ENDED) } else { &roll.applied };
         let elsewhere = replica.staying_on().minus(&bound.minus(confirming)).minus(tree.leaving());
-        let released = released.minus(&replica.leaving().minus(&elsewhere));
+        let taken_on = taken_retirees.intersection(&bound).minus(confirming);
+        let released = released.minus(&replica.leaving().minus(&elsewhere)).minus(&taken_on);
         // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.
         let asked = if entry.asks_outcome() {
             roll.applied.clone()
@@ -257,10 +263,13 @@ impl Lookup<'_> {
     }
 
     /// The last radios of the revoked call signs that have been listed, or have had the command.
-    fn released(&self, receipts: &Receipts) -> IdSet {
+    fn released(&self, entry: &Entry, receipts: &Receipts) -> IdSet {
         let amendments = &self.replica.amendments;
         let may_have = |&(rung, _): &(u8, &IdSet)| {
-            rung < Receipts::LADDER || rung == Receipts::OUTSIDE || Receipts::MAY_HAVE.contains(&rung)
+            rung < Receipts::LADDER
+                || rung == Receipts::OUTSIDE
+                || Receipts::MAY_HAVE.contains(&rung)
+                || (rung == Receipts::WENT_HOME && entry.is_evacuation())
         };
         let retired = receipts.rungs().filter(may_have).map(|(_, radios)| radios.intersection(amendments.retired()));
         let retired = IdSet::union(retired);

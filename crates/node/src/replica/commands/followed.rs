@@ -128,6 +128,16 @@ impl Replica {
         radios
     }
 
+    /// The retired radios that an evacuation follows with a crew that still serves, by crew. That crew may have left the issuer's
+    /// division, which then gets no more of their cards. So they stay on until a post says that they [went home](Receipts::WENT_HOME).
+    pub fn retirees_taken_along(&self, id: CommandId) -> Vec<(NodeId, IdSet)> {
+        let retired = self.taken_along(id).intersection(self.tree().retired());
+        let open = retired.minus(self.amendments.shut_out()).minus(&self.rung_of(id, Receipts::WENT_HOME));
+        let departures = if open.is_empty() { Vec::new() } else { self.later_departures(id) };
+        let serving = departures.into_iter().filter(|(departure, _)| !self.tree().is_retired(departure.crew));
+        serving.map(|(departure, radios)| (departure.crew, radios.intersection(&open))).collect()
+    }
+
     /// The radios that have the names of these now, unless that name has confirmed the order.
     pub fn yet_to_apply(&self, id: CommandId, radios: &IdSet) -> IdSet {
         let applied = self.rung_of(id, Receipts::APPLIED).minus(&self.amendments.contested());

@@ -119,8 +119,8 @@ impl View<'_> {
     /// A reassignment moves only those whom its issuer listed, and news of an earlier move into its target may have come after that.
     fn left_behind(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
         let (replica, target) = (self.replica, entry.header.target);
-        let radios =
-            replica.receipts.get(&id).filter(|_| !entry.is_dead() && !self.is_device)?.rung(Receipts::LEFT_BEHIND)?;
+        let can_have = entry.is_reassignment() && !entry.is_dead() && !self.is_device;
+        let radios = replica.receipts.get(&id).filter(|_| can_have)?.rung(Receipts::LEFT_BEHIND)?;
         let radios =
             radios.iter().filter(|&radio| !replica.has_receipt(id, Receipts::RULED_OUT, NodeId(radio))).collect();
         let radios = IdSet::union([replica.amendments.successors_of(&radios), radios]);

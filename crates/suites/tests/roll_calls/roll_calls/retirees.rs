@@ -90,3 +90,75 @@ fn an_emptied_post_keeps_the_name_of_a_retiree_that_confirms_without_the_order()
     let roll = cluster.at("ic").roll_call(&id);
     assert_eq!((roll.targets, roll.released.len()), (2, 1), "bug 2623");
 }
+
+/// `DEVICE` joins the other crew as its own is retired as gone, and is out of reach when `d1` evacuates. Its new crew then leaves `d1`.
+fn with_a_retiree_taken_along(seed: u64) -> (Cluster, String) {
+    let mut cluster = Cluster::changing("2x1x2x1", false, &[], seed);
+    let ridge = cluster.cut(STRIKE);
+    cluster.at(DEVICE).call(place("d1-s1-c2")).unwrap();
+    cluster.call("ic", retirement(CREW, true)).unwrap();
+    cluster.mend(ridge);
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.call("ic", transfer("d1-s1-c2", "d2-s1")).unwrap();
+    cluster.relink("d1-s1-c2", "d2-s1");
+    cluster.run_for(2 * MINUTE);
+    for node in ["d1", "ic"] {
+        assert_eq!(cluster.at(node).roll_call(&id).pending, [DEVICE], "bug 3540, on {node}, seed {seed}");
+    }
+    (cluster, id)
+}
+
+#[test]
+fn a_division_awaits_a_retired_radio_that_has_left_it_with_a_serving_crew() {
+    for seed in 1..=10 {
+        let (mut cluster, id) = with_a_retiree_taken_along(seed);
+        cluster.restart("d1", StartDisk::Empty);
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at("d1").roll_call(&id).pending, [DEVICE], "seed {seed}");
+        cluster.walk(DEVICE, "d1-s1-c2");
+        cluster.start(DEVICE, StartDisk::Kept);
+        cluster.expect("its receipt", |cluster| cluster.at("d1").roll_call(&id).applied == 2);
+    }
+}
+
+#[test]
+fn that_wait_ends_when_the_radio_is_revoked_or_the_crew_is_retired() {
+    for (seed, remedy) in (1..=10).zip([revocation(DEVICE), retirement("d1-s1-c2", true)].into_iter().cycle()) {
+        let (mut cluster, id) = with_a_retiree_taken_along(seed);
+        cluster.call("ic", remedy).unwrap();
+        cluster.run_for(MINUTE);
+        for node in ["d1", "ic"] {
+            let roll = cluster.at(node).roll_call(&id);
+            let is_released = roll.released.iter().any(|it| it.device == DEVICE);
+            assert!(roll.pending.is_empty() && is_released, "on {node}, seed {seed}: {roll:?}");
+        }
+    }
+}
+
+#[test]
+fn a_division_releases_a_radio_that_left_with_a_serving_crew_and_went_home_with_another() {
+    for seed in 1..=10 {
+        let mut cluster = Cluster::changing("2x1x2x1", false, &[], seed);
+        // The order is on no disk but its issuer's until the radio has gone.
+        _ = [STRIKE, "d1"].map(|unit| cluster.cut(unit));
+        let id = cluster.at("d1").evacuate("d1");
+        cluster.kill("d1");
+        cluster.heal();
+        cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+        cluster.relink(CREW, "d2-s1");
+        cluster.run_for(MINUTE);
+        cluster.at(DEVICE).call(place("d2-s1-c1")).unwrap();
+        cluster.run_for(30 * SECOND);
+        cluster.kill(DEVICE);
+        cluster.call("ic", retirement("d2-s1-c1", true)).unwrap();
+        cluster.start("d1", StartDisk::Kept);
+        cluster.run_for(2 * MINUTE);
+        for node in ["d1", "ic"] {
+            let roll = cluster.at(node).roll_call(&id);
+            let is_released = roll.released.iter().any(|it| it.device == DEVICE);
+            assert!(roll.pending.is_empty() && is_released, "on {node}, seed {seed}: {roll:?}");
+        }
+    }
+}

@@ -47,7 +47,26 @@ impl Replicating<'_> {
         let are_weighed = std::mem::replace(&mut self.state.roll_calls.are_departures_weighed, true);
         let all = self.replica.evacuations().take_while(|_| !self.replica.tree().departures().is_empty());
         for id in Vec::from_iter(all.map(|(id, _)| id)) {
-            if are_weighed { self.ask_names_in(id) } else { self.weigh_departures_from(id) }
+            if are_weighed {
+                self.ask_names_in(id)
+            } else {
+                self.weigh_departures_from(id)
+            }
+            self.release_retirees_taken_along(id);
+        }
+    }
+
+    /// On a post, which has every radio's card once it has heard the crew.
+    fn release_retirees_taken_along(&mut self, id: CommandId) {
+        let replica = &*self.replica;
+        if !self.progress.ready || !replica.tree().is_post(self.me) {
+            return;
+        }
+        let heard = replica.retirees_taken_along(id).into_iter().filter(|&(crew, _)| self.progress.heard.has(crew));
+        let confirming = if replica.commands()[&id].cancel.is_some() { Receipts::ENDED } else { Receipts::APPLIED };
+        let awaited = IdSet::union(heard.map(|(_, radios)| radios)).minus(&replica.rung_of(id, confirming));
+        if !awaited.is_empty() {
+            self.merge_receipts(id, Receipts::WENT_HOME, &awaited.minus(&replica.leaving()), None);
         }
     }
 
