@@ -6,7 +6,7 @@ use echelon_checker::history::{Entry, Micros, Record, TreeOutcome};
 use echelon_checker::{Checker, Promise};
 use echelon_incident::Tree;
 
-use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, mayday_id, s, tree_call};
+use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, mayday_id, maydays, s, tree_call};
 use crate::{EVERY_NODE, History, alter};
 
 const NEWCOMER: &str = "d2-s2-c3-u1";
@@ -383,6 +383,23 @@ fn a_move_that_has_lost_excuses_a_stale_picture_no_more() {
         may_be_stale(history, "d2", s(290))
     };
     assert!(contested(s(190)) && !contested(s(110)));
+}
+
+/// Bug 3541. The other post moves the caller's crew to a team of `d1` at 10 s.
+#[test]
+fn a_move_that_has_lost_to_a_retirement_excuses_only_a_stale_list_that_has_one_of_its_callers() {
+    let is_excused = |node, caller, retired_at| {
+        let mut history = History::of(Plot { ic_dead: Some(s(26)..s(95)), ..Plot::default() });
+        let crew = WITNESS.rsplit_once('-').unwrap().0;
+        history.add(tree_call(s(10) + 7, "ic2", moving(crew, "d1-s2"), Vec::new()));
+        history.add(tree_call(retired_at, "ic", TreeChange::Retire { unit: "d1-s2".into() }, vec!["d1-s2".into()]));
+        history.add([maydays(CHECK + s(2), node, &[caller])]);
+        alter!(history, node, CHECK + s(2)..=CHECK + s(2), Maydays(list) => list.stale = true);
+        !history.report().promises[&Promise::CaughtUp].examples.iter().any(|it| it.contains("by its maydays"))
+    };
+    assert!(is_excused("d1", WITNESS, s(11) + 7));
+    assert!(!is_excused("d1", HIDDEN, s(11) + 7) && !is_excused("d1-s1", WITNESS, s(11) + 7));
+    assert!(!is_excused("d1", WITNESS, s(190) + 7));
 }
 
 #[test]

@@ -189,11 +189,15 @@ impl Overlay {
         let Some(parent) = parent else { return };
         self.parents.push((unit, parent));
         self.placed.insert(unit.0);
-        if self.is_saved(winner) && placings().all(stands) {
-            return;
-        }
+        let is_settled = self.is_saved(winner) && stands(winner);
         for it in placings() {
             let Act::Move { bound: Bound { formers: bound, .. }, .. } = it.change.act else { continue };
+            // A unit that has saved the winner prefers it to every move before this one. It may not know that this one has lost.
+            if is_settled && it.change.version().generation <= winner.change.version().generation {
+                let closed = it.change.parents().next().filter(|_| !stands(it));
+                self.also_under.extend(closed.map(|closed| (unit, closed)));
+                continue;
+            }
             // No one is told whether a unit has heard that its move has lost, so it may believe in any earlier parent.
             let may_have_lost = it.change.parents().take(1 + bound as usize).any(&is_closed);
             let others = it.change.parents().take(if may_have_lost { usize::MAX } else { 1 + bound as usize });

@@ -155,6 +155,21 @@ fn a_retirement_that_overtakes_its_units_last_move_makes_no_earlier_one_a_loser(
     assert_eq!(back.with_changes([retirement(&away)]).losers().count(), 1);
 }
 
+#[test]
+fn a_crew_that_has_saved_one_move_has_left_though_a_rival_move_has_lost_to_a_retirement() {
+    let tree = uneven();
+    let [crew, home, other] = ["d1-s1-c1", "d1-s1", "d1-s2"].map(|name| tree.find(name).unwrap());
+    let (closed, tree) = grown(&tree, tree.parent(home).unwrap());
+    let rival = signed(&tree, crew, tree.act_to_move(crew, closed));
+    let retirement = signed(&tree, closed, tree.act_to_retire(IdSet::of(closed.0), IdSet::default(), true));
+    let unsaved = tree.with_changes([signed(&tree, crew, tree.act_to_move(crew, other))]);
+    for (tree, is_saved) in [(unsaved, false), (moved(&tree, crew, other).unwrap(), true)] {
+        let tree = tree.with_changes([rival.clone(), retirement.clone()]);
+        assert_eq!((tree.parent(crew), tree.may_contain(closed, crew)), (Some(other), true));
+        assert_eq!(tree.may_contain(home, crew), !is_saved, "bug 3541");
+    }
+}
+
 #[derive(Clone)]
 enum Record {
     Change(Held),
