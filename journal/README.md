@@ -36,6 +36,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Departures, and moves that are kept](departure-records.md)
 - [Whom an evacuation follows](departures.md)
 - [Radios that a departure leaves out](unheard-radios.md)
+- [Tracing the last wrong answers](last-wrong-answers.md)
 - [Orders to a list or an area](areas.md)
 - [Who is safe](who-is-safe.md)
 - [False "safe", leaders' turns and crossed routes](false-safe.md)

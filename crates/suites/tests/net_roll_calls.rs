@@ -86,12 +86,3 @@ fn no_answer_confirms_an_order_that_a_full_disk_or_a_lost_one_does_not_hold() {
         assert_eq!(report.promises[&Promise::Delivered].violations, 0, "seed {seed}:\n{report}");
     }
 }
-
-/// The swarm found it on nets, and links show it too.
-#[test]
-#[should_panic(expected = "bug 3420")]
-fn open_no_roll_call_awaits_a_crew_whose_old_team_has_moved_into_the_target() {
-    let report = play(include_str!("../../../journal/bugs/3420-old-team-moves-on.toml"), 1);
-    let mut examples = report.promises.values().flat_map(|verdict| &verdict.examples);
-    assert_eq!(examples.find(|it| it.contains("wrongly had d3-s2-c1-u")), None, "bug 3420");
-}

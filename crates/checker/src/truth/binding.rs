@@ -77,7 +77,26 @@ impl Truth<'_> {
             return self.by_any_part(order, device, Self::seemed_bound);
         }
         let followed = Spans::of(self.may_have_old_route_from(order, device), NEVER);
-        self.maybe_bound(order, device).or(&self.seemed_in(device, self.reach(order))).or(&followed)
+        let seemed_in =
+            self.seemed_in(device, self.reach(order)).or(&self.with_former_team(order, device, order.issuer));
+        self.maybe_bound(order, device).or(&seemed_in).or(&followed)
+    }
+
+    /// An evacuation binds a crew by its old chain until the `judge` hears that the crew has saved its move. That chain leads wherever the
+    /// old team is moved meanwhile, as a crew that has missed its own move is still with that team.
+    fn with_former_team(&self, order: &Order, device: NodeId, judge: NodeId) -> Spans {
+        let (chains, mut all) = (self.chains(), Spans::default());
+        let crews = self.placements.of(device).units.iter().filter(|&&unit| self.tree.is_crew(unit));
+        let crews = crews.filter(|_| order.issue.command.kind == CommandKind::Evacuate);
+        for left in crews.flat_map(|&crew| chains.transfers(crew)) {
+            let heard = self.heard_by(judge, left.unit, self.saved_by_all(left));
+            for moved in chains.transfers(left.from).iter().filter(|moved| moved.call.sent >= left.call.sent) {
+                let there = chains.under(moved.to, self.reach(order), Certainty::Maybe);
+                let there = there.and(&self.placements.maybe_in(device, left.unit));
+                all = all.or(&there.within(moved.call.sent.max(order.sent), heard));
+            }
+        }
+        all
     }
 
     /// When a device may have taken a command. One that was on its way as the device's unit saved a move still binds it, until
@@ -108,6 +127,7 @@ impl Truth<'_> {
             (has_crossed && saved != NEVER).then(there)
         };
         let followed = Spans::of(self.may_follow_from(order, device), NEVER);
+        let followed = followed.or(&self.with_former_team(order, device, device));
         moves.filter_map(unheard).fold(followed.or(&bound), |all, unheard| all.or(&unheard))
     }
 

@@ -1,5 +1,5 @@
 //! When each crew saved a move of its team. It may have been cut off as the team did, and the old division's evacuations bind
-//! it until then.
+//! it until then. A crew's own move counts from its departure too, which can follow its status by as long as it takes to catch up.
 
 use echelon_incident::{NodeId, Tier};
 use rustc_hash::FxHashMap;
@@ -11,7 +11,7 @@ use crate::facts::units::UnitList;
 use crate::history::Micros;
 use crate::spans::NEVER;
 
-/// By a team, the time of the call that moved it, and a crew that the post may have had in it. The crew had surely not saved the
+/// By a unit, the time of the call that moved it, and a crew that the post may have had in it. The crew had surely not saved the
 /// move before the first time, and had by the second.
 pub type Lags = FxHashMap<(NodeId, Micros, NodeId), [Micros; 2]>;
 
@@ -27,6 +27,9 @@ impl Truth<'_> {
                     lags.insert((unit, call.sent, crew), [earliest, self.crew_saved_by(moved, crew)]);
                 }
             }
+            for moved in chains.transfers(crew) {
+                lags.insert((crew, moved.call.sent, crew), [0, self.crew_saved_by(moved, crew)]);
+            }
         }
         lags
     }
@@ -35,11 +38,14 @@ impl Truth<'_> {
         // One that shows a division in which it has been before may have heard of no move at all.
         let is_new = !self.chains().under(unit, to, Certainty::Maybe).touches(0, call.sent.saturating_sub(1));
         let shows_it = |list: &&UnitList| {
-            (list.read.node == crew && list.read.sent >= saved && list.parents.get(&unit) == Some(&Some(to)))
+            // Any node that has a crew under its new parent alone has its departure.
+            ((list.read.node == crew || unit == crew)
+                && list.read.sent >= saved
+                && list.parents.get(&unit) == Some(&Some(to)))
                 && ![unit, crew].iter().any(|it| list.in_transit.contains(it))
         };
         let shown = self.facts.units.0.iter().filter(|_| is_new).find(shows_it);
-        shown.map_or(NEVER, |list| list.read.at).min(self.heard_by(crew, unit, saved))
+        shown.map_or(NEVER, |list| list.read.at).min(self.heard_by(crew, if unit == crew { to } else { unit }, saved))
     }
 
     /// Until when a move had surely not been saved, by its unit or else by this crew, or any crew of this device.

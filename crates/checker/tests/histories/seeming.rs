@@ -1,12 +1,13 @@
 //! A node may have a device's move without its crew's, or its crew's without the device's. `MOVER` leaves `d2-s1-c1` at 70 s.
 
 use echelon_api::{CommandKind, EntryType, InboxEntry, Placement, Reply, Request};
-use echelon_checker::Promise::{CountedOnce, Critical, OnceInOrder};
+use echelon_checker::Promise::{CountedOnce, Critical, OnceInOrder, TrueAcknowledgments};
 use echelon_checker::chart::{Addition, TreeChange};
 use echelon_checker::history::{Micros, Outcome};
 
-use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, maydays, s, write};
+use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, inbox_page, maydays, s, write};
 use crate::reshaping::{moving, with_moved_team};
+use crate::roll_calls::roll_call;
 use crate::{History, alter};
 
 fn with_move(at: Micros, crew: &str, team: &str) -> History {
@@ -119,6 +120,20 @@ fn a_newcomer_may_take_the_old_divisions_evacuation_until_it_must_know_that_its_
     }
 }
 
+/// Bug 3601. The crew's status names its new team 30 s before `MOVER` joins it.
+#[test]
+fn an_evacuation_may_follow_a_newcomer_to_a_moved_crew_only_until_that_has_departed() {
+    let is_wrong = |moved_at, shown_at| {
+        let mut history = with_move(moved_at, "d2-s2-c1", "d1-s2").with_units("ic", shown_at, CHECK, &[]);
+        let order = entry(EntryType::Applied, "old");
+        history.issue(s(2), &order, "d2-s2", 3600);
+        history.deliver(MOVER, s(245), order);
+        history.add([inbox_page(s(244), MOVER, false, Vec::new())]);
+        history.report().promises[&OnceInOrder].examples.iter().any(|it| it.contains("which did not bind it then"))
+    };
+    assert_eq!([is_wrong(s(40), s(80)), is_wrong(s(40), s(45)), is_wrong(s(5), s(80))], [false, true, true]);
+}
+
 /// Bug 1748.
 #[test]
 fn a_mayday_never_leaves_with_its_callers_former_crew() {
@@ -187,4 +202,37 @@ fn a_newcomer_that_may_take_an_order_of_its_crews_old_team_may_be_named_only_as_
     let [applied, pending]: [[&[&str]; 3]; 2] = [[&[NEWCOMER], &[], &[]], [&[], &[NEWCOMER], &[]]];
     assert!(!is_wrong(Some(s(142)), applied));
     assert!(is_wrong(Some(s(142)), pending) && is_wrong(Some(s(240)), applied) && is_wrong(None, applied));
+}
+
+/// Bug 3420.
+#[test]
+fn an_evacuation_may_await_a_crew_by_its_old_teams_new_division_only_until_its_move_is_known() {
+    let is_wrong = |team_moved_at, kind, awaited: &str| {
+        let changes = vec![(s(5), moving("d2-s2-c2", "d2-s1")), (team_moved_at, moving("d2-s2", "d1"))];
+        let mut history = History::of(Plot { changes, ..Plot::default() }).with_units("ic", s(7), s(7), &[]);
+        let command =
+            history.issue(team_moved_at + s(1), &InboxEntry { kind, ..entry(EntryType::Applied, "x") }, "d1", 3600);
+        history.add([roll_call(team_moved_at + s(2), "ic", &command, [&[], &[awaited], &[]])]);
+        let examples = &history.report().promises[&TrueAcknowledgments].examples;
+        examples.iter().any(|example| example.contains(&format!("wrongly had {awaited} [0, 1, 0]")))
+    };
+    assert!(!is_wrong(s(21), CommandKind::Evacuate, "d2-s2-c2-u1"));
+    assert!(is_wrong(s(81), CommandKind::Evacuate, "d2-s2-c2-u1"));
+    assert!(is_wrong(s(21), CommandKind::Notice, "d2-s2-c2-u1"));
+    assert!(is_wrong(s(21), CommandKind::Evacuate, "d2-s1-c2-u1"));
+}
+
+/// Bug 3420. `MOVER` joins that crew at 70 s.
+#[test]
+fn a_newcomer_may_take_such_an_evacuation_only_until_it_must_know_of_the_crews_move() {
+    let is_wrong = |taken_at| {
+        let changes = vec![(s(45), moving("d2-s2-c1", "d2-s1")), (s(61), moving("d2-s2", "d1"))];
+        let mut history = History::of(Plot { changes, ..Plot::default() }).with_units("ic", s(47), s(47), &[]);
+        let order = entry(EntryType::Applied, "x");
+        history.issue(s(62), &order, "d1", 3600);
+        history.deliver(MOVER, taken_at, order);
+        history.add([inbox_page(taken_at - s(1), MOVER, false, Vec::new())]);
+        history.report().promises[&OnceInOrder].examples.iter().any(|it| it.contains("which did not bind it then"))
+    };
+    assert_eq!([s(73), s(245)].map(is_wrong), [false, true]);
 }

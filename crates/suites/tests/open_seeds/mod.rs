@@ -70,17 +70,26 @@ fn a_division_may_list_the_order_of_a_team_that_was_moved_to_it_and_retired() {
     assert_never_shows("which doesn't bind it", include_str!("../../../../journal/bugs/3100-310000077.toml"));
 }
 
+/// `roll_calls::retirees` has the same fault with no draw.
 #[test]
-#[should_panic(expected = "times as applied, pending, left")]
-fn open_3540_an_issuer_awaits_a_retired_radio_whose_serving_crew_has_left_it() {
-    assert_never_shows("times as applied, pending, left", include_str!("../../../../journal/bugs/3540-420000048.toml"));
+fn an_issuer_awaits_a_retired_radio_whose_serving_crew_has_left_it() {
+    let scenario = include_str!("../../../../journal/bugs/3540-420000048.toml").parse().unwrap();
+    let report = run(&scenario, &Options::default()).unwrap();
+    assert!(!report.has_wrong(), "bug 3540: {report}");
 }
 
 #[test]
-#[should_panic(expected = "still catching up, by its maydays")]
-fn open_3541_lists_of_maydays_settle_after_moves_and_a_retirement() {
-    assert_never_shows(
-        "still catching up, by its maydays",
-        include_str!("../../../../journal/bugs/3541-420000045.toml"),
-    );
+fn lists_of_maydays_settle_after_moves_and_a_retirement() {
+    let scenario = include_str!("../../../../journal/bugs/3541-420000045.toml").parse().unwrap();
+    let report = run(&scenario, &Options::default()).unwrap();
+    assert!(!report.has_wrong(), "bug 3541: {report}");
+}
+
+#[test]
+fn a_roll_call_may_await_a_crew_whose_old_team_has_moved_into_the_target_until_it_hears_that_it_had_left() {
+    let scenario: Scenario = include_str!("../../../../journal/bugs/3420-old-team-moves-on.toml").parse().unwrap();
+    for seed in 1..=10 {
+        let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
+        assert!(!report.has_wrong(), "bug 3420, seed {seed}: {report}");
+    }
 }
