@@ -216,9 +216,9 @@ pub struct Access {
     carrying: Carrying,
     errands: Errands,
     repeating: Repeating,
-    /// When it last heard anything of a caller's rounds, and a mate that hears none.
+    /// When it last heard anything of a caller's rounds, and for how long it has since heard a huddle.
     rounds_heard_at: Time,
-    lost_mate_at: Time,
+    huddle_air: Time,
 }
 
 impl Access {
@@ -295,7 +295,7 @@ impl Access {
             errands: Errands::default(),
             repeating: Repeating::default(),
             rounds_heard_at: now,
-            lost_mate_at: LONG_AGO,
+            huddle_air: 0,
             random,
         }
     }

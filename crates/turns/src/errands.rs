@@ -134,6 +134,6 @@ pub(crate) fn pack(timing: &Timing, heading: &Frame, letters: &[Letter], copies:
     };
     let mut frames = Vec::from_iter(load.into_frames().map(with_call));
     let calls = frames.iter().filter(|frame| frame.call.is_some()).count();
-    frames.extend((calls..copies.min(2)).map(|_| heading.clone()));
+    frames.extend((calls..copies.min(2)).filter(|_| heading.call.is_some()).map(|_| heading.clone()));
     frames
 }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use echelon_crdt::Receipts;
-use echelon_incident::{NodeId, RadioSignature};
+use echelon_incident::RadioSignature;
 
 use super::Framing;
 use super::records::Records;
@@ -36,10 +36,10 @@ impl Framing<'_> {
     }
 
     fn stock_orders(&self, stock: &mut Stock) {
-        for (&id, entry) in self.replica.commands() {
+        // The holder of a cancellation may never have had its order.
+        for (&id, entry) in self.replica.commands().iter().filter(|(_, it)| it.is_evacuation() || it.body.is_none()) {
             let end = Label::new(Kind::Cancellation, &id);
-            // The holder of a cancellation may never have had its order.
-            if entry.cancel.is_some() && (entry.is_evacuation() || entry.body.is_none()) {
+            if entry.cancel.is_some() {
                 stock.held.insert(end);
                 stock.offers.insert(end, (Key::Command(id, Part::Cancel), false));
             }
@@ -55,14 +55,14 @@ impl Framing<'_> {
             // A replacement that has been cancelled still ends the order that it replaced.
             if !entry.is_dead() || (is_replacement && entry.cancel.is_some()) {
                 stock.offers.insert(label, (Key::Command(id, Part::Body), false));
+                let named = entry.body.iter().flat_map(|body| body.shuts_out.iter());
+                named.for_each(|radio| _ = stock.shuts_out.insert(radio.0));
             }
         }
     }
 
-    /// `None` if it is gone, or is kept from that radio.
-    pub fn item_for_mate(&self, mate: NodeId, key: Key) -> Option<Item> {
+    pub fn item_for_mates(&self, key: Key) -> Option<Item> {
         match key {
-            Key::Command(id, _) if self.replica.amendments.withheld_from(id).any(|radio| radio == mate) => None,
             Key::Message(id) => {
                 crate::sync::item_of_message(&self.replica.messages.open.get(&id)?.message, self.now).into()
             }

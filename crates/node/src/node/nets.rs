@@ -34,6 +34,9 @@ impl Node {
         access.set_mark(u16::from_be_bytes([high, low]));
         access.set_initial(self.endpoint.initial());
         access.set_repeater_ids(tree.repeater_ids());
+        if tree.is_device(me) {
+            access.join_crew_mates();
+        }
         self.endpoint.set_period(nets.radio, access.period());
         nets.all.retain(|net| net.role != role);
         nets.all.reserve_exact(1);

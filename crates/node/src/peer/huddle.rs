@@ -1,40 +1,41 @@
 //! Crew-mates that hear no relay form a *huddle*. Each now and then sends a beacon, with the labels of what it can give. One that
-//! lacks a record asks one of those for it, in a session between the two, and asks again until it has an answer.
+//! lacks a record asks one of those for it, in a session between the two, and asks again until it has an answer. The answer is a
+//! broadcast, so it serves every mate that has a session with the giver.
 //!
-//! No one gives out turns, so every wait is drawn at random. These sessions are apart from the node's others, and end with the huddle.
+//! No one gives out turns, so every wait is drawn at random, and grows with what is heard meanwhile. These sessions are apart from the
+//! node's others, and end with the huddle.
+
+mod offers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{LONG_AGO, MILLISECOND, SECOND, Time};
+use echelon_crdt::{IdSet, LONG_AGO, MILLISECOND, SECOND, Time};
 use echelon_incident::{NodeId, RadioSignature};
 use echelon_link::{Address, Ask, Endpoint, Frame, Incoming, RadioId};
 use echelon_turns::Letter;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::offers::GREETED_WITHIN;
 use crate::peer::Key;
 use crate::wire::{Beacon, Kind, Label, Talk};
 
 // These times suit 20 kbps. They are stretched for a slower radio.
-/// The time between beacons doubles up to the last of these. It starts at the first for a record of the radio's own, and at the second
-/// for one that mates have probably been offered already.
-const BEACON_GAPS: [Time; 3] = [500 * MILLISECOND, 1_500 * MILLISECOND, 12 * SECOND];
-/// For a mate that has just been heard for the first time.
-const GREETED_WITHIN: Time = 3 * SECOND;
 /// The mean wait before a first question, and for an answer. The last grows by as much after each so many questions in vain.
 const ASK_AFTER: Time = 400 * MILLISECOND;
 const ASK_AGAIN_AFTER: Time = 1_000 * MILLISECOND;
 const ASKS_BEFORE_SLOWING: u32 = 6;
 /// While it wants nothing it opens sessions at this pace, so that they are there for a mayday.
-const DIAL_GAP: Time = 4 * SECOND;
-/// A label goes in every beacon for this long, and later takes turns with the rest.
-const FRESH_FOR: Time = 15 * SECOND;
+const DIAL_GAP: Time = 2 * SECOND;
 const FORGOTTEN_AFTER: Time = 90 * SECOND;
 /// A mate that leaves so many questions unanswered may have lost the session.
 const REDIAL_EVERY: u32 = 5;
-/// With the key, a beacon then fits the shortest frame.
-const BEACON_LABELS_MAX: usize = 14;
-pub const WANTS_MAX: usize = 3;
+/// A radio hears about half of all frames, and hidden mates collide. So each that it hears puts it off for so many times as long.
+const DEFERRAL: Time = 3;
+/// A frame has room for the key to broadcasts.
+const KEY_ROOM_BYTES: usize = 32;
+const WANTS_MAX: usize = 3;
 const MATES_MAX: usize = 64;
 const LABELS_MAX: usize = 512;
 
@@ -44,10 +45,12 @@ pub struct Stock {
     pub held: BTreeSet<Label>,
     /// Those that it can give, and whether each is its own.
     pub offers: BTreeMap<Label, (Key, bool)>,
+    /// The radios that those orders say are shut out.
+    pub shuts_out: IdSet,
 }
 
 struct Mate {
-    link_key: [u8; 32],
+    link_key: Option<[u8; 32]>,
     heard_at: Time,
     /// Each with when it was last in a beacon.
     offers: BTreeMap<Label, Time>,
@@ -81,6 +84,10 @@ pub struct Huddle {
     pub proofs: BTreeMap<Label, RadioSignature>,
     beacon_at: Time,
     beacon_gap: Time,
+    beacons: u32,
+    /// What is to be broadcast, and when the first of it.
+    asked_for: BTreeSet<Label>,
+    give_at: Time,
     ask_at: Time,
     /// Whether it then has something to ask for, and how many questions in a row have had no answer.
     is_wanting: bool,
@@ -88,12 +95,12 @@ pub struct Huddle {
 }
 
 impl Huddle {
-    pub fn new(now: Time, sessions: Endpoint<()>, me: NodeId, second: Time, seed: u64) -> Self {
+    pub fn new(now: Time, sessions: Endpoint<()>, me: NodeId, second: Time, seed: [u8; 32]) -> Self {
         let mut huddle = Self {
             sessions,
             me,
             second,
-            random: ChaCha8Rng::seed_from_u64(seed),
+            random: ChaCha8Rng::from_seed(seed),
             mates: BTreeMap::new(),
             stock: Stock::default(),
             stocked_at: LONG_AGO,
@@ -102,6 +109,9 @@ impl Huddle {
             proofs: BTreeMap::new(),
             beacon_at: now,
             beacon_gap: GREETED_WITHIN,
+            beacons: 0,
+            asked_for: BTreeSet::new(),
+            give_at: Time::MAX,
             ask_at: now,
             is_wanting: false,
             asks: 0,
@@ -121,19 +131,18 @@ impl Huddle {
     }
 
     pub fn due(&self) -> Time {
-        self.beacon_at.min(self.ask_at)
+        self.beacon_at.min(self.ask_at).min(self.give_at)
     }
 
-    pub fn set_stock(&mut self, now: Time, stock: Stock) {
-        self.offered_at.retain(|label, _| stock.offers.contains_key(label));
-        self.proofs.retain(|label, _| stock.held.contains(label));
-        for (&label, &(_, is_own)) in &stock.offers {
-            if *self.offered_at.entry(label).or_insert(now) == now {
-                self.beacon_gap = self.beacon_gap.min(BEACON_GAPS[usize::from(!is_own)]);
-                self.beacon_at = self.beacon_at.min(now + if is_own { 0 } else { self.about(BEACON_GAPS[1]) });
-            }
-        }
-        (self.stock, self.stocked_at) = (stock, now);
+    /// For the time that frames have been on the air. Answers wait least, as each ends several questions.
+    pub fn defer(&mut self, air: Time) {
+        (self.beacon_at, self.ask_at) = (self.beacon_at + DEFERRAL * air, self.ask_at + DEFERRAL * air);
+        self.give_at = self.give_at.saturating_add(air);
+    }
+
+    /// Whether a frame has shown that the mate has its keys.
+    fn has_session(&self, id: NodeId) -> bool {
+        self.sessions.session(id).is_some_and(|session| session.has_heard())
     }
 
     /// Ends the sessions of radios that have long been silent, or are known to be revoked.
@@ -145,35 +154,14 @@ impl Huddle {
         self.mates.values_mut().for_each(|mate| mate.offers.retain(|_, at| *at >= since));
     }
 
-    /// The labels of a beacon, if one is due.
-    pub fn poll_beacon(&mut self, now: Time) -> Option<Vec<Label>> {
-        if now < self.beacon_at {
-            return None;
+    /// Any key in it has been checked against its certificate. Without one, it counts only from a mate that is known.
+    pub fn hear_beacon(&mut self, now: Time, from: NodeId, Beacon { key, labels }: Beacon) {
+        if !self.has_session(from) {
+            self.beacon_within(now, GREETED_WITHIN);
         }
-        self.beacon_at = now + self.about(self.beacon_gap);
-        self.beacon_gap = (self.beacon_gap * 3 / 2).min(BEACON_GAPS[2]);
-        let mut fresh = Vec::from_iter(self.offered_at.iter().filter(|(_, at)| now - **at < self.stretched(FRESH_FOR)));
-        fresh.sort_by_key(|&(&label, &at)| (!self.stock.offers[&label].1, -at, label));
-        let mut labels = Vec::from_iter(fresh.into_iter().map(|(&label, _)| label).take(BEACON_LABELS_MAX / 2));
-        let (earlier, later): (Vec<Label>, Vec<Label>) =
-            self.offered_at.keys().filter(|it| !labels.contains(it)).partition(|&&it| Some(it) <= self.last_offered);
-        labels.extend(later.into_iter().chain(earlier).take(BEACON_LABELS_MAX - labels.len()));
-        self.last_offered = labels.last().copied();
-        // A long list takes several beacons.
-        if self.offered_at.len() > labels.len() {
-            self.beacon_gap = self.beacon_gap.min(GREETED_WITHIN);
-        }
-        Some(labels)
-    }
-
-    /// For one whose key is certified.
-    pub fn hear_beacon(&mut self, now: Time, from: NodeId, Beacon { link_key, labels, .. }: Beacon) {
-        if !self.mates.contains_key(&from) {
-            self.beacon_gap = self.beacon_gap.min(GREETED_WITHIN);
-            self.beacon_at = self.beacon_at.min(now + self.about(GREETED_WITHIN));
-        }
-        let Some(mate) = self.mate(now, from) else { return };
-        mate.link_key = link_key;
+        let is_known = key.is_some() || self.mates.contains_key(&from);
+        let Some(mate) = is_known.then(|| self.mate(now, from)).flatten() else { return };
+        mate.link_key = key.map(|(key, _)| key).or(mate.link_key);
         let room = LABELS_MAX.saturating_sub(mate.offers.len());
         mate.offers.extend(labels.into_iter().take(room).map(|label| (label, now)));
         if !self.is_wanting && self.next_wants().is_some() {
@@ -186,8 +174,7 @@ impl Huddle {
             return None;
         }
         let (offers, given) = Default::default();
-        let mate =
-            self.mates.entry(id).or_insert(Mate { link_key: [0; 32], heard_at: now, offers, given, unanswered: 0 });
+        let mate = self.mates.entry(id).or_insert(Mate { link_key: None, heard_at: now, offers, given, unanswered: 0 });
         mate.heard_at = now;
         Some(mate)
     }
@@ -212,6 +199,7 @@ impl Huddle {
         let of_mate = |(&id, mate): (&NodeId, &Mate)| {
             let wanted = mate.offers.keys().filter(|&label| !mate.given.contains(label) && self.wants(*label));
             let labels = Vec::from_iter(wanted.copied().take(WANTS_MAX));
+            self.sessions.session(id).map(drop).or(mate.link_key.map(drop))?;
             let cost = mate.unanswered + 2 * u32::from(self.sessions.session(id).is_none());
             let is_end = labels.first()?.is(Kind::Cancellation) || labels[0].is(Kind::Replacement);
             Some(((mate.unanswered >= REDIAL_EVERY, !is_end, cost, -mate.heard_at), id, labels))
@@ -228,11 +216,14 @@ impl Huddle {
         self.is_wanting = wanted.is_some();
         let Some((id, labels)) = wanted else {
             (self.ask_at, self.asks) = (now + self.about(DIAL_GAP), 0);
-            let is_stranger = |(id, mate): &(&NodeId, &Mate)| {
-                **id > self.me && mate.link_key != [0; 32] && self.sessions.session(**id).is_none()
+            let is_unopened =
+                |(id, mate): &(&NodeId, &Mate)| **id > self.me && mate.link_key.is_some() && !self.has_session(**id);
+            let unopened = Vec::from_iter(self.mates.iter().filter(is_unopened).map(|(&id, _)| id));
+            let id = *unopened.choose(&mut self.random)?;
+            return match self.sessions.session(id) {
+                Some(_) if self.random.random_ratio(3, 4) => Some((self.seal(now, id, &Talk::Wants(Vec::new()))?, 2)),
+                _ => Some((self.dial(now, id)?, 1)),
             };
-            let (&id, _) = self.mates.iter().filter(is_stranger).max_by_key(|(_, mate)| mate.heard_at)?;
-            return Some((self.dial(now, id)?, 1));
         };
         self.ask_at = now + self.about(ASK_AGAIN_AFTER * Time::from(1 + (self.asks / ASKS_BEFORE_SLOWING).min(7)));
         self.asks = self.asks.saturating_add(1);
@@ -246,14 +237,20 @@ impl Huddle {
     }
 
     fn dial(&mut self, now: Time, id: NodeId) -> Option<Letter> {
-        Some(Letter { to: Some(id), bytes: self.sessions.dial_key(now, id, self.mates.get(&id)?.link_key)? })
+        Some(Letter { to: Some(id), bytes: self.sessions.dial_key(now, id, self.mates.get(&id)?.link_key?)? })
     }
 
-    pub fn seal(&mut self, now: Time, id: NodeId, talk: &Talk) -> Option<Letter> {
+    fn seal(&mut self, now: Time, id: NodeId, talk: &Talk) -> Option<Letter> {
         let session = self.sessions.session_mut(id)?;
         while session.poll_fate(now).is_some() {}
-        let bytes = self.sessions.seal_letter(now, id, (&postcard::to_stdvec(talk).ok()?, Ask::Later, ()), 0)?;
+        let bytes =
+            self.sessions.seal_letter(now, id, (&postcard::to_stdvec(talk).ok()?, Ask::Later, ()), KEY_ROOM_BYTES)?;
         Some(Letter { to: Some(id), bytes })
+    }
+
+    /// After a mate's letter, the key to this radio's broadcasts, unless it has acknowledged that.
+    pub fn give_key(&mut self, now: Time, id: NodeId) -> Option<Letter> {
+        self.sessions.owes_net_key(now, id).then(|| self.seal(now, id, &Talk::Wants(Vec::new())))?
     }
 
     /// The first frame of a session that this radio has dialled.
@@ -266,8 +263,12 @@ impl Huddle {
         self.seal(now, id, &Talk::Wants(labels.unwrap_or_default()))
     }
 
-    pub fn hear_letter(&mut self, now: Time, from: NodeId, bytes: &[u8]) -> Word {
-        let (peer, word) = match self.sessions.receive_letter(now, Address::on_net(RadioId::FIRST, from), bytes) {
+    pub fn hear_letter(&mut self, now: Time, from: NodeId, Letter { to, bytes }: &Letter) -> Word {
+        let incoming = match to {
+            Some(_) => self.sessions.receive_letter(now, Address::on_net(RadioId::FIRST, from), bytes),
+            None => self.sessions.receive_broadcast(now, from, bytes),
+        };
+        let (peer, word) = match incoming {
             Incoming::Answer(welcome) if welcome.peer != self.me => {
                 (welcome.peer, Word::Hello(welcome.peer, Letter { to: Some(from), bytes: welcome.bytes }))
             }
@@ -285,12 +286,14 @@ impl Huddle {
         word
     }
 
-    /// For a mate's answer to a question.
-    pub fn note_given(&mut self, now: Time, id: NodeId, labels: impl Iterator<Item = Label>) {
+    /// For what a mate has given, whoever asked for it.
+    pub fn note_given(&mut self, now: Time, id: NodeId, label: Label) {
         let Some(mate) = self.mates.get_mut(&id) else { return };
-        mate.given.extend(labels.take(WANTS_MAX));
+        mate.given.insert(label);
         mate.given.retain(|label| mate.offers.contains_key(label));
         (mate.unanswered, self.asks, self.stocked_at) = (0, 0, LONG_AGO);
-        self.ask_at = now + self.about(ASK_AFTER);
+        if self.is_wanting {
+            self.ask_at = now + self.about(ASK_AGAIN_AFTER);
+        }
     }
 }

@@ -19,7 +19,7 @@ mod vias;
 
 pub use cue::Cue;
 pub use held_back::{digest_of_open_maydays, says_held_back};
-pub use huddle::{Huddle, Stock, WANTS_MAX, Word};
+pub use huddle::{Huddle, Stock, Word};
 pub use key::{Class, Key, Part};
 pub use nets::{Net, Nets, OnNet, share_net};
 pub use outbox::Outbox;

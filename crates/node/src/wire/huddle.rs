@@ -41,9 +41,8 @@ impl Label {
 /// It goes to all in clear, and anyone may have made its labels.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Beacon {
-    /// What it takes to dial the sender.
-    pub link_key: [u8; 32],
-    pub certificate: Signature,
+    /// The sender's link key, which it takes to dial it, and that key's certificate.
+    pub key: Option<([u8; 32], Signature)>,
     /// Some of the records that it can give.
     pub labels: Vec<Label>,
 }
@@ -55,10 +54,10 @@ pub struct Gift {
     pub proof: Option<RadioSignature>,
 }
 
-/// The payload of a frame between two mates.
+/// The payload of a frame between two mates. Gifts go by broadcast, as a frame of each of the giver's sessions.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Talk {
     Wants(Vec<Label>),
     /// With nothing for a record that it can't give after all.
-    Gives(Vec<(Label, Option<Gift>)>),
+    Gives(Label, Option<Box<Gift>>),
 }

@@ -11,10 +11,10 @@ use crate::roll::{CARRIED_ROUTINE, REST};
 use crate::timing::Size;
 use crate::{LONG_AGO, MILLISECOND, SECOND, Time};
 
-/// Each round has two copies of its call at least, so at 30% loss a device that is in range almost never misses so many for so long.
-const ASTRAY_AFTER: Time = 2_500 * MILLISECOND;
-const ROUNDS_MIN: u8 = 3;
-/// Where mates seldom speak, one round less will do after so many times as long.
+/// Each round has two copies of its call at least, so a device that is in range must lose over a dozen frames in a row.
+const ASTRAY_AFTER: Time = 4_500 * MILLISECOND;
+const ROUNDS_MIN: u8 = 4;
+/// Where mates seldom speak, half as many rounds will do after so many times as long.
 const QUIET_PATIENCE: Time = 3;
 /// Between two pleas. It doubles after each so many that bring no turn.
 const PLEA_GAP: Time = 600 * MILLISECOND;
@@ -99,6 +99,8 @@ impl Access {
         }
         match frame.role {
             _ if !self.may_carry => {}
+            // No mate carries for a repeater.
+            Role::Child if self.is_repeater(frame.net) => {}
             Role::Child if frame.taken > 0 && !frame.is_lost && may_serve(frame.net) => self.hear_mate(now, frame),
             Role::Child => {}
             // The standby's own turns are too rare to go by.
@@ -112,7 +114,7 @@ impl Access {
     }
 
     fn hear_mate(&mut self, now: Time, frame: &Frame) {
-        let wait = self.timing.scaled(ASTRAY_AFTER).max(3 * self.period / 2);
+        let wait = self.timing.scaled(ASTRAY_AFTER).max(2 * self.period);
         let Straying { any_caller_at, mate_heard_at, carried_until, .. } = self.straying;
         if frame.net != self.net {
             // Its knob has been turned to a net whose caller it does not hear.
@@ -128,7 +130,7 @@ impl Access {
         it.rounds = it.rounds.saturating_add((now > it.round_until + self.timing.door()).into());
         (it.round_until, it.mate_heard_at) = (until, now);
         let has_waited = |rounds, wait| it.rounds >= rounds && now - it.since >= wait;
-        if it.mate.is_none() && (has_waited(ROUNDS_MIN, wait) || has_waited(ROUNDS_MIN - 1, QUIET_PATIENCE * wait)) {
+        if it.mate.is_none() && (has_waited(ROUNDS_MIN, wait) || has_waited(ROUNDS_MIN / 2, QUIET_PATIENCE * wait)) {
             it.mate = Some(frame.from);
         }
         it.other = Some(frame.from).filter(|&from| Some(from) != it.mate).or(it.other);
