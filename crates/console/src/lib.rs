@@ -87,6 +87,7 @@ const FILES: &[(&str, &str)] = files![
     "unit/sought.js",
     "unit/tree.js",
     "unit/unable.js",
+    "unit/via.js",
     "unit/zone.js",
     "words.js",
 ];
