@@ -13,7 +13,10 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         let had_its_chance = sent + GRACE <= truth.facts.now
             && truth.steady(leader, relay).covers(sent, sent + GRACE)
             && truth.facts.faults.of(relay).keeps(sent);
-        if had_its_chance {
+        // A refusal that comes after its client has given up is in no reply.
+        let mut olds = write.value.replaces.iter().filter_map(|&id| truth.orders.get(id));
+        let may_be_refused = olds.any(|old| old.cancel_sent.min(old.expiry.0) <= sent + GRACE);
+        if had_its_chance && !may_be_refused {
             let is_given = || truth.orders.iter().any(|order| std::ptr::eq(order.issue, &write.value));
             findings.check_as(Breach::Late, Promise::Delivered, write.call.fate != Fate::Unknown || is_given(), || {
                 let (leader, relay) = (truth.name(leader), truth.name(relay));

@@ -26,6 +26,17 @@ struct Writes<'a> {
     issues: FxHashMap<&'a str, &'a Write<Issue>>,
     /// When each was first sent.
     answers: FxHashMap<(&'a str, NodeId, Recorded), Micros>,
+    /// For each replacement, the order that began its evacuation.
+    firsts: FxHashMap<&'a str, &'a str>,
+}
+
+impl<'a> Writes<'a> {
+    /// The orders under which a line about this one may stand. An "unable" holds for every route of its evacuation.
+    fn orders_for(&self, what: Recorded, id: &'a str) -> Vec<&'a str> {
+        let first = self.firsts.get(id).copied().unwrap_or(id);
+        let routes = self.firsts.iter().filter(|&(_, &it)| it == first).map(|(&route, _)| route).chain([first]);
+        if what == Recorded::Unable { routes.collect() } else { vec![id] }
+    }
 }
 
 /// "Safe" shows as a plain "accepted" once it no longer holds.
@@ -52,7 +63,12 @@ pub fn judge(facts: &Facts, findings: &mut Findings) {
         let what = if value.is_removal { Recorded::AccountRemoved } else { Recorded::Accounted };
         value.devices.iter().map(move |&device| ((commands.name(value.id), device, what), call.sent))
     });
+    // A call with no answer has no id, so a node's words name the orders.
+    let orders = crate::truth::orders::Orders::new(facts);
+    let firsts =
+        orders.iter().filter_map(|it| Some((commands.name(it.id), commands.name(*it.issue.replaces.first()?))));
     let writes = &Writes {
+        firsts: firsts.collect(),
         issues: commands.issues.iter().filter_map(|write| Some((commands.name(write.value.id?), write))).collect(),
         answers: answers.chain(accounts).collect(),
     };
@@ -177,7 +193,10 @@ impl<'a> Judge<'a> {
             | Recorded::SafeDetails
             | Recorded::SafeWithdrawn
             | Recorded::Accounted
-            | Recorded::AccountRemoved => self.writes.answers.get(&(id, about, line.what)).copied(),
+            | Recorded::AccountRemoved => {
+                let orders = self.writes.orders_for(line.what, id).into_iter();
+                orders.filter_map(|id| self.writes.answers.get(&(id, about, line.what)).copied()).min()
+            }
             Recorded::Mayday => {
                 let Some(mayday) = facts.maydays.find(id) else { return };
                 (facts.maydays.get(mayday).device == about).then_some(0)
@@ -221,7 +240,9 @@ impl<'a> Judge<'a> {
         if has_gap || !self.record.unit.is_none_or(is_at_home) || by > self.record.read.sent {
             return None;
         }
-        let line = self.firsts.get(&(what, id, about)).copied();
+        let lines = self.writes.orders_for(what, id).into_iter().filter_map(|id| self.firsts.get(&(what, id, about)));
+        // The lines lie in one list, in order.
+        let line = lines.copied().min_by_key(|&line| std::ptr::from_ref(line));
         self.check(Promise::Saved, line.is_some(), || {
             format!(
                 "lacks {what:?} {id} {}, which it knew of at {}",

@@ -137,7 +137,7 @@ fn replay(
         let [safe, accounted, not_safe] = three.map(|list| totals[list as usize] as u64);
         // A replaced order gets the lists of a cancellation once its evacuation is over.
         let is_over = roll.state == CommandState::Cancelled
-            || (roll.state == CommandState::Replaced && order.cancel_sent.min(order.may_lapse) <= roll.read.at);
+            || order.replace_sent.max(order.cancel_sent.min(order.may_lapse)) <= roll.read.at;
         let is_misplaced = |&&(device, ..): &&(NodeId, RollList, i8)| {
             let shown = all[&device].last().expect("it has been shown").1;
             let count = |lists: [RollList; 3]| lists.map(|list| shown.0[list as usize]).iter().sum::<i8>();
