@@ -51,6 +51,9 @@ That also let the cancellation which follows an expired replacement say what it 
 | 3581 | has no step that places a fix or stops a receiver. It still has none | still does not judge `safe` against positions |
 | 3585 | cancels only one route. It still does | |
 
+The three options had never been drawn together. Of the first 100 such seeds, 40 were wrong. Nearly all were the checker's: it did not know that an `unable` holds for every route, and so asked the record for a line under each.
+Three were real: [3700](bugs/3700-replacement-misses-the-old-issuer.md), [3701](bugs/3701-new-radio-drops-a-former-units-account.md) and [3702](bugs/3702-safe-looks-half-a-second-newer.md). My first fix of 3701 gave a replaced radio no past at all, and the gate's seed 9 caught that.
+
 ## Limits
 
 - A request that was on its way when its radio restarted is not put in order with those of the next start. Their deadlines could tell, but only to within the delay of a reply, and to refuse an evacuation wrongly would be worse.

@@ -92,7 +92,7 @@ fn fate<'a>(entry: &InboxEntry, held: &'a Tallies) -> Option<&'a str> {
     match order.state {
         CommandState::Standing => order.note.as_deref(),
         CommandState::Cancelled => Some("It has been cancelled."),
-        CommandState::Expired => Some("It has expired."),
+        CommandState::Expired => order.note.as_deref().or(Some("It has expired.")),
         CommandState::Replaced => Some("Do not take this route: it has been changed."),
     }
 }

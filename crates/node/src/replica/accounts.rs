@@ -48,11 +48,12 @@ impl Replica {
         Statement::Account(id, account).is_by_thief(&self.incident, account.unit, &account.signature)
     }
 
-    /// Whether a unit is above the order's issuer or the device, or has been.
+    /// Whether a unit is above the order's issuer or any radio that the device's holder has had, or has been.
     pub fn may_account_for(&self, unit: NodeId, id: CommandId, device: NodeId) -> bool {
         let is_above = |node| self.tree().has_ever_commanded(unit, node);
-        is_above(id.issuer())
-            || is_above(self.crew_of(device))
-            || self.card(device).past.visits.0.iter().any(|visit| is_above(visit.crew))
+        let was_above = |radio| {
+            is_above(self.crew_of(radio)) || self.card(radio).past.visits.0.iter().any(|visit| is_above(visit.crew))
+        };
+        is_above(id.issuer()) || self.amendments.with_replaced(self.amendments.current_radio(device)).any(was_above)
     }
 }

@@ -190,6 +190,8 @@ impl Interest {
                 None => self.has_over(tree, id.issuer()),
             }
             || self.serves_followed(replica, id)
+            // Those whom it is for may have left the unit that gave the old route, which must not go on showing that.
+            || entry.replaces().iter().any(|old| self.has_over(tree, old.issuer()))
     }
 
     /// A stream's first header names the streams before it, so all under the issuer need it. An expiry follows a

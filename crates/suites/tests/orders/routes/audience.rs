@@ -104,3 +104,22 @@ fn it_goes_after_a_radio_that_has_walked_away_with_the_old_route() {
         cluster.expect("it is off", |it| shown(it, DEVICE).is_empty());
     }
 }
+
+#[test]
+fn it_reaches_the_old_routes_issuer_though_its_only_target_has_left() {
+    let (mut cluster, old) = evacuated("2x1x1x1", CREW, evacuation(DEVICE));
+    cluster.walk(DEVICE, "d2-s1-c1");
+    cluster.call(DEVICE, place("d2-s1-c1")).unwrap();
+    cluster.run_for(MINUTE);
+    let new = cluster.at("ic").issue(change(&[&old]));
+    cluster.expect_delivery(DEVICE, &new);
+    for restarts in [false, true] {
+        restarts.then(|| cluster.restart(CREW, StartDisk::Empty));
+        cluster.run_for(MINUTE);
+        for node in [CREW, STRIKE, "d1"] {
+            assert_eq!(cluster.at(node).roll_call(&old).command.state, CommandState::Replaced, "on {node}");
+        }
+    }
+    cluster.call("ic", cancel(&new)).unwrap();
+    assert_forgotten(&mut cluster);
+}

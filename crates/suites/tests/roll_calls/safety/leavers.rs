@@ -87,3 +87,21 @@ fn the_issuer_gets_the_mayday_of_a_safe_radio_that_has_lost_its_answer_and_then_
     cluster.heal();
     expect_on(&mut cluster, "d1", &id, &[(DEVICE, Mayday)]);
 }
+
+#[test]
+fn a_former_crews_account_and_its_removal_both_outlast_a_change_of_radio() {
+    for remove in [false, true] {
+        let (mut cluster, id) = ordered("2x1x1x1", evacuation("ic"));
+        cluster.call("d2-s1-c1-u1", answer(&id, Answer::Safe)).unwrap();
+        cluster.call(if remove { "ic" } else { CREW }, asking(&id, by_voice(&[DEVICE]))).unwrap();
+        cluster.run_for(10 * SECOND);
+        let removal = echelon_api::NewAccount { remove, ..by_voice(&[DEVICE]) };
+        remove.then(|| cluster.call(CREW, asking(&id, removal)).unwrap());
+        cluster.walk(DEVICE, AWAY);
+        cluster.call(DEVICE, place(AWAY)).unwrap();
+        cluster.run_for(MINUTE);
+        enrol(&mut cluster, replacement(DEVICE));
+        cluster.run_for(20 * SECOND);
+        expect_not_safe(&mut cluster, &id, if remove { &[(DEVICE, LacksOrder)] } else { &[] });
+    }
+}
