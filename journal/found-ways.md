@@ -45,3 +45,23 @@ Receipts, answers and maydays were already in [custody](custody.md), which goes 
 the side did not need before, with their issuers' earlier commands and gaps. It leaves out those that any newcomer has confirmed, so a bridge that comes and goes repeats little.
 
 A repeater could instead hold every standing evacuation all the time. That saves one hop, and costs its link every order of the incident. Not built.
+
+## A repeater that no one behind the ridge has heard of
+
+An aircraft is often added after the cut, and a team can't hail an id, a key and an address that it lacks. So a post tells a repeater all that it reaches, and the repeater sends its own addition to two
+of the missing units a second. One that the incident began with sends nothing.
+
+## What was measured
+
+Simulated, in a division of 2,000 under the usual load, on one seed each. These are p99s in ms over the 50 who were cut off. What the early evacuations gain by themselves was not measured.
+
+| scenario | applied | confirmed | a new order, applied | confirmed |
+| --- | ---: | ---: | ---: | ---: |
+| `reach-repeater.toml` | 1,537 | 2,106 | 543 | 818 |
+| `reach-any-relay.toml` | 4,920 | 6,296 | 831 | 1,257 |
+
+A routine command that had waited too took 11.8 s to be confirmed through the repeater, as it is left to the comparison.
+
+## What the swarm found
+
+In a quarter of the first 124 seeds with `--reach`, a list of maydays was `partial` for a repeater. Old maydays were indeed still crossing it, so the mark was right and the name was wrong. It now names the unit that they come from.
