@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 3601: Random scenarios that were judged wrong
 
@@ -24,9 +24,10 @@ With seed 7, [a scenario of 3004](3004-120000249.toml) had a radio repeat an eva
 | 19 | the node | A guest's summary of its crew is dated by that crew's watermark, which an overloaded net held for over 380 s. The guest refused each change, as its date was no later. It now takes one whose date is about the same |
 | 3004's | the checker | It took a crew's status for its departure, which came about 30 s later. The radio had joined in between, so the order rightly followed it |
 | 403, 134100004, 134100006 | slow nets | Nothing is lost. With a quiet period of 300 s for the first, and 700 s for the others, they are only late. They belong to [1160](1160-crowded-nets-fall-behind.md) and [1833](1833-nets-lag-after-a-move.md) |
-| the resting device | the nets' turns | It missed the last summary, which went out 25 to 45 s into the quiet minute. No summary wakes a station for its acknowledgment, so the loss is learnt only after its rest. It showed in 4 of 16 seeds of an added crew |
+| the resting device | the nets' turns | It missed the last summary, which went out 25 to 45 s into the quiet minute. No summary wakes a station for its acknowledgment, so the loss is learnt only after its rest. It showed in 4 of 16 seeds of an added crew. A last summary now wakes the station, and those four pass, though with new draws |
 
 [The journal](../last-wrong-answers.md) has the options.
 
 ## Test
 `bursts_of_fixes` in `crates/crdt`, `guests::picture::a_summary_whose_date_stands_still_goes_on_changing_and_an_older_one_is_refused`, and the checker's `an_evacuation_may_follow_a_newcomer_to_a_moved_crew_only_until_that_has_departed`.
+The resting device has only `net_starts::an_added_crew_is_current_in_a_minute`, which goes by draws.
