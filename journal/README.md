@@ -62,6 +62,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Few copies while a link catches up](copies-while-catching-up.md)
 - [Real backhaul](backhaul.md)
 - [Detours](detours.md)
+- [Found ways: a unit that is cut off looks for any relay](found-ways.md)
 - [Presence](presence.md)
 - [Links that are slow, shared or nearly useless](links.md)
 - [One estimate of a link, and what a lossy link sends](link-estimate.md)
@@ -179,6 +180,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Slack for the scenarios that pass by a hair](slack.md)
 - [A newcomer's first turns](net-openings.md)
 - [One transfer for all who are behind](net-transfers.md)
+- [Reaching a radio through its crew-mates](crew-mates.md)
 - [What goes last on a net](net-spare-air.md)
 - [Air by deadline on slow and crowded nets](net-deadlines.md)
 - [The promises that were weakened, and whether they can hold again](weakened-promises.md)
