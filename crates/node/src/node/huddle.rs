@@ -108,7 +108,7 @@ impl Node {
                     huddle.note_wanted(node.now, &labels);
                 }
                 Word::Talk(id, frame, Talk::Gives(label, gift)) => {
-                    huddle.note_given(node.now, id, label);
+                    huddle.note_given(id, label);
                     gift.into_iter().for_each(|gift| node.take_gift(huddle, id, &frame, *gift));
                 }
                 Word::Nothing => {}

@@ -24,15 +24,18 @@ use crate::wire::{Beacon, Kind, Label, Talk};
 // These times suit 20 kbps. They are stretched for a slower radio.
 /// The mean wait before a first question, and for an answer. The last grows by as much after each so many questions in vain.
 const ASK_AFTER: Time = 400 * MILLISECOND;
-const ASK_AGAIN_AFTER: Time = 1_000 * MILLISECOND;
+const ASK_AGAIN_AFTER: Time = 500 * MILLISECOND;
 const ASKS_BEFORE_SLOWING: u32 = 6;
-/// While it wants nothing it opens sessions at this pace, so that they are there for a mayday.
-const DIAL_GAP: Time = 2 * SECOND;
+/// While it wants nothing it opens sessions at this pace, so that they are there for a mayday. That slows likewise.
+const DIAL_GAP: Time = 300 * MILLISECOND;
+const IDLE_GAP: Time = 4 * SECOND;
+/// A voice on the channel has mostly ended by then.
+const FIRST_BEACON_AFTER: Time = 2 * SECOND;
 const FORGOTTEN_AFTER: Time = 90 * SECOND;
 /// A mate that leaves so many questions unanswered may have lost the session.
 const REDIAL_EVERY: u32 = 5;
 /// A radio hears about half of all frames, and hidden mates collide. So each that it hears puts it off for so many times as long.
-const DEFERRAL: Time = 3;
+const DEFERRAL: Time = 2;
 /// A frame has room for the key to broadcasts.
 const KEY_ROOM_BYTES: usize = 32;
 const WANTS_MAX: usize = 3;
@@ -92,6 +95,8 @@ pub struct Huddle {
     /// Whether it then has something to ask for, and how many questions in a row have had no answer.
     is_wanting: bool,
     asks: u32,
+    /// Likewise of its tries to open a session for later.
+    dials: u32,
 }
 
 impl Huddle {
@@ -115,8 +120,9 @@ impl Huddle {
             ask_at: now,
             is_wanting: false,
             asks: 0,
+            dials: 0,
         };
-        (huddle.beacon_at, huddle.ask_at) = (now + huddle.about(GREETED_WITHIN), now + huddle.about(DIAL_GAP));
+        (huddle.beacon_at, huddle.ask_at) = (now + huddle.about(FIRST_BEACON_AFTER), now + huddle.about(IDLE_GAP));
         huddle
     }
 
@@ -158,6 +164,9 @@ impl Huddle {
     pub fn hear_beacon(&mut self, now: Time, from: NodeId, Beacon { key, labels }: Beacon) {
         if !self.has_session(from) {
             self.beacon_within(now, GREETED_WITHIN);
+            if !self.is_wanting && self.dials < ASKS_BEFORE_SLOWING {
+                self.ask_at = self.ask_at.min(now + self.about(DIAL_GAP));
+            }
         }
         let is_known = key.is_some() || self.mates.contains_key(&from);
         let Some(mate) = is_known.then(|| self.mate(now, from)).flatten() else { return };
@@ -215,11 +224,13 @@ impl Huddle {
         let wanted = self.next_wants();
         self.is_wanting = wanted.is_some();
         let Some((id, labels)) = wanted else {
-            (self.ask_at, self.asks) = (now + self.about(DIAL_GAP), 0);
+            (self.ask_at, self.asks) = (now + self.about(IDLE_GAP), 0);
             let is_unopened =
                 |(id, mate): &(&NodeId, &Mate)| **id > self.me && mate.link_key.is_some() && !self.has_session(**id);
             let unopened = Vec::from_iter(self.mates.iter().filter(is_unopened).map(|(&id, _)| id));
             let id = *unopened.choose(&mut self.random)?;
+            self.ask_at = now + self.about(DIAL_GAP << (self.dials / ASKS_BEFORE_SLOWING).min(6));
+            self.dials = self.dials.saturating_add(1);
             return match self.sessions.session(id) {
                 Some(_) if self.random.random_ratio(3, 4) => Some((self.seal(now, id, &Talk::Wants(Vec::new()))?, 2)),
                 _ => Some((self.dial(now, id)?, 1)),
@@ -255,7 +266,7 @@ impl Huddle {
 
     /// The first frame of a session that this radio has dialled.
     pub fn greet(&mut self, now: Time, id: NodeId) -> Option<Letter> {
-        self.mates.get_mut(&id)?.unanswered = 0;
+        (self.mates.get_mut(&id)?.unanswered, self.dials) = (0, 0);
         let labels = self.next_wants().filter(|(mate, _)| *mate == id).map(|(_, labels)| labels);
         if labels.is_some() {
             self.ask_at = now + self.about(ASK_AGAIN_AFTER);
@@ -287,13 +298,10 @@ impl Huddle {
     }
 
     /// For what a mate has given, whoever asked for it.
-    pub fn note_given(&mut self, now: Time, id: NodeId, label: Label) {
+    pub fn note_given(&mut self, id: NodeId, label: Label) {
         let Some(mate) = self.mates.get_mut(&id) else { return };
         mate.given.insert(label);
         mate.given.retain(|label| mate.offers.contains_key(label));
         (mate.unanswered, self.asks, self.stocked_at) = (0, 0, LONG_AGO);
-        if self.is_wanting {
-            self.ask_at = now + self.about(ASK_AGAIN_AFTER);
-        }
     }
 }
