@@ -39,6 +39,12 @@ fn is_usual_hop(tree: &Topology, lower: NodeId, upper: NodeId) -> bool {
     leads_home(tree, tree.parent(lower), upper) || leads_home(tree, tree.parent_on_ground(lower), upper)
 }
 
+/// Whether only a search gives two units a link. A moved unit's old links look the same, and are not taken for such.
+fn is_found_way(tree: &Topology, one: NodeId, other: NodeId) -> bool {
+    let dials = |from, to| is_usual_hop(tree, from, to) || tree.spare_neighbours(from).any(|spare| spare == to);
+    !(dials(one, other) || dials(other, one) || tree.has_moved(one) || tree.has_moved(other))
+}
+
 impl Peer {
     fn vias(&self) -> Option<&ViasOnLink> {
         self.exchange.as_ref()?.vias.as_deref()
@@ -92,7 +98,13 @@ impl Peers {
     fn carrier_of(&self, tree: &Topology, me: NodeId, (id, peer): (NodeId, &Peer)) -> Option<(NodeId, Time)> {
         let advert = peer.advert().filter(|_| peer.is_alive && peer.is_attached())?;
         let is_usual = if tree.is_device(id) { leads_home(tree, advert.crew, me) } else { is_usual_hop(tree, id, me) };
-        let own = (!is_usual).then(|| (me, if tree.is_repeater(me) { 0 } else { DETOUR_TOLD_AFTER }));
+        // A found way is never a calm day's, and may not last as long as the wait.
+        let is_found = || {
+            let above = self.live_upstreams().find_map(|(_, peer)| peer.advert()).into_iter();
+            let way = Vec::from_iter(above.flat_map(|it| &it.path).chain([&me, &id]).filter(|&&it| tree.is_unit(it)));
+            tree.is_repeater(me) || way.windows(2).any(|hop| is_found_way(tree, *hop[0], *hop[1]))
+        };
+        let own = (!is_usual).then(|| (me, if is_found() { 0 } else { DETOUR_TOLD_AFTER }));
         self.mate_of(id).filter(|&mate| tree.is_device(mate)).map(|mate| (mate, MATE_TOLD_AFTER)).or(own)
     }
 
