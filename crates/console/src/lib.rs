@@ -133,3 +133,21 @@ pub fn link(address: std::net::SocketAddr, token: &str) -> String {
     let token: String = form_urlencoded::byte_serialize(token.as_bytes()).collect();
     format!("http://{address}/#token={token}")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One that is missing leaves a page blank.
+    #[test]
+    fn every_script_that_another_imports_is_served() {
+        for (name, text) in FILES {
+            let imports = text.lines().filter(|line| line.starts_with("import ") || line.starts_with("} from "));
+            for path in imports.filter_map(|line| line.split('"').nth(1)) {
+                let folder = name.rsplit_once('/').map_or(String::new(), |(folder, _)| format!("{folder}/"));
+                let file = path.strip_prefix("../").map_or_else(|| path.replacen("./", &folder, 1), str::to_owned);
+                assert!(FILES.iter().any(|(served, _)| *served == file), "{name} imports {file}");
+            }
+        }
+    }
+}

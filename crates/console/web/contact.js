@@ -87,7 +87,7 @@ export class Contact {
    * @param {(doubt: import("./types.js").Doubt) => Child[]} remedy The buttons that end a doubt, if any do.
    */
   warnings(whileCutOff, remedy = () => []) {
-    const { chain, state, unheard, clashes, revoked, doubts = [] } = this.status;
+    const { chain, state, unheard, clashes, revoked, via, doubts = [] } = this.status;
     const trouble = Feed.trouble();
     const highest = chain.findLast((above) => above.in_reach);
     const since = this.#lostCommand ? `For over ${atLeast(this.#lostCommand.elapsed)}. ` : "";
@@ -122,6 +122,7 @@ export class Contact {
           ...(highest ? ["You reach as far as ", quoted(highest.unit), ". "] : ["No unit above is in reach. "]),
           whileCutOff,
         ),
+      via && !this.isCutOff ? h("p.banner", { key: "via" }, h("span", {}, "In contact via ", quoted(via))) : null,
       this.isStale &&
         banner(
           "warn",
@@ -145,14 +146,14 @@ export class Contact {
 
   /** The quiet sign that all is well. */
   badge() {
-    const { parent, links, via } = this.status;
+    const { parent, links } = this.status;
     if (this.isLost || this.isCutOff || this.isStale || this.getsNoOrders || this.status.cannot_save) return null;
     const silences = links.flatMap(({ role, silent_ms }) => (role === "child" ? [] : (silent_ms ?? [])));
     const last = parent && silences.length > 0 && `radio heard ${ago(this.#feed.at.aged(Math.min(...silences)))}`;
     return h(
       "span.badge",
       {},
-      h("span", { role: "status" }, "✓ ", parent ? "Path to command" : "Live", via && [" via ", quoted(via)]),
+      h("span", { role: "status" }, "✓ ", parent ? "Path to command" : "Live"),
       " ",
       last && h("span", {}, last),
     );

@@ -20,7 +20,7 @@ const byDevice = remembered(
  */
 export function viaNote(desk, key) {
   const carrier = byDevice(desk.rollCall).get(key);
-  return carrier !== undefined && h("span.via", {}, " · via ", quoted(carrier));
+  return carrier !== undefined && h("span.via", {}, "\u00a0· via ", quoted(carrier));
 }
 
 /**
