@@ -79,3 +79,44 @@ fn the_record_is_a_sheet_in_which_no_text_is_a_formula_or_else_exact_json_lines(
     home.refused("archive all.csv --to 2999-01-01", "last day's lines stay");
     assert!(std::fs::read_to_string(home.path("all.csv")).unwrap().contains("Cañón"));
 }
+
+/// Calls the field's page, as its script does. Returns the status and the reply.
+fn play(up: &Background, path: &str, change: serde_json::Value) -> (u16, String) {
+    let output = up.output();
+    let link = output.split_whitespace().rfind(|word| word.contains("#token=")).unwrap();
+    let (origin, token) = link.split_once("/#token=").unwrap();
+    let agent = ureq::config::Config::builder().http_status_as_error(false).proxy(None).build().new_agent();
+    let request = agent.post(format!("{origin}{path}")).header("authorization", format!("Bearer {token}"));
+    let mut reply = request.content_type("application/json").send(change.to_string()).unwrap();
+    (reply.status().as_u16(), reply.body_mut().read_to_string().unwrap())
+}
+
+#[test]
+fn a_repeater_flies_over_a_team_behind_a_ridge_and_the_roll_call_fills_with_via() {
+    use serde_json::json;
+    const TEAM: [&str; 2] = ["d1-s2-c1-u1", "d1-s2-c1-u2"];
+    let home = Incident::empty();
+    let mut up = up(&home, "--shape 1x2x1x2 --no-traffic");
+    // No other test's incident has this address.
+    let [.., high, low] = std::process::id().to_be_bytes();
+    home.ok(&format!("unit add Air --repeater --address 127.61.{high}.{low}:17000"));
+    up.until("it has started the repeater", |up| up.output().contains("Started Air"));
+    home.until("units --node d1-s2", |list| list["units"].as_array().is_some_and(|all| all.len() == 7));
+    let flight = |repeater, over| play(&up, "/v1/flight", json!({"repeater": repeater, "over": over}));
+    assert!(matches!(flight("Air", Some("d1-s2")), (404, why) if why.contains("behind a ridge")));
+    assert!(matches!(flight("d1", None), (404, why) if why.contains("not a repeater")));
+
+    assert_eq!(play(&up, "/v1/ridge", json!({"unit": "d1-s2", "behind": true})).0, 200);
+    home.until("status --node d1-s2", |status| status["chain"][0]["in_reach"] == false);
+    let orders = format!("orders {}", home.json("order evacuate ic Leave")["id"].as_str().unwrap());
+    let roll = home.until(&orders, |roll| roll["applied"] == 2);
+    assert!(roll["pending"] == json!(TEAM) && roll["via"]["Air"].is_null(), "{roll:#}");
+
+    assert_eq!(flight("Air", Some("d1-s2")).0, 200);
+    home.until(&orders, |roll| roll["applied"] == 4 && roll["via"]["Air"] == json!(TEAM));
+    common::eventually(|| home.run(&orders).out.contains("Reached via Air: d1-s2-c1-u1, d1-s2-c1-u2.").then_some(()));
+    common::eventually(|| home.run("status --node d1-s2-c1-u1").out.contains("Reached via Air.").then_some(()));
+
+    assert_eq!(flight("Air", None).0, 200);
+    home.until(&orders, |roll| roll["applied"] == 4 && roll["via"]["Air"].is_null());
+}

@@ -98,12 +98,36 @@ fn on_a_net_radios_are_via_the_standby_while_their_head_is_dead() {
 fn a_team_behind_a_ridge_is_via_the_repeater_whichever_of_its_relays_hears_that() {
     for bridged in [STRIKE, "d1-s1-c2"] {
         let mut cluster = settled("shape = '1x2x2x2'\nrepeaters = 1");
-        let id = cluster.at("d1").evacuate(CREW);
+        let id = cluster.at("ic").evacuate(CREW);
+        cluster.expect("both have it", |cluster| roll_call(cluster, "ic", &id).applied == 2);
+        cluster.run_for(10 * SECOND);
         cluster.cut(STRIKE);
         let bridge = cluster.bridge(bridged, "r1");
         expect_vias(&mut cluster, &["ic", "d1"], &id, [Some("r1"); 2]);
-        assert!(roll_call(&mut cluster, STRIKE, &id).via.is_empty());
+        // The team's relay may reach one crew through the other, but neither through the repeater.
+        assert!(!roll_call(&mut cluster, STRIKE, &id).via.contains_key("r1"));
         cluster.mend(bridge);
         expect_vias(&mut cluster, &["ic", "d1"], &id, [None, None]);
     }
+}
+
+#[test]
+fn a_way_that_a_search_has_found_is_named_without_the_wait_of_an_ordinary_detour() {
+    let mut cluster = settled("shape = '1x2x2x2'\nlink = { loss = 0 }");
+    let id = cluster.at("ic").evacuate(CREW);
+    cluster.cut("d1");
+    cluster.run_for(40 * SECOND);
+    cluster.bridge("d1-s2", "ic");
+    cluster.expect("d1 has a way", |cluster| cluster.at("d1").status().via.is_some());
+    assert!(cluster.run_until(8 * SECOND, |cluster| roll_call(cluster, "ic", &id).via.contains_key("d1-s2")));
+}
+
+#[test]
+fn a_stray_is_via_its_mate() {
+    let mut cluster = settled("shape = '1x1x2x2'\nnet = { tiers = ['crew'], hidden = 0 }");
+    let id = evacuate_all(&mut cluster);
+    cluster.stray(DEVICE);
+    expect_vias(&mut cluster, &["ic", CREW], &id, [Some(MATE), None]);
+    cluster.heal();
+    expect_vias(&mut cluster, &["ic", CREW], &id, [None, None]);
 }
