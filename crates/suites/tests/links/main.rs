@@ -3,6 +3,7 @@
 mod bad_links;
 mod bulk;
 mod guests;
+mod judged_reach;
 mod link_faults;
 mod long_items;
 mod passing;

@@ -1,0 +1,46 @@
+//! Whole scenarios in which a bridge, a repeater or a crew-mate is the only way to someone, under the checker.
+
+use echelon_scenario::{Report, Scenario};
+use echelon_sim::{Options, run};
+
+/// Each way lasts for over 60 s, so the checker's deadlines fall within it.
+fn judged(text: &str) -> Report {
+    let report = run(&text.parse::<Scenario>().unwrap(), &Options::default()).unwrap();
+    assert!(report.ok, "{report}");
+    report
+}
+
+#[track_caller]
+fn assert_all_reached(report: &Report, label: &str, count: u64) {
+    let confirmed = report.orders[label].via.confirmed_ms;
+    assert_eq!((confirmed.n, confirmed.never), (count, 0), "{label} in {report}");
+}
+
+#[test]
+fn a_stray_a_team_behind_a_ridge_and_a_crew_with_no_relay_are_each_confirmed() {
+    let report = judged(include_str!("../../../../scenarios/reach-small.toml"));
+    for (label, count) in [("stray", 1), ("ridge", 14), ("crew", 7)] {
+        assert_all_reached(&report, label, count);
+    }
+}
+
+#[test]
+fn a_team_behind_a_ridge_is_reached_through_another_divisions_crew() {
+    let scenario = r#"
+        shape = "2x2x2x2"
+        duration_s = 110
+        load = { moves_per_h = 0 }
+        step = [
+            { at_s = 1, do = "cut", nodes = "d1-s1" },
+            { at_s = 10, do = "command", nodes = "ic", label = "waiting" },
+            { at_s = 20, do = "bridge", nodes = "d1-s1-c2", to = "d2-s2-c1" },
+        ]"#;
+    assert_all_reached(&judged(scenario), "waiting", 4);
+}
+
+#[test]
+fn bridges_that_come_and_go_count_no_one_twice() {
+    let report = judged(&include_str!("../../../../scenarios/reach-flapping.toml").replace("2x3x5x10", "2x2x5x2"));
+    // The ridge stays for over 140 s after the first order.
+    assert!(report.orders["everyone"].via.confirmed_ms.max.is_some_and(|wait_ms| wait_ms < 60_000.0), "{report}");
+}
