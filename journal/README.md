@@ -63,6 +63,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Real backhaul](backhaul.md)
 - [Detours](detours.md)
 - [Found ways: a unit that is cut off looks for any relay](found-ways.md)
+- [Repeaters: as units, on a crew's channel, and `via`](repeaters.md)
 - [Presence](presence.md)
 - [Links that are slow, shared or nearly useless](links.md)
 - [One estimate of a link, and what a lossy link sends](link-estimate.md)
