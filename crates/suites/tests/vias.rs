@@ -98,11 +98,13 @@ fn on_a_net_radios_are_via_the_standby_while_their_head_is_dead() {
 fn a_team_behind_a_ridge_is_via_the_repeater_whichever_of_its_relays_hears_that() {
     for bridged in [STRIKE, "d1-s1-c2"] {
         let mut cluster = settled("shape = '1x2x2x2'\nrepeaters = 1");
-        let id = cluster.at("ic").evacuate(CREW);
-        cluster.expect("both have it", |cluster| roll_call(cluster, "ic", &id).applied == 2);
-        cluster.run_for(10 * SECOND);
         cluster.cut(STRIKE);
+        let id = cluster.at("d1").evacuate(CREW);
         let bridge = cluster.bridge(bridged, "r1");
+        for node in ["ic", STRIKE] {
+            cluster.expect("it holds the order", |cluster| cluster.at(node).standing().contains(&id));
+        }
+        cluster.expect("both have it", |cluster| roll_call(cluster, "d1", &id).applied == 2);
         expect_vias(&mut cluster, &["ic", "d1"], &id, [Some("r1"); 2]);
         // The team's relay may reach one crew through the other, but neither through the repeater.
         assert!(!roll_call(&mut cluster, STRIKE, &id).via.contains_key("r1"));
