@@ -30,4 +30,4 @@ With seed 7, [a scenario of 3004](3004-120000249.toml) had a radio repeat an eva
 
 ## Test
 `bursts_of_fixes` in `crates/crdt`, `guests::picture::a_summary_whose_date_stands_still_goes_on_changing_and_an_older_one_is_refused`, and the checker's `an_evacuation_may_follow_a_newcomer_to_a_moved_crew_only_until_that_has_departed`.
-The resting device has only `net_starts::an_added_crew_is_current_in_a_minute`, which goes by draws.
+The resting device has `net_rests::a_resting_device_that_misses_the_last_summary_does_not_wait_for_its_turn`, on a net that loses nothing but that summary.

@@ -3,7 +3,7 @@
 use echelon_api::{Reply, Request};
 use echelon_incident::Tier;
 use echelon_scenario::{Promise, Scenario};
-use echelon_sim::{Cluster, Options, SECOND, run};
+use echelon_sim::{Cluster, MILLISECOND, Options, SECOND, run};
 use echelon_suites::*;
 
 fn at_rest(seed: u64) -> Cluster {
@@ -41,6 +41,32 @@ fn a_resting_device_does_not_wait_for_its_turn_to_report_a_position() {
             let has_it = |it: &mut Cluster| matches!(it.call(CREW, Request::Positions(unit(CREW))), Ok(Reply::Positions(all)) if all.features.len() == device);
             assert!(cluster.run_until(8 * SECOND, has_it), "seed {seed}, device {device}");
         }
+    }
+}
+
+/// Bug 3601. Nothing is lost but the one broadcast, and it falls at another moment of the rest each time.
+#[test]
+fn a_resting_device_that_misses_the_last_summary_does_not_wait_for_its_turn() {
+    let mut cluster = Cluster::ready_on_nets("1x1x2x10", "tiers = ['crew', 'strike']\nloss = 0", 1);
+    cluster.run_for(90 * SECOND);
+    for events in 1..=12 {
+        let has_it = |cluster: &mut Cluster, node| cluster.at(node).summary("ic").events == events;
+        cluster.call("d1-s1-c1-u9", emit(fix(40.0))).unwrap();
+        let limit = cluster.now() + MINUTE;
+        while !has_it(&mut cluster, CREW) {
+            assert!(cluster.now() < limit, "event {events} has not come back down");
+            cluster.run_for(5 * MILLISECOND);
+        }
+        // The first may go with a routine repeat. Each then puts the next repeat off.
+        if events > 1 {
+            let fault = cluster.cut(DEVICE);
+            cluster.expect("the summary on a crew-mate", |it| has_it(it, MATE));
+            cluster.run_for(300 * MILLISECOND);
+            cluster.mend(fault);
+            assert!(!has_it(&mut cluster, DEVICE), "event {events}");
+            assert!(cluster.run_until(5 * SECOND, |it| has_it(it, DEVICE)), "event {events}");
+        }
+        cluster.run_for((8 + events) * SECOND);
     }
 }
 
