@@ -22,6 +22,64 @@ All figures are from the simulator.
 | A newcomer took one door in five, and fewer after a loss. A crowded net has two doors in 4 s | A lone mover knocked twice in 55 s | It takes its first two chances |
 | A crew that has had a newcomer vouches only after 64 free doors, and a door was not free if any station was left for the next round | A hand crew's roll calls stayed `partial` for minutes | Only a station with cause to knock spoils a door, and such rounds have eight |
 
+## Each change by itself
+
+Each row turns one change off in a build that had nearly all of them. The runs are the same 12 at 3.5 kbps: ten of one team, and two of two teams that we tuned on. The columns count findings.
+
+| turned off | runs that failed | critical | telemetry | presence | summaries and convergence | a crew's net is busy |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| nothing | 5 | 7 | 0 | 23 | 5 | 77% |
+| overdue turns | 6 | 20 | 12 | 163 | 104 | 79% |
+| callers' positions every 10 s | 6 | 34 | 0 | 37 | 4 | 75% |
+| fewer summaries on slow nets | 6 | 7 | 4 | 51 | 61 | 78% |
+| comparisons wait after an order | 3 | 3 | 0 | 1 | 203 | 77% |
+| the last summary asks for a turn | 7 | 7 | 0 | 9 | 16 | 77% |
+| summaries go together | 4 | 3 | 0 | 3 | 8 | 77% |
+| two copies on a slow net with spare air | 4 | 1 | 0 | 22 | 6 | 76% |
+| two copies after a miss | 4 | 3 | 1 | 7 | 16 | 76% |
+| presence at each turn | 3 | 3 | 0 | 10 | 9 | 75% |
+
+One unlucky run can give a hundred findings, so only the first three changes show a gain that these runs can be trusted for. **The last four show none**, and rest on their traces alone.
+The changes for acknowledgments, knocks and doors were not measured by themselves, nor was putting off a hello to the standby while a child catches up.
+
+## Figures
+
+"Before" is `c663d41b`, and "after" is `7735fdb4`, which also has lists in place of searches and other changes to catching up. The seeds, 101 to 103, were not tuned on. Times are the lowest and highest of their 99th percentiles, in seconds.
+
+| incident | applied | goal | confirmed | goal | mayday | goal | kept every promise |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| calm | 0.9 to 1.8 | 1.0 | 2.7 to 3.0 | 2.5 | 2.2 to 3.6 | 3 | 3 of 3 |
+| calm, with MeshCore's modem | 1.2 to 1.5 | 1.5 | 3.2 to 3.5 | 4 | 3.2 to 3.9 | | 3 |
+| restart | 2.1 to 2.2 | 2.5 | 3.8 to 4.6 | 6 | | | 2. One radio was absent for too long, which was not traced |
+| voice | 7.5 to 12 | 9 | 8.3 to 14 | 13 | 3.7 to 10 | | 3 |
+| three on one | 2.5 to 5.4 | 2 | 7.6 to 7.8 | 6 | 1.8 to 5.2 | 6 | 2, against 3 before. One radio was stale for over a minute after the start |
+| hand crews | 3.3 to 3.5 | 2.7 | 9.7 to 11 | 12 | 7.7 to 18 | 10 | 1, against 0 |
+| long range | 5.2 to 6.0 | 5.6 | 14 to 15 | 12 | 13 to 22 | 12 | 1, against 0 |
+| one crew gives its own order | 0.5 to 0.6 | | 1.6 | 1.3 | | | 3 |
+
+Only the row with MeshCore's modem meets all its goals. A calm net's positions are 14 to 15 s old, against a goal of 18, and a device sends 55 B/s, against 60.
+The waits were not worked on, and [their floors](net-roll-call.md#the-floors) are as before. The misses of the waits were not traced again.
+**Three on one confirms later than before,** when it took 6.1 to 7.6 s. Overdue turns are the likely cause. An idle net is as busy as it was, at 26 to 30% against a goal of 15%.
+
+| swarm seeds that broke a promise | before | these changes, nearly all | after |
+| --- | ---: | ---: | ---: |
+| 60 with `--nets`, from 5710001 | 12 | 7 | 8 |
+| 60 with `--nets --radios`, from 5700001 | 34 | 32 | not run |
+
+I had read the traces of some of those seeds. None was played again with a longer quiet, so wrong and late are counted together. The goal of 3% is far off.
+
+## What is left
+
+| kind | seeds of the 46 | what the traces show |
+| --- | --- | --- |
+| a flood of critical events | about 9 | A turn holds five frames, with one long event in each, and the caller's broadcasts of the maydays take half of the air. One device got about 3 events a second through. The deadline allows for a link of its own |
+| catching up, and moves | about 27 | Each step takes a round, and a round takes 3 to 5 s. Most of these seeds were sorted by their findings alone, and many offer a slow net far more than it carries |
+| one radio's presence, or a `partial` reply | about 10 | Fades and voice. See [2320](bugs/2320-lost-acknowledgments-kill-an-idle-link.md) |
+
+With no faults, the commonest finding is now one radio that misses the last summary: each has a chance of 1 in 30, and there are 60.
+[A patch](net-last-totals.patch) sends that as surely as an evacuation, and asks for prompt acknowledgments of a broadcast to a few. With it 9 of 22 runs failed, against 13, and 3 had a wrong summary at the check, against 5.
+That is within chance, and the suites on nets have not been run with it, so it has not landed. Asking for a prompt acknowledgment of every advert is also worth trying: one radio lost three in a row, 4 s apart.
+
 ## What failed
 
 - **One rule for all deadlines.** I began with a due time for each station, to replace the ranks in `Roll::plan`. But only three of the ten causes were in the choice of turns. That function lost one special case and kept the rest.
