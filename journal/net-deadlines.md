@@ -77,7 +77,7 @@ I had read the traces of some of those seeds. None was played again with a longe
 | one radio's presence, or a `partial` reply | about 10 | Fades and voice. See [2320](bugs/2320-lost-acknowledgments-kill-an-idle-link.md) |
 
 With no faults, the commonest finding is now one radio that misses the last summary: each has a chance of 1 in 30, and there are 60.
-[A patch](net-last-totals.patch) sends that as surely as an evacuation, and asks for prompt acknowledgments of a broadcast to a few. With it 9 of 22 runs failed, against 13, and 3 had a wrong summary at the check, against 5.
+[A patch](net-last-totals.patch) sends that as surely as an evacuation, and asks for prompt acknowledgments of a broadcast to a few. With it 9 of 22 runs failed, against 13, and 3 had a wrong summary at the check, against 6.
 That is within chance, and the suites on nets have not been run with it, so it has not landed. Asking for a prompt acknowledgment of every advert is also worth trying: one radio lost three in a row, 4 s apart.
 
 ## What failed
