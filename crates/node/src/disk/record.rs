@@ -4,6 +4,7 @@
 //! An entry is saved in the same batch as the rows that it tells of, and never causes a batch. So after a crash a node has either
 //! both, or neither and learns it again.
 
+mod accounts;
 mod archive;
 mod facts;
 mod index;
@@ -114,6 +115,7 @@ pub struct Recorder {
     echoes: Vec<Noted>,
     /// For each order, those whom this start has given a line with its words.
     targeted: BTreeMap<CommandId, IdSet>,
+    unproved: Vec<accounts::Unproved>,
     /// The radios that have been enrolled since the last tick.
     newcomers: IdSet,
     in_contact: IdSet,
@@ -146,6 +148,7 @@ impl Recorder {
             drafted: 0..0,
             echoes: Vec::new(),
             targeted: BTreeMap::new(),
+            unproved: Vec::new(),
             newcomers: IdSet::default(),
             in_contact: IdSet::default(),
             resumed_from: WallMs::MIN,

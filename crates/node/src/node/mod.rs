@@ -345,7 +345,7 @@ impl Node {
     fn pass_on_changes(&mut self) {
         while let Some(change) = self.changes.pop_front() {
             self.share_tree();
-            self.saver.recorder.iter_mut().for_each(|recorder| recorder.note_change(self.now, &change));
+            self.saver.recorder.iter_mut().for_each(|recorder| recorder.note_change(self.now, &self.replica, &change));
             self.router().note(&change);
             self.recovery().note(&change);
             self.replicator().note(&change);

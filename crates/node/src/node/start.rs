@@ -95,7 +95,7 @@ pub fn read_back(
     let mut saver = Saver::new(disk, incarnation, meta, tier);
     saver.attic = attic;
     saver.hold_lines(replica.commands(), lines);
-    saver.open_record(me, tier, format.is_none())?;
+    saver.open_record(&replica, me, tier, format.is_none())?;
     if saver.meta.ledger.counts != with_meta {
         // An event has been saved since, which proves them as well as their receipts would have.
         unproved.drain(..).for_each(|id| saver.mark(clock, Row::Receipts(id)));

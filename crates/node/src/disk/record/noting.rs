@@ -111,10 +111,17 @@ impl Recorder {
 
 impl Saver {
     /// At the start, before anything is merged.
-    pub fn open_record(&mut self, me: NodeId, tier: Tier, is_disk_empty: bool) -> Result<(), DiskError> {
+    pub fn open_record(
+        &mut self,
+        replica: &Replica,
+        me: NodeId,
+        tier: Tier,
+        is_disk_empty: bool,
+    ) -> Result<(), DiskError> {
         let now = self.meta.clock;
         let Some(mut recorder) = Recorder::new(tier, self.incarnation, now) else { return Ok(()) };
         recorder.resume(&*self.disk, is_disk_empty, self.lines_shown())?;
+        recorder.recall_accounts(replica);
         let mut is_said = false;
         self.scan_inbox(recorder.head.inbox, |line| {
             if !std::mem::replace(&mut is_said, true) {
@@ -184,14 +191,20 @@ impl Recorder {
         }
     }
 
-    pub fn note_change(&mut self, now: Time, change: &Change) {
+    pub fn note_change(&mut self, now: Time, replica: &Replica, change: &Change) {
         match change {
             Change::Amendment(amendment) if !self.is_of_device => {
                 Fact::of_amendment(amendment).for_each(|(fact, nodes)| self.note(now, fact, &nodes));
-                amendment.newcomer().into_iter().for_each(|it| _ = self.newcomers.insert(it.device.0));
+                if let Some(newcomer) = amendment.newcomer() {
+                    self.newcomers.insert(newcomer.device.0);
+                    self.review_accounts(now, replica, Some(newcomer.device));
+                }
             }
-            Change::Tree(news) if !self.is_of_device && news.before.change(news.change.id()).is_none() => {
-                Fact::of_tree_change(&news.change).into_iter().for_each(|(fact, nodes)| self.note(now, fact, &nodes));
+            Change::Tree(news) if !self.is_of_device => {
+                let fact =
+                    Fact::of_tree_change(&news.change).filter(|_| news.before.change(news.change.id()).is_none());
+                fact.into_iter().for_each(|(fact, nodes)| self.note(now, fact, &nodes));
+                self.review_accounts(now, replica, None);
             }
             Change::DiskWasOld(_) => self.note_old_disk(now),
             _ => {}
@@ -206,6 +219,7 @@ impl Saving<'_> {
         if recorder.targeted.len() > self.replica.commands().len() {
             recorder.targeted.retain(|id, _| self.replica.commands().contains_key(id));
         }
+        recorder.forget_accounts(self.replica);
         recorder.target_newcomers(self.now, self.replica);
         let now_in_contact = self.replica.in_contact();
         if now_in_contact != recorder.in_contact {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use echelon_crdt::{Account, CommandId, IdSet, Receipts};
 use echelon_incident::NodeId;
 
-use crate::disk::record::Fact;
 use crate::peer::{Class, Cue, Key, Outbox, Source};
 use crate::replica::ACCOUNTS_MAX;
 use crate::signing::Statement;
@@ -39,9 +38,8 @@ impl Replicating<'_> {
             return;
         }
         self.answers_changed(id);
-        let named = account.devices.iter().filter(|&it| self.replica.may_account_for(account.unit, id, NodeId(it)));
         if let Some(recorder) = self.saver.units_recorder() {
-            recorder.note(self.now, Fact::of_account(id, account), &named.collect());
+            recorder.note_account(self.now, self.replica, id, account);
         }
         let key = Key::Account(id, account.id());
         self.guard(key, source);

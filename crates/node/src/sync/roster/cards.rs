@@ -52,6 +52,9 @@ impl Replicating<'_> {
         self.saver.mark(self.now, Row::Card(device));
         let stays = visits.iter().rev().map(|visit| visit.crew).chain([self.replica.crew_of(device)]);
         stays.skip_while(|&crew| crew == from).for_each(|to| self.note_of(device, || Fact::Moved { to }));
+        if let Some(recorder) = self.saver.units_recorder() {
+            recorder.review_accounts(self.now, self.replica, Some(device));
+        }
         self.list_visits(device, &visits);
         if moves {
             self.note_late_arrival(device, from, &visits);

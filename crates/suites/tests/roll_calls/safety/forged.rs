@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_api::{NewUnit, Request};
+use echelon_api::{NewDevice, NewUnit, Request};
 use echelon_crdt::{Account, CommandId, IdSet, Receipts};
 use echelon_node::wire::{Item, Statement};
 
@@ -10,10 +10,14 @@ use super::accounts::{asking, by_voice};
 use super::*;
 
 const STRANGER: &str = "d1-s1-c2-u1";
+const OTHER_STRANGER: &str = "d1-s1-c2-u2";
 
 /// The captured node hears an evacuation of everyone from its parent.
 fn captured(name: &str, parent: &str) -> (Cluster, Captured, String, CommandId) {
-    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    captured_in(Cluster::ready("1x1x2x2", 1), name, parent)
+}
+
+fn captured_in(mut cluster: Cluster, name: &str, parent: &str) -> (Cluster, Captured, String, CommandId) {
     let mut captured = Captured::take(&mut cluster, name);
     captured.link(&mut cluster, parent);
     let order = cluster.at("ic").evacuate("ic");
@@ -63,6 +67,53 @@ fn a_captured_relay_accounts_only_in_its_own_name_and_for_its_own_devices() {
     relay.run_for(&mut cluster, 10 * SECOND);
     let accounted = read(&mut cluster, "ic", &order).unwrap().accounted.unwrap();
     assert_eq!(Vec::from_iter(accounted.iter().map(|row| (&*row.device, &*row.by))), [(MATE, CREW)]);
+}
+
+/// A post that has lost its disk gets an honest relay's records in any order. A captured one lets the test choose it.
+#[test]
+fn an_account_that_comes_before_the_move_which_makes_it_count_gets_its_line_then() {
+    for is_restarted in [false, true] {
+        let (mut cluster, mut relay, order, id) = captured(CREW, STRIKE);
+        let early = [STRANGER, OTHER_STRANGER].map(|device| account(&cluster, &relay, id, CREW, device));
+        let own = account(&cluster, &relay, id, CREW, MATE);
+        relay.say(&mut cluster, STRIKE, &early);
+        relay.say(&mut cluster, STRIKE, &[own]);
+        relay.run_for(&mut cluster, 20 * SECOND);
+        if is_restarted {
+            cluster.restart("ic", StartDisk::Kept);
+            relay.run_for(&mut cluster, 30 * SECOND);
+        }
+        assert_eq!(record(&mut cluster, STRANGER, &order), []);
+
+        cluster.call(STRANGER, place(CREW)).unwrap();
+        expect_accounted_on_record(&mut cluster, &order, &[MATE, STRANGER]);
+        let new = NewDevice { crew: Some(CREW.to_owned()), ..replacement(OTHER_STRANGER) };
+        enrol(&mut cluster, new);
+        expect_accounted_on_record(&mut cluster, &order, &[MATE, STRANGER, OTHER_STRANGER]);
+    }
+}
+
+#[test]
+fn an_account_that_comes_before_its_crews_move_gets_its_line_then() {
+    let (mut cluster, mut relay, order, id) = captured_in(Cluster::ready("1x2x1x1", 1), STRIKE, "d1");
+    let early = account(&cluster, &relay, id, STRIKE, "d1-s2-c1-u1");
+    relay.say(&mut cluster, "d1", &[early]);
+    relay.run_for(&mut cluster, 10 * SECOND);
+    assert_eq!(record(&mut cluster, "d1-s2-c1-u1", &order), []);
+    cluster.call("ic", transfer("d1-s2-c1", STRIKE)).unwrap();
+    expect_accounted_on_record(&mut cluster, &order, &["d1-s2-c1-u1"]);
+}
+
+/// As soon as `ic` shows just these as accounted for, each has one line.
+#[track_caller]
+fn expect_accounted_on_record(cluster: &mut Cluster, order: &str, devices: &[&str]) {
+    cluster.expect("the accounts count", |cluster| {
+        let rows = read(cluster, "ic", order).and_then(|call| call.accounted).unwrap_or_default();
+        rows.iter().map(|row| &*row.device).eq(devices.iter().copied())
+    });
+    for device in devices {
+        assert_eq!(record(cluster, device, order), [(Recorded::Accounted, "forged".to_owned())], "{device}");
+    }
 }
 
 #[test]
