@@ -1,18 +1,20 @@
-Status: open
+Status: fixed
 
 # 3702: A "safe" can look half a second newer than it is
 
 ## Found by
-The swarm, with `--answers --routes --leaders`, in seed 370068. It was in no release.
+The swarm, with `--answers --routes --leaders`, in seeds 370068 and 8. It was in no release.
 
-## How it shows
-`ic2` gave an order at 18.79 s and was paused soon after, on half-duplex links with long queues. A radio had it by 24.74 s, and said `safe` at 36.28 s. `ic2` dated that answer at 36.79 s.
+## How it showed
+`ic2` gave an order at 18.79 s, which stood for 10 s. A radio said `safe` at 36.28 s, and `ic2` dated that answer at 36.79 s. A unit's account could look too new in the same way.
 
 ## Cause
-Not traced. The answer counted 18 s since the issue, where 17.49 s had passed. So the radio's latest bound on the issue was at least 0.5 s too early.
+An answer counts its seconds from the latest time at which its order can have been issued. A copy of an order carries an age that is too high, and a slack that says by how much at most.
+An expired copy has a slack of zero. Its receiver took the age as exact, and so put the issue too early by what each link had added.
 
 ## Fix
-None yet.
+Answers and accounts are dated by a bound that rests on no expired copy. A node that has restarted since the expiry has none, so what it then says of that order looks up to 20 s older than it is.
+Other uses of the bound are unchanged: see [3731](3731-expired-copy-dates-an-order-early.md).
 
 ## Test
-None. It showed in 1 of 100 seeds, and depends on the draw.
+`roll_calls safety::an_answer_or_account_that_follows_the_expiry`. Without the fix, both look 0.26 s too new.

@@ -220,7 +220,7 @@ impl Records<'_> {
             Part::Body => Signed::Body(entry.body.clone()?),
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
         };
-        let least = self.now - self.replica.issued_by(id, self.now);
+        let least = self.now - self.replica.surely_issued_by(id, self.now);
         let (dated, age, least) = match (entry.issued, entry.expires_at().filter(|_| entry.expired && !is_only_said)) {
             // The peer must find it expired, however its own bounds differ.
             (issued, Some(expires_at)) => {

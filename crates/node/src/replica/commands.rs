@@ -228,7 +228,22 @@ impl Replica {
     pub fn note_issued_by(&mut self, id: CommandId, by: Time) {
         if self.commands.contains_key(&id) {
             self.issued_by.entry(id).and_modify(|known| *known = by.min(*known)).or_insert(by);
+            self.surely_issued_by.entry(id).and_modify(|known| *known = by.min(*known));
         }
+    }
+
+    /// An expired copy hides the slack of its age, so `about` may be too early by what each link has added.
+    pub fn note_age_of_expired_copy(&mut self, id: CommandId, about: Time, now: Time) {
+        let sure = self.surely_issued_by(id, now);
+        self.note_issued_by(id, about);
+        if self.commands.get(&id).is_some_and(|entry| entry.body.is_none() || entry.is_evacuation()) {
+            self.surely_issued_by.insert(id, sure);
+        }
+    }
+
+    /// For an evacuation, this rests on no expired copy.
+    pub fn surely_issued_by(&self, id: CommandId, now: Time) -> Time {
+        self.surely_issued_by.get(&id).copied().unwrap_or_else(|| self.issued_by(id, now))
     }
 
     pub fn cancelled_at(&self, id: CommandId) -> Option<Time> {
@@ -240,6 +255,7 @@ impl Replica {
         self.receipts.remove(&id);
         self.secondhand.remove(&id);
         self.issued_by.remove(&id);
+        self.surely_issued_by.remove(&id);
         self.cancelled.remove(&id);
         self.taken_along.get_mut().remove(&id);
         // Ending it takes it out of the digests.
@@ -257,6 +273,7 @@ impl Replica {
     pub fn repack_commands(&mut self) {
         repack(&mut self.commands);
         repack(&mut self.issued_by);
+        repack(&mut self.surely_issued_by);
         repack(&mut self.expiries);
         repack(&mut self.receipts);
         repack(&mut self.standing);

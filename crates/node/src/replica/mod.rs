@@ -154,6 +154,8 @@ pub struct Replica {
     standing: BTreeMap<(NodeId, CommandId), Option<NodeId>>,
     /// The latest that each command can have been issued, where this start knows.
     pub issued_by: BTreeMap<CommandId, Time>,
+    /// The same without expired copies, for the evacuations that have had one. Answers and accounts are dated by it.
+    surely_issued_by: BTreeMap<CommandId, Time>,
     /// With when this start learned of each cancellation.
     cancelled: BTreeMap<CommandId, Time>,
     expiries: BTreeSet<(Time, CommandId)>,
@@ -209,6 +211,7 @@ impl Replica {
             standing: BTreeMap::new(),
             cancelled: BTreeMap::new(),
             issued_by: BTreeMap::new(),
+            surely_issued_by: BTreeMap::new(),
             expiries: BTreeSet::new(),
         };
         replica.amendments.follow_tree(&replica.incident.tree);

@@ -47,11 +47,16 @@ impl Replicating<'_> {
                     }
                     _ => self.date_command(origin, dated, age, issued_by),
                 };
+                let is_expired_copy = slack.span() == 0
+                    && header.expires_s.is_some_and(|seconds| age.span() >= Time::from(seconds) * SECOND);
                 let has_body = |it: &Self| it.replica.commands().get(&id).is_some_and(|entry| entry.body.is_some());
                 let had_body = has_body(self);
                 self.receive_command(origin, id, header, issued, age, signed);
                 if self.incident.tree.is_unit(peer) {
-                    self.replica.note_issued_by(id, issued_by);
+                    match is_expired_copy {
+                        true => self.replica.note_age_of_expired_copy(id, issued_by, self.now),
+                        false => self.replica.note_issued_by(id, issued_by),
+                    }
                 }
                 self.list_regained(id);
                 if !had_body && has_body(self) {

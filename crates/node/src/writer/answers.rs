@@ -46,7 +46,7 @@ impl Drafting<'_> {
     /// At least, so that nothing that is dated by it looks fresher than it is. `None` if this node does not know the order's age.
     pub(super) fn seconds_since_issue(&self, id: CommandId) -> Option<u32> {
         let earliest = self.replica.commands().get(&id)?.issued.known()?;
-        let latest = self.replica.issued_by(id, self.now).min(earliest + IssuedAt::ERROR_MAX);
+        let latest = self.replica.surely_issued_by(id, self.now).min(earliest + IssuedAt::ERROR_MAX);
         ((self.now - latest).max(0) / SECOND).try_into().ok()
     }
 

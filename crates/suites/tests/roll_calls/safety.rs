@@ -11,6 +11,7 @@ use echelon_api::{
     Answer, Area, CommandsQuery, ErrorCode, NewAnswer, NewCommand, NewEvent, RecordQuery, Recorded, Request, RollCall,
     RollCallQuery, Tally, WhyNotSafe, body_of,
 };
+use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
 
@@ -97,6 +98,41 @@ fn both_posts_have_a_safe_answer_with_its_text_count_place_and_age() {
     let lines = record(&mut cluster, DEVICE, &id);
     assert_eq!(lines[0].0, Recorded::Safe);
     assert_eq!(lines.last().unwrap().1, "Zone 3; head count 20; at 39.50000, -112.00000");
+}
+
+/// A node that restarts gets an expired copy, to whose age each link has added.
+#[test]
+fn an_answer_or_account_that_follows_the_expiry_looks_no_newer_than_it_is() {
+    for is_crew_emptied in [false, true] {
+        let (mut cluster, old) = ordered("1x1x1x2", evacuation("ic"));
+        for node in ["d1", STRIKE] {
+            cluster.change_uplink(node, LinkOverride { delay_ms: Some(400.0), ..LinkOverride::default() });
+        }
+        let id = cluster.at("ic").issue(NewCommand { replaces: vec![old], expires_s: Some(20), ..evacuation("") });
+        cluster.expect("both have it", |cluster| cluster.at("ic").roll_call(&id).applied == 2);
+        cluster.kill(DEVICE);
+        cluster.run_for(30 * SECOND);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        if is_crew_emptied {
+            cluster.run_for(20 * SECOND);
+            cluster.restart(CREW, StartDisk::Empty);
+        }
+        cluster.run_for(40 * SECOND);
+        let mut dated = 0;
+        for people in 1..=10 {
+            cluster.call(DEVICE, safe_at(&id, "", Some(people))).unwrap();
+            cluster.call(CREW, accounts::asking(&id, accounts::by_voice(&[MATE]))).unwrap();
+            // Each round falls a tenth of a second later within the order's seconds.
+            cluster.run_for(15 * SECOND + SECOND / 10);
+            let call = read(&mut cluster, "ic", &id).unwrap();
+            let answer = call.safe_answers.iter().flatten().filter(|it| it.people == Some(people)).map(|it| it.age_ms);
+            for age_ms in answer.chain(call.accounted.iter().flatten().map(|it| it.age_ms)).flatten() {
+                assert!((15_100..37_000).contains(&age_ms), "{call:?}");
+                dated += 1;
+            }
+        }
+        assert_eq!(dated, 20, "each has an age");
+    }
 }
 
 #[test]
