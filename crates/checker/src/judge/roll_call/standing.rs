@@ -151,6 +151,10 @@ impl Replay<'_> {
             Some(entry) if inside || (entry.lost == NEVER && self.remembers_receipt(device, entry.seen)) => {
                 self.outcome_of_taking(device)
             }
+            // A receipt that a lost disk may have taken may also have survived. A device that still asks its holder is then awaited.
+            Some(entry) if entry.lost == NEVER && pending && !applied && self.outcome_of_taking(device).1 => {
+                ("pending", true)
+            }
             _ if inside && self.may_be_overruled(device) => ("applied, pending or left", applied || pending || left),
             _ if inside => ("applied or pending", applied || pending),
             _ if self.was_listed(device) => ("applied or left", applied || left),
