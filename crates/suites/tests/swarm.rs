@@ -68,6 +68,16 @@ fn the_first_seeds_show_no_fault_with_leaders() {
     assert_no_fault(1..=24, |seed| if seed % 2 == 0 { with_routes(seed, &draw(seed)) } else { draw(seed) });
 }
 
+/// Lateness is not judged, as these seeds meet the needless repeats of bug K32.
+#[test]
+fn the_first_seeds_show_no_wrong_result_with_bridges_and_repeaters() {
+    let draw = |seed| echelon_sim::swarm::with_reach(seed, &scenario_text(seed));
+    let tally = try_seeds(1..=24, draw, None, |seed, failure| {
+        failure.inspect(|failure| println!("seed {seed}: {failure}"));
+    });
+    assert!(tally.wrong.is_empty(), "wrong: {:?}", tally.wrong);
+}
+
 #[test]
 fn the_first_seeds_show_no_fault_with_messages_shifts_and_retirements_as_gone() {
     assert_no_fault(1..=24, |seed| echelon_sim::swarm::with_extras(seed, &scenario_text(seed)));
