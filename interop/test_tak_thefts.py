@@ -2,7 +2,7 @@
 
 from interop.gateway import GatewayCase
 from interop.handset import attributes
-from interop.rig import DEVICE, eventually
+from interop.rig import CREW, DEVICE, eventually
 
 TEAM = "d1-s1"
 ABOVE = ["ic", "d1"]
@@ -15,9 +15,12 @@ class TheftTest(GatewayCase):
 
     def report_theft(self) -> None:
         self.stop(TEAM)
+        # They would find `ic` and hand it the thief's deed before the theft is reported, so that the deed would stand.
+        self.pause(CREW, DEVICE)
         self.start("ic")
         eventually(lambda: self.read("status")["state"] == "ready")
         self.run_verb("unit", "replace", TEAM, "--stolen", "--out", "spare")
+        self.resume(CREW, DEVICE)
         self.start("d1")
         self.start(TEAM, "node", "spare")
 

@@ -1,4 +1,4 @@
-Status: fixed, with a limit
+Status: open
 
 # 3541: Lists of maydays stay behind after moves and a retirement
 
@@ -15,13 +15,12 @@ So its first team and division went on listing its callers in doubt, and their e
 ## Fix
 A unit that has saved the winner prefers it to every earlier move, so it has left those parents (`Overlay::place`).
 
-## The limit
+## What is left
 It stays under the retired team, whose division lists its callers as `stale`, until a post moves it again. The posts have the alarm `change_lost` meanwhile.
 Take a crew that saves both moves and is then cut off. In one history it has heard of the retirement, and in the other it has not and takes itself to be in that team. It signs nothing in either, so the division holds the same records.
 
 A third departure, named after the retirement, would end that for crews. It was not built: every rule that orders a crew's departures goes by their moves, and it would not cover teams.
-The checker now allows such a stale list, if it has a caller of that unit.
+The checker was made to allow such a list, and a second reader refused that: the argument needs a crew that is cut off, and the list stays `stale` with every link whole. So the checker allows none.
 
 ## Test
-`topology::tests::a_crew_that_has_saved_one_move_has_left_though_a_rival_move_has_lost_to_a_retirement`, the checker's `a_move_that_has_lost_to_a_retirement_excuses_only_a_stale_list_that_has_one_of_its_callers`,
-and `lists_of_maydays_settle_after_moves_and_a_retirement`, which plays the scenario.
+`topology::tests::a_crew_that_has_saved_one_move_has_left_though_a_rival_move_has_lost_to_a_retirement` covers the fix. `open_lists_of_maydays_settle_after_moves_and_a_retirement` is expected to fail.

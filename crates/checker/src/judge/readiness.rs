@@ -6,7 +6,6 @@ use echelon_api::EventClass;
 use echelon_incident::NodeId;
 
 use super::currency;
-use super::units::may_list_by_a_lost_move;
 use crate::facts::Write;
 use crate::findings::Findings;
 use crate::report::Promise;
@@ -25,13 +24,9 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         ("commands", facts.commands.lists.iter().map(|list| (list.read, list.unit, !list.stale)).collect()),
         ("maydays", facts.maydays.lists.iter().map(|list| (list.read, list.unit, !list.stale)).collect()),
     ];
-    let in_doubt = facts.maydays.lists.iter().filter(|list| list.stale && may_list_by_a_lost_move(truth, list));
-    let in_doubt: HashSet<_> = in_doubt.map(|list| (list.read.node, list.read.sent, list.unit)).collect();
     for (what, reads) in &kinds {
         for &(read, unit, is_current) in reads {
-            if is_current || *what != "maydays" || !in_doubt.contains(&(read.node, read.sent, unit)) {
-                currency::judge(truth, what, (read, unit), is_current, findings);
-            }
+            currency::judge(truth, what, (read, unit), is_current, findings);
         }
     }
     for list in facts.commands.lists.iter().filter(|list| !list.stale) {

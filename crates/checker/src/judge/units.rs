@@ -1,15 +1,13 @@
 //! That every node's list of units follows the posts' changes, and that a change which loses to another is an alarm.
 
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::NodeId;
 
 use crate::chart::TreeChange;
-use crate::facts::maydays::List;
 use crate::facts::units::UnitList;
 use crate::facts::{Call, Fate};
 use crate::findings::{Breach, Findings};
 use crate::report::Promise;
 use crate::truth::Truth;
-use crate::truth::chains::Transfer;
 
 pub fn judge(truth: &Truth, findings: &mut Findings) {
     let contested = Vec::from_iter(
@@ -119,28 +117,6 @@ fn may_have_lost_a_move(truth: &Truth, unit: NodeId, list: &UnitList) -> bool {
         let retirements = [unit, moved.to].into_iter().filter_map(|node| chains.retirement(node));
         let mut rivals = moves().skip(place + 1).map(|later| later.call).chain(retirements.filter(|&it| is_made(it)));
         rivals.any(|rival| may_not_have_seen(truth, moved.call, rival) || may_not_have_seen(truth, rival, moved.call))
-    })
-}
-
-/// Whether a list has the mayday of a caller who is elsewhere, and whose unit may still take itself to be there. No node is told when a
-/// unit hears that its move has lost to the retirement of its new parent, so that lasts until a post moves it again.
-pub fn may_list_by_a_lost_move(truth: &Truth, list: &List) -> bool {
-    let (chains, at) = (truth.chains(), list.read.at);
-    let has_lost = |moved: &Transfer| {
-        let is_rival = |it: Call| may_not_have_seen(truth, moved.call, it) || may_not_have_seen(truth, it, moved.call);
-        let settles =
-            |again: &Transfer| again.saved < at && truth.heard_of(moved.call, again.call.node) < again.call.sent;
-        moved.call.sent <= at
-            && chains.retirements(moved.to).any(|retirement| retirement.sent <= at && is_rival(retirement))
-            && !chains.transfers(moved.unit).iter().any(settles)
-    };
-    let crew_of = |device| truth.placements.of(device).crews_at(at)[0];
-    let scope = list.unit.or_else(|| truth.tree_at(at).ancestor(crew_of(list.read.node), Tier::Strike));
-    let callers = list.open.iter().map(|open| truth.facts.maydays.get(open.0).device);
-    scope.is_some_and(|scope| {
-        let outsiders = callers.filter(|&caller| !truth.placements.surely_in(caller, scope).contains(at));
-        let mut units = outsiders.flat_map(|caller| chains.ever_above(crew_of(caller)));
-        units.any(|unit| chains.ever_above(unit).contains(&scope) && chains.transfers(unit).iter().any(has_lost))
     })
 }
 

@@ -387,22 +387,6 @@ fn a_move_that_has_lost_excuses_a_stale_picture_no_more() {
 
 /// Bug 3541. The other post moves the caller's crew to a team of `d1` at 10 s.
 #[test]
-fn a_move_that_has_lost_to_a_retirement_excuses_only_a_stale_list_that_has_one_of_its_callers() {
-    let is_excused = |node, caller, retired_at| {
-        let mut history = History::of(Plot { ic_dead: Some(s(26)..s(95)), ..Plot::default() });
-        let crew = WITNESS.rsplit_once('-').unwrap().0;
-        history.add(tree_call(s(10) + 7, "ic2", moving(crew, "d1-s2"), Vec::new()));
-        history.add(tree_call(retired_at, "ic", TreeChange::Retire { unit: "d1-s2".into() }, vec!["d1-s2".into()]));
-        history.add([maydays(CHECK + s(2), node, &[caller])]);
-        alter!(history, node, CHECK + s(2)..=CHECK + s(2), Maydays(list) => list.stale = true);
-        !history.report().promises[&Promise::CaughtUp].examples.iter().any(|it| it.contains("by its maydays"))
-    };
-    assert!(is_excused("d1", WITNESS, s(11) + 7));
-    assert!(!is_excused("d1", HIDDEN, s(11) + 7) && !is_excused("d1-s1", WITNESS, s(11) + 7));
-    assert!(!is_excused("d1", WITNESS, s(190) + 7));
-}
-
-#[test]
 fn a_unit_whose_new_parent_is_retired_may_go_back_only_to_the_one_before() {
     let goes_to = |parent: &str| {
         let mut history = History::of(Plot { changes: vec![(s(10), moving("d2-s1-c2", "d1-s2"))], ..Plot::default() });

@@ -94,6 +94,7 @@ fn a_summary_stays_fresh_wherever_the_detours_meet() {
 #[test]
 fn a_division_that_restarts_while_ic_is_dead_names_only_ic_as_unheard() {
     let mut cluster = Cluster::ready("3x1x1x1", 6);
+    cluster.kill("ic");
     cluster.run_for(MINUTE);
     let nodes = ["d2", "d2-s1", OTHER_DIVISION, "d2-s1-c1-u1"];
     nodes.into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
