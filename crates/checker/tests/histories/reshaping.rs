@@ -6,7 +6,7 @@ use echelon_checker::history::{Entry, Micros, Record, TreeOutcome};
 use echelon_checker::{Checker, Promise};
 use echelon_incident::Tree;
 
-use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, mayday_id, maydays, s, tree_call};
+use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, mayday_id, s, tree_call};
 use crate::{EVERY_NODE, History, alter};
 
 const NEWCOMER: &str = "d2-s2-c3-u1";
@@ -385,7 +385,6 @@ fn a_move_that_has_lost_excuses_a_stale_picture_no_more() {
     assert!(contested(s(190)) && !contested(s(110)));
 }
 
-/// Bug 3541. The other post moves the caller's crew to a team of `d1` at 10 s.
 #[test]
 fn a_unit_whose_new_parent_is_retired_may_go_back_only_to_the_one_before() {
     let goes_to = |parent: &str| {
