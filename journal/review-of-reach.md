@@ -1,17 +1,18 @@
 # A review of the tests that changed with repeaters, found ways and crew-mates
 
-The reader is a model that wrote none of these changes. It read each change to an existing test, judge, pinned scenario and promise from `c663d41b` to `bd330de0`, and the new suites.
+The reader is a model that wrote none of these changes. It read each change to an existing test, judge, pinned scenario and promise from `c663d41b` to `8c01d541`, and the new suites.
 **It built and ran nothing**, so each find comes from reading alone. The audit did not change.
 
 ## Refused
 
-| Change | Why | What would mend it |
+| Change | Why | Outcome |
 | --- | --- | --- |
-| [3541](bugs/3541-maydays-stay-stale-after-moves-and-a-retirement.md) as a limit | The proof needs a crew that is cut off. The checker excuses the stale list for good, with every link whole. Such a crew could say that it has heard of the retirement, and the bug's file names that fix | list it as an open bug, with an expected failure |
-| The scope of that excuse, `may_list_by_a_lost_move` | It covers every unit that was ever above the caller. That includes the first team and division, whose stale lists were the fault that `85d8bba6` fixed. So the scenario's test can't fail by that symptom | excuse only the retired parent's chain |
-| Any relay in range is a path | That promises 60 s, and [the manual](../docs/reach.md) says that another division's relay can take many minutes, and that no search goes on a net | list it as an open bug |
-| `84b53a19` dropped `cluster.kill("ic")` from `a_division_that_restarts_while_ic_is_dead_names_only_ic_as_unheard` | Its author did not list this, and it looks like a slip. The test can't pass with `ic` alive | put the line back |
-| [3601](bugs/3601-untraced-seeds-with-new-features.md) is closed | A resting device's lost summary has no test that fails without the fix. Four seeds pass, but with new draws | a test that drops that one summary |
+| [3541](bugs/3541-maydays-stay-stale-after-moves-and-a-retirement.md) as a limit | The proof needs a crew that is cut off. The checker excuses the stale list for good, with every link whole. Such a crew could say that it has heard of the retirement, and the bug's file names that fix | `1a9fe9a3` took the excuse out. The bug is open again, and its expected failure is back |
+| The scope of that excuse, `may_list_by_a_lost_move` | It covers every unit that was ever above the caller. That includes the first team and division, whose stale lists were the fault that `85d8bba6` fixed. So the scenario's test can't fail by that symptom | the same |
+| Any relay in range is a path | That promises 60 s, and [the manual](../docs/reach.md) says that another division's relay can take many minutes, and that no search goes on a net | open as [3901](bugs/3901-another-divisions-relay-is-slow-to-find.md) |
+| `84b53a19` dropped `cluster.kill("ic")` from `a_division_that_restarts_while_ic_is_dead_names_only_ic_as_unheard` | Its author did not list this, and it looks like a slip. The test can't pass with `ic` alive | `1a9fe9a3` put the line back |
+| [3601](bugs/3601-untraced-seeds-with-new-features.md) is closed | A resting device's lost summary has no test that fails without the fix. Four seeds pass, but with new draws | `74032e46` added one that drops just that summary |
+| `c965f581` moved an order to before the cut, in a test of `via` | The order no longer had to cross the repeater. The failure had been in the test's helper | `359f703b` gives it after the cut |
 
 ## The three fault tests that were loosened before
 
@@ -34,21 +35,24 @@ The reader is a model that wrote none of these changes. It read each change to a
 | What a full disk has shown is lost when its node is switched off for good | It never had room to save it |
 | No unit above a crew hears a captured device: the test is gone | A lost radio now tries those units by design. Its eight lies are told to all four tiers, and a revoked radio is tried on three kinds of relay |
 | A dropped fix no longer binds wherever it is (`bursts_of_fixes`) | The old test asserted the bug. The new ones bind by a dropped fix's point and by its error |
-| The tests of 3540 and 3541 play one seed, and not 64 | They looked for one symptom and expected it. They now allow nothing wrong, and each has a test with no draw |
+| The test of 3540 plays one seed, and not 64 | It looked for one symptom and expected it. It now allows nothing wrong, and there is a test with no draw too |
+| A radio that still asks its holder may be `pending` after its issuer has lost a disk | That is already right if its receipt has survived, and the checker can't know that it has not |
+| `test_tak_thefts` pauses the crew and its radio until the theft is reported | They would now find `ic` first, and a deed that the post holds at the report rightly stands. Each assertion is kept |
 
 ## As strict as before, or stricter
 
 - **The checker** now asks for a cause of `outcome_unknown`, a leader's requests in turn, no `cancelled` entry for a lapse, and the end of an old route. It also judges a leaver's mayday, a new radio's `safe`, and `via`.
 - **Browser tests** wait for their cancellations, and assert what they did. One test of safety first waits for a withdrawal, and keeps each assertion.
 - **The expected failure of 3440** tries 40 seeds of the same scenario.
-- **The swarm's options** each add steps after the old ones. No planted bug was removed, and four were added.
+- **The swarm's options** each add steps after the old ones. No planted bug was removed, and six were added.
 
 ## The new tests
 
 Those in virtual time are the same on each run. Each test of a refusal also shows that the refused thing was tried, or that its true twin is taken.
 
 - `team_mates_follow_a_caller_in_time_on_long_range_radios` allows four late seeds of ten. It bounds 3440, and proves no promise.
+- The swarm's gate for bridges judges only wrong results, so a missed deadline passes it. `judged_reach` has the deadlines, on three scenarios.
 - Two go by real time. `a_wait_whose_relay_dies_still_names_those_who_were_not_safe` must kill a relay within a wait of 15 s. `test_tak_alerts` must pause a crew before 40 notices have crossed, which is at least 11 s by arithmetic.
-- **On loopback every relay is in range.** So a test on real processes that stops a relay now isolates those under it for only 12 to 20 s. None that was read asserts isolation for longer.
-  But several in `season/new_addresses.rs` wait only for an evacuation, which a found way could now bring without the new address.
+- **On loopback every relay is in range.** So a test on real processes that stops a relay now isolates those under it for only 12 to 20 s. The reader missed `test_tak_thefts`, which needed longer, and on a second pass found no other.
+  Several in `season/new_addresses.rs` wait only for an evacuation, which a found way could now bring without the new address.
 - With no relay in range, the checker judges maydays and evacuations. Messages and cancellations have only fixed tests.
