@@ -6,7 +6,7 @@
 | 370068, likewise: a `safe` is too new | the node | fixed: [3702](bugs/3702-safe-looks-half-a-second-newer.md) |
 | 107 with `--reach`: the record lacks an `unable` | the checker | The line was there, under the first route. The unreadable disk played no part. The saved history passes since the checker follows an `unable` across routes |
 | 5 with `--reach`: a needless repeat | the node, late and not wrong | It fits [K32](bugs/K32-needless-repeats.md), which is open |
-| 1007 with `--reach --nets`: a radio is `pending` for good | the checker | fixed, see below |
+| 1007 with `--reach --nets`: a radio is `pending` for good | the checker | fixed: [3732](bugs/3732-checker-forbids-an-undecided-radio.md) |
 
 Seed 370028 was logged with the symptom of 3730. It passed on the last build that had no fix, so it was not traced.
 

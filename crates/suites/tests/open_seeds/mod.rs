@@ -33,6 +33,16 @@ fn a_message_is_not_received_before_its_units_new_relay_has_it() {
     assert_never_shows("had a false receipt for", &crate::once_failed("tree-2621254"));
 }
 
+#[test]
+fn a_radio_that_asks_its_holder_may_stay_pending_after_the_issuer_has_lost_its_disk() {
+    for redraw in 0..4 {
+        let text = format!("redraw = {redraw}\n{}", include_str!("../../../../journal/bugs/3732-1007.toml"));
+        let report = run(&text.parse().unwrap(), &Options::default()).unwrap();
+        let mut examples = report.promises.values().flat_map(|verdict| &verdict.examples);
+        assert_eq!(examples.find(|example| example.contains("pending true")), None, "draw {redraw}");
+    }
+}
+
 /// Its nets are overloaded, and in about half of all draws have not settled by the check.
 const REPLACED_RADIO_ON_NETS: &str = include_str!("../../../../journal/bugs/3004-120000249.toml");
 
