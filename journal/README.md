@@ -169,6 +169,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [One incident on many machines](hosts.md)
 - [The swarm's gate](swarm-gate.md)
 - [Fresh seeds with every option](swarm-with-every-option.md)
+- [Five untraced results](untraced-seeds.md)
 - [Judging evacuations that follow a moved crew](judging-departures.md)
 - [The outside check](audit.md)
 - [A review of the tests that changed with the safe rule](test-review.md)
