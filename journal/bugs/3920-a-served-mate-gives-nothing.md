@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3920: A mate that has a way up gives nothing to a radio that it can't carry
 
@@ -17,7 +17,7 @@ A radio that hears only such a mate gets no evacuation, and neither gets the oth
 A radio joins a huddle only while it hears no caller's rounds (`Access::is_without_caller`), and carries only for its own head or the standby.
 
 ## Fix
-None.
+A radio that has heard mates take turns for 25 s, and has had nothing from a caller, begins a huddle and says so. A mate that has a caller joins it, out of turn, and speaks only with such radios. It hands in their maydays. Their receipts still wait for a relay.
 
 ## Test
-None.
+`crew_mates`: `a_radio_that_hears_only_a_stray_gets_its_evacuation_and_gives_it_a_mayday`. The case with a repeater takes the same code, and was not run.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3921: Crew-mates give later evacuations and maydays to a revoked radio
 
@@ -15,10 +15,10 @@ With `--shape 2x1x2x3 --nets crew`:
 In 2 of 2 runs the revoked radio had the order within 31 s, and listed the mayday. So did revoked radios of another crew and of another division. They got neither when the order came within 25 s of the revocation.
 
 ## Cause
-Not traced. It fits with devices never being told of another's revocation. They know only the radios that an order names as shut out, and orders stop naming one after a minute.
+By reading, a device holds the revocations of its own division alone. So the crew served the revoked radio of the other division, and that one served the other two, as it had heard of no revocation. With only a revoked crew-mate in range, a test gives it nothing.
 
 ## Fix
-None.
+A device takes for a mate only a radio that is on the roster which it holds. So a radio that joins from another division while no relay is in range has no part in the huddle.
 
 ## Test
-None.
+`crew_mates`: `a_radio_that_another_division_has_revoked_gets_nothing`. `a_radio_that_is_known_to_be_revoked_gets_nothing_and_gives_nothing` now waits until no order names the radio.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3922: With no relay, a radio that has just started shows only the evacuations of `ic`
 
@@ -16,10 +16,10 @@ After 120 s its inbox had only the orders whose target was `ic`. That was so in 
 A change of battery is thus enough to miss a division's evacuation. In a third run, an emptied radio showed a cancelled evacuation of `ic` from a stale mate, and not the standing one of its division.
 
 ## Cause
-Not traced. The records do arrive, so the radio may be waiting for a unit to say which crew it is in. A radio that had not restarted took a division's order from its mates.
+Until a neighbour has said which crew it is in, a radio shows only what binds it anywhere. In a huddle no neighbour will say.
 
 ## Fix
-None.
+For an evacuation that a mate in a huddle has given, the radio goes by the crew that its own disk has.
 
 ## Test
-None.
+`crew_mates`: `a_radio_that_starts_after_the_order_takes_an_evacuation_of_any_unit_above_it`.

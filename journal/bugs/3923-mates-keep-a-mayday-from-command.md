@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3923: A mayday that only crew-mates hold never reaches command
 
@@ -14,7 +14,7 @@ In 2 of 2 runs `ic` lacked the mayday, after 45 s and 70 s. In the one that look
 Mates pass a mayday only to each other, and its signature is dropped when the huddle ends. The manual says so, but the promises say that a radio carries its strike team's maydays between parts that only it can hear.
 
 ## Fix
-None.
+A device keeps each such mayday with its caller's signature, and hands it to its relay if the caller is absent or a comparison finds it lacking. The relay checks that signature. It is kept in memory alone, so a mate that restarts meanwhile can't hand it in.
 
 ## Test
-None.
+`crew_mates`: `mates_hand_in_the_mayday_of_a_caller_whose_radio_has_died`.

@@ -18,6 +18,8 @@ use rand_chacha::ChaCha8Rng;
 
 use self::alarm::Alarms;
 use self::caller::{HUSHED_FOR, REST};
+use self::huddle::Huddling;
+pub use self::huddle::Plight;
 use self::mate::Carrying;
 use self::repeater::Repeating;
 use self::roll_call::Asking;
@@ -216,9 +218,7 @@ pub struct Access {
     carrying: Carrying,
     errands: Errands,
     repeating: Repeating,
-    /// When it last heard anything of a caller's rounds, and for how long it has since heard a huddle.
-    rounds_heard_at: Time,
-    huddle_air: Time,
+    huddling: Huddling,
 }
 
 impl Access {
@@ -294,8 +294,7 @@ impl Access {
             carrying: Carrying::default(),
             errands: Errands::default(),
             repeating: Repeating::default(),
-            rounds_heard_at: now,
-            huddle_air: 0,
+            huddling: Huddling::new(now),
             random,
         }
     }

@@ -3,7 +3,7 @@
 use echelon_crdt::{MILLISECOND, Time};
 use echelon_incident::{NodeId, Role};
 use echelon_link::{Directory, Endpoint, Frame};
-use echelon_turns::Letter;
+use echelon_turns::{Letter, Plight};
 
 use super::Node;
 use crate::Output;
@@ -19,10 +19,10 @@ const ANSWER_COPIES: usize = 2;
 const GIFT_COPIES: usize = 3;
 
 impl Node {
-    /// Takes this device's huddle, if it has one or is to begin one. One ends with the first sign of a caller.
+    /// Takes this device's huddle, if it has one or is to begin one.
     fn take_huddle(&mut self) -> Option<Box<Huddle>> {
         let (huddle, access) = (self.huddle.take(), &self.peers.nets.as_ref()?.get(Role::Child)?.access);
-        if !access.is_without_caller(self.now) || self.replica.amendments.refuses(self.me) {
+        if access.plight(self.now).is_none() || self.replica.amendments.refuses(self.me) {
             return None;
         }
         huddle.or_else(|| {
@@ -48,6 +48,10 @@ impl Node {
         self.huddle = Some(huddle);
     }
 
+    fn plight(&self) -> Option<Plight> {
+        self.peers.nets.as_ref()?.get(Role::Child)?.access.plight(self.now)
+    }
+
     fn take_stock(&mut self, huddle: &mut Huddle) {
         let stock = self.framer().stock(&huddle.proofs);
         huddle.sessions.set_directory(self.incident.clone());
@@ -56,12 +60,16 @@ impl Node {
     }
 
     pub(super) fn poll_huddle(&mut self) {
+        if self.replica.is_of_device() && self.peers.nets.is_some() {
+            let is_alone = matches!(self.plight(), Some(Plight::Alone | Plight::Stranded));
+            self.replicator().hand_in_carried(is_alone);
+        }
         self.in_huddle(|node, huddle| {
             if let Some(label) = huddle.poll_gift(node.now) {
                 let gift = node.gift(huddle, label);
                 node.say_to_mates(huddle.seal_for_all(node.now, &Talk::Gives(label, gift.map(Box::new))), GIFT_COPIES);
             }
-            if let Some((labels, has_key)) = huddle.poll_beacon(node.now) {
+            if let Some((labels, has_key)) = huddle.poll_beacon(node.now, node.plight() == Some(Plight::Stranded)) {
                 let key = (node.signing_key.verifying_key().to_montgomery().0, node.credentials.certificate);
                 let beacon = Beacon { key: has_key.then_some(key), labels };
                 let bytes = postcard::to_stdvec(&beacon).expect("a beacon serialises");
@@ -80,9 +88,14 @@ impl Node {
         self.outputs.extend(frames.into_iter().map(|bytes| Output::Frame { role: Role::Child, bytes }));
     }
 
+    /// A device holds only its own division's roster, so it could not know that a radio of another has been revoked.
     fn is_mate(&self, huddle: &Huddle, id: NodeId) -> bool {
+        let is_listed = || {
+            self.route.interest.wants_card(&self.replica, id, self.replica.crew_of(id))
+                && !self.replica.lacks_enrolment(id)
+        };
         let is_shut_out = self.replica.amendments.refuses(id) || huddle.stock.shuts_out.contains(id.0);
-        self.incident.tree.is_device(id) && id != self.me && !is_shut_out
+        self.incident.tree.is_device(id) && id != self.me && is_listed() && !is_shut_out
     }
 
     pub(super) fn receive_from_mate(&mut self, from: NodeId, letter: Letter) {
@@ -128,7 +141,8 @@ impl Node {
     fn take_gift(&mut self, huddle: &mut Huddle, mate: NodeId, frame: &Frame, gift: Gift) {
         let origin =
             Origin { peer: mate, built_at: frame.built_at, built_by: self.now, sharp: frame.sharp, frame: None };
-        huddle.proofs.extend(self.replicator().receive_gift(origin, &gift).zip(gift.proof));
+        let has_caller = self.plight() == Some(Plight::Helping);
+        huddle.proofs.extend(self.replicator().receive_gift(origin, &gift, has_caller).zip(gift.proof));
         self.pass_on_changes();
     }
 }

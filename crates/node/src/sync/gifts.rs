@@ -1,13 +1,33 @@
 //! Takes what a crew-mate has given in a huddle. A mate is believed in its own maydays and messages, and otherwise only in what is
 //! signed. So another's have no age here, and an order is hearsay.
+//!
+//! A caller may never reach a relay again. So a device that does hands in the maydays that it was given, with their signatures.
 
-use echelon_crdt::Sample;
+use std::collections::BTreeMap;
+
+use echelon_crdt::{EventId, SECOND, Sample, Time};
 use echelon_incident::{Incident, NodeId};
 
 use super::{Origin, Replicating};
+use crate::peer::{Class, Cue, Key};
 use crate::signing::Statement;
 use crate::telemetry::{decode_marked, encode_marked};
-use crate::wire::{Background, Gift, Item, Kind, Label, Signed};
+use crate::wire::{Background, Gift, Item, Kind, Label, Remark, Signed};
+
+/// A caller that is back too has been heard by then.
+const HANDED_IN_AFTER: Time = 20 * SECOND;
+const HANDED_IN_AGAIN_AFTER: Time = 30 * SECOND;
+const CARRIED_MAX: usize = 256;
+/// They must leave room for a comparison's remarks.
+const QUEUED_MAX: usize = 4;
+
+/// On a device, its mates' open maydays that came in a huddle.
+#[derive(Default)]
+pub struct Carried {
+    /// Each with when it was last handed in.
+    maydays: BTreeMap<EventId, (Gift, Option<Time>)>,
+    alone_at: Time,
+}
 
 /// For a mayday or a message: whose own it is, its label, and what that radio signs.
 pub fn authorship(incident: &Incident, item: &Item) -> Option<(NodeId, Label, Statement<'static>)> {
@@ -24,8 +44,8 @@ pub fn authorship(incident: &Incident, item: &Item) -> Option<(NodeId, Label, St
 }
 
 impl Replicating<'_> {
-    /// Returns the label of a mayday or a message whose proof holds.
-    pub fn receive_gift(&mut self, origin: Origin, Gift { item, proof }: &Gift) -> Option<Label> {
+    /// Returns the label of a mayday or a message whose proof holds. A radio that `has_caller` asks that about an order.
+    pub fn receive_gift(&mut self, origin: Origin, Gift { item, proof }: &Gift, has_caller: bool) -> Option<Label> {
         if !item.is_well_formed(self.incident) {
             self.counters.items_malformed += 1;
             return None;
@@ -38,8 +58,8 @@ impl Replicating<'_> {
             }
             let refused = self.counters.signatures_refused;
             self.counters.items_malformed += u64::from(self.receive_item(origin, item.clone()).is_err());
-            if self.counters.signatures_refused == refused && is_evacuation.is_some() {
-                self.take_mates_word(*id);
+            if self.counters.signatures_refused == refused && is_evacuation.is_some() && !has_caller {
+                self.take_mates_word(*id, true);
             }
             return None;
         }
@@ -56,9 +76,52 @@ impl Replicating<'_> {
             self.counters.signatures_refused += 1;
             return None;
         }
+        // The caller may have joined this crew since any relay was heard.
+        for card in item.card_within(self.incident, origin.peer).into_iter().filter(|_| origin.peer == author) {
+            self.counters.items_malformed += u64::from(self.receive_item(origin, card).is_err());
+        }
+        if let (&Item::Mayday { id, .. }, true) = (item, self.is_device) {
+            self.route.interest.wants_maydays_of(self.replica, author).then_some(())?;
+            self.carry(id, Gift { item: self.believed(item.clone(), &statement, false)?, proof: proof.clone() });
+        }
         let item = self.believed(item.clone(), &statement, origin.peer == author)?;
         self.counters.items_malformed += u64::from(self.receive_item(Origin { peer: author, ..origin }, item).is_err());
         Some(label)
+    }
+
+    fn carry(&mut self, id: EventId, gift: Gift) {
+        if self.state.carried.maydays.len() < CARRIED_MAX {
+            self.state.carried.maydays.entry(id).or_insert((gift, None));
+        }
+        self.peers.exchanges_mut().for_each(|with| with.resync.note(self.now, Cue::MayDiffer));
+    }
+
+    /// Hands in each whose caller is absent, once, and each that a comparison has found the relay to lack.
+    pub fn hand_in_carried(&mut self, is_alone: bool) {
+        let (Carried { maydays, alone_at }, now) = (&mut self.state.carried, self.now);
+        *alone_at = if is_alone { now } else { *alone_at };
+        maydays.retain(|id, _| self.replica.maydays.open().contains_key(id));
+        let upstream = self.peers.live_upstreams().next().map(|(id, _)| id);
+        let Some(upstream) = upstream.filter(|_| !is_alone) else { return };
+        for (&id, (gift, handed_at)) in maydays {
+            let is_absent = now - *alone_at > HANDED_IN_AFTER && !self.replica.is_present(id.device());
+            let is_lacked = self.peers.is_pending(Key::Mayday(id));
+            let is_due = handed_at.map_or(is_absent || is_lacked, |at| is_lacked && now - at > HANDED_IN_AGAIN_AFTER);
+            let has_room = |outbox: &crate::peer::Outbox| {
+                outbox.count_remarks(|remark| matches!(remark, Remark::Carried(_))) < QUEUED_MAX
+            };
+            if is_due && self.peers.post(now, upstream, Class::Urgent, Remark::Carried(gift.clone().into()), has_room) {
+                *handed_at = Some(now);
+            }
+        }
+    }
+
+    /// On a relay.
+    pub(super) fn receive_carried(&mut self, origin: Origin, gift: &Gift) {
+        match gift.item {
+            Item::Mayday { .. } if !self.is_device => _ = self.receive_gift(origin, gift, true),
+            _ => self.counters.items_unauthorised += 1,
+        }
     }
 
     /// Without what no signature covers, unless it comes from its author.

@@ -301,6 +301,7 @@ impl Replicating<'_> {
             Remark::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),
             Remark::Since(device, version, age) => self.receive_since(device, version, age, origin),
             Remark::Leader(hop) => self.state.hops.push((origin.peer, *hop)),
+            Remark::Carried(gift) => self.receive_carried(origin, &gift),
             Remark::ForgetBases => {
                 self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.telemetry.forget_bases())
             }

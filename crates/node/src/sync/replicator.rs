@@ -34,6 +34,7 @@ pub struct Replicator {
     pub telemetry: Telemetry,
     pub(super) comparisons: Comparisons,
     pub(super) custody: Custody,
+    pub(super) carried: super::gifts::Carried,
     pub(super) compact_at: Time,
     /// The leaders' calls and responses that have come since the last poll, each with its sender. They are no records, so the node takes them.
     pub hops: Vec<(NodeId, crate::wire::Hop)>,
@@ -51,6 +52,7 @@ impl Replicator {
             comparisons: Comparisons::default(),
             custody: Custody::default(),
             hops: Vec::new(),
+            carried: Default::default(),
             compact_at: now + random.random_range(compact::PERIOD / 2..compact::PERIOD),
         }
     }

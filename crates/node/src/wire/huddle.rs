@@ -47,7 +47,7 @@ pub struct Beacon {
     pub labels: Vec<Label>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gift {
     pub item: Item,
     /// For a mayday or a message, by the radio whose own it is.

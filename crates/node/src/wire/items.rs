@@ -288,6 +288,8 @@ pub enum Remark {
     /// From the frame with this number on, these devices' readings rest on no earlier ones, so those need not be kept.
     BasesForgotten(IdSet, u64),
     Leader(Box<super::Hop>),
+    /// A mayday that a device was given in a huddle, under the signature of its caller.
+    Carried(Box<super::Gift>),
 }
 
 /// Who says that a command stands.

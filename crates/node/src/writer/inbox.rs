@@ -162,7 +162,8 @@ impl Drafting<'_> {
         // Its holder must not walk off to an added crew that it can't dial.
         let mut crews = entry.body.iter().filter_map(|body| body.action.destination());
         let can_go = crews.all(|crew| self.replica.tree().is_placed(crew));
-        (self.progress.may_apply || self.surely_binds(id))
+        // In a huddle no neighbour will say, and only evacuations come.
+        (self.progress.may_apply || self.surely_binds(id) || self.replicator.orders.hearsay().is_from_huddle(id))
             && can_go
             && !lacks_card
             && !self.replicator.orders.hearsay().bars(id)

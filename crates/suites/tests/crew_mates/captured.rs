@@ -9,11 +9,16 @@ use echelon_turns::{Access, Letter};
 
 use super::*;
 
+/// In the place of a role and the bit for a call, which then follow.
+const CUT_OFF: u8 = Role::Child as u8 | 4;
+
 struct Thief {
     credentials: Credentials,
     sessions: Endpoint<()>,
     /// Its ears, one for each station that it listens as.
     ears: Vec<Access>,
+    /// It then hears only its crew-mates.
+    is_in_huddle: bool,
 }
 
 impl Thief {
@@ -27,7 +32,7 @@ impl Thief {
             access
         };
         let ears = vec![ear(credentials.node), ear(cluster.id(DEVICE))];
-        Self { sessions: Endpoint::new(incident, &credentials, [7; 32]), credentials, ears }
+        Self { sessions: Endpoint::new(incident, &credentials, [7; 32]), credentials, ears, is_in_huddle: false }
     }
 
     fn of(cluster: &mut Cluster, name: &str) -> Self {
@@ -55,6 +60,9 @@ impl Thief {
     /// The letters of the next few seconds that are for it, for the stray or for all, each with its sender.
     fn listen(&mut self, cluster: &mut Cluster, seconds: u64) -> Vec<(NodeId, Letter)> {
         let (frames, mut all) = (cluster.overhear(|it| it.run_for(seconds * SECOND)), Vec::new());
+        // An ear that hears no caller takes part in a huddle.
+        let is_heard = |frame: &&Vec<u8>| !self.is_in_huddle || frame[0] >> 1 & 7 == 7 || frame[0] >> 1 & 7 == CUT_OFF;
+        let frames = Vec::from_iter(frames.iter().filter(is_heard));
         for (ear, frame) in frames.iter().flat_map(|frame| [(0, frame), (1, frame)]) {
             let heard = self.ears[ear].hear(cluster.now() as Time, frame, |_| false, |_, _| false);
             all.extend(heard.into_iter().flat_map(|it| it.letters.into_iter().map(move |letter| (it.from, letter))));
@@ -93,6 +101,7 @@ impl Thief {
     /// Dials a mate in a huddle. Gives the labels that it offers, and whether it answers.
     fn dial_mate(&mut self, cluster: &mut Cluster, mate: &str) -> (Vec<Label>, bool) {
         let id = cluster.id(mate);
+        self.is_in_huddle = true;
         let beacons = self.listen(cluster, 90).into_iter().filter(|(from, it)| *from == id && it.to == Some(id));
         let mut beacons = beacons.map(|(_, letter)| postcard::from_bytes::<Beacon>(&letter.bytes).unwrap());
         let beacon = beacons.rfind(|beacon| beacon.key.is_some()).expect("it sends beacons");

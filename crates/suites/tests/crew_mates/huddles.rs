@@ -110,10 +110,76 @@ fn a_mate_that_restarts_on_an_empty_disk_is_given_it_all_again() {
 }
 
 #[test]
+fn a_radio_that_starts_after_the_order_takes_an_evacuation_of_any_unit_above_it() {
+    for disk in [StartDisk::Kept, StartDisk::Empty] {
+        let mut cluster = crews(3, 0.0, 1);
+        cluster.kill(DEVICE);
+        let orders = ["d1", STRIKE, CREW].map(|unit| cluster.at("ic").evacuate(unit));
+        let of_others = cluster.at("ic").evacuate("d1-s1-c2");
+        expect_receipts(&mut cluster, &orders[2], &[DEVICE]);
+        expect_receipts(&mut cluster, &of_others, &[]);
+        leave_relays(&mut cluster, 3);
+        cluster.start(DEVICE, disk);
+        orders.iter().for_each(|order| cluster.expect_delivery(DEVICE, order));
+        assert_eq!(cluster.at(DEVICE).entries_for(&of_others), []);
+    }
+}
+
+#[test]
+fn mates_hand_in_the_mayday_of_a_caller_whose_radio_has_died() {
+    let mut cluster = crews(3, 0.0, 1);
+    leave_relays(&mut cluster, 3);
+    let mayday = call_mayday(&mut cluster, DEVICE, "pinned down");
+    cluster.expect("a mate has it", |it| maydays(it, MATE).len() == 1);
+    cluster.kill(DEVICE);
+    cluster.heal();
+    expect_open(&mut cluster, &["ic", "d1-s1-c2-u1"], &[&mayday]);
+    assert_eq!(maydays(&mut cluster, "ic"), [(DEVICE.into(), "pinned down".into())]);
+    clear(&mut cluster, "ic", &mayday);
+    expect_open(&mut cluster, &[MATE, THIRD], &[]);
+}
+
+#[test]
+fn a_radio_that_another_division_has_revoked_gets_nothing() {
+    let (mut cluster, stolen) = (Cluster::ready_on_nets("2x1x2x3", "tiers = ['crew']\nhidden = 0.0", 1), "d2-s1-c1-u1");
+    let cut = miss(&mut cluster, stolen);
+    revoke(&mut cluster, stolen);
+    cluster.run_for(3 * MINUTE);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(MATE, &order);
+    leave_relays(&mut cluster, 3);
+    cluster.stray(stolen);
+    cluster.walk(stolen, CREW);
+    cluster.mend(cut);
+    cluster.run_for(90 * SECOND);
+    assert_eq!(cluster.at(stolen).entries_for(&order), []);
+    assert!(cluster.at(MATE).counter("handshakes_refused") > 0, "they hear each other");
+}
+
+#[test]
+fn a_radio_that_hears_only_a_stray_gets_its_evacuation_and_gives_it_a_mayday() {
+    for seed in 1..=3 {
+        let mut cluster = crews(3, 0.0, seed);
+        leave_relays(&mut cluster, 2);
+        cluster.partition([&[DEVICE], &[THIRD]]);
+        cluster.run_for(MINUTE);
+        let order = cluster.at("ic").evacuate(CREW);
+        call_mayday(&mut cluster, DEVICE, "pinned down");
+        cluster.expect_delivery(DEVICE, &order);
+        assert_eq!(cluster.at(DEVICE).entries_for(&order), [EntryType::Repeat]);
+        cluster.expect("its mate has the mayday", |it| maydays(it, MATE).len() == 1);
+        cluster.expect("and hands it in", |it| maydays(it, "ic").len() == 1);
+        expect_receipts(&mut cluster, &order, &[DEVICE]);
+    }
+}
+
+#[test]
 fn a_radio_that_is_known_to_be_revoked_gets_nothing_and_gives_nothing() {
     let mut cluster = crews(3, 0.0, 1);
     let cut = miss(&mut cluster, DEVICE);
     revoke(&mut cluster, DEVICE);
+    // No order names it any more.
+    cluster.run_for(3 * MINUTE);
     let order = cluster.at("ic").evacuate(CREW);
     cluster.expect_delivery(MATE, &order);
     cluster.run_for(30 * SECOND);

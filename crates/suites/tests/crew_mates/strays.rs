@@ -88,6 +88,30 @@ fn a_stray_is_carried_to_the_standby_when_its_head_dies() {
 }
 
 #[test]
+fn a_stray_that_joins_another_crew_is_carried_there() {
+    let (mut cluster, crew) = (with_stray(4, 1), "d1-s1-c2");
+    cluster.expect_service(DEVICE);
+    cluster.call(DEVICE, place(crew)).unwrap();
+    cluster.walk(DEVICE, crew);
+    cluster.expect_service(DEVICE);
+    assert!(cluster.at(DEVICE).status().via.is_some_and(|mate| mate.starts_with(crew)));
+}
+
+#[test]
+fn a_stray_names_only_a_mate_that_has_carried_it() {
+    let mut cluster = with_stray(3, 1);
+    cluster.expect_service(DEVICE);
+    let carrier = cluster.at(DEVICE).status().via.unwrap();
+    cluster.cut(DEVICE);
+    call_mayday(&mut cluster, DEVICE, "pinned down");
+    for _ in 0..40 {
+        cluster.run_for(SECOND);
+        assert!(cluster.at(DEVICE).status().via.is_none_or(|via| via == carrier));
+    }
+    assert_eq!(cluster.at(DEVICE).status().via, None);
+}
+
+#[test]
 fn a_revoked_stray_gets_no_order_and_calls_no_mayday() {
     let mut cluster = with_stray(4, 1);
     cluster.expect_service(DEVICE);

@@ -26,7 +26,7 @@ impl Access {
     /// The crew-mate through which this caller reaches a station, or this station its caller. It rests on frames that anyone could send.
     pub fn carrier_of(&self, station: NodeId) -> Option<NodeId> {
         match self.role {
-            Role::Child => self.straying.mate().filter(|_| station == self.me),
+            Role::Child => self.straying.carrier(self.polled_at).filter(|_| station == self.me),
             _ => self.roll.misses(station).and(self.errands.get(station)).map(|errand| errand.mate),
         }
     }

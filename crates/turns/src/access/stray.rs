@@ -29,6 +29,8 @@ const UNSERVED_PLEA_GAP: Time = 6 * SECOND;
 /// How long a plea may wait for the end of a round, when it is in no one's way.
 const DOOR_AWAITED_FOR: Time = 1_500 * MILLISECOND;
 const DOOR_AWAITED_IN_HASTE_FOR: Time = 250 * MILLISECOND;
+/// Even a stray that rests has another escort within this time.
+const CARRIES_FOR: Time = 30 * SECOND;
 /// With no sign of a mate for this long, there is none to plead with.
 const ALONE_AFTER: Time = 45 * SECOND;
 
@@ -43,7 +45,8 @@ pub(super) struct Straying {
     mate: Option<NodeId>,
     other: Option<NodeId>,
     mate_heard_at: Time,
-    /// When its last escort ended.
+    /// Whose its last escort was, and when that ended.
+    escorted_by: Option<NodeId>,
     carried_until: Time,
     /// Those since then, when the last went, and when the next may.
     pleas: u8,
@@ -64,6 +67,7 @@ impl Straying {
             mate: None,
             other: None,
             mate_heard_at: LONG_AGO,
+            escorted_by: None,
             carried_until: LONG_AGO,
             pleas: 0,
             pleaded_at: LONG_AGO,
@@ -73,8 +77,9 @@ impl Straying {
         }
     }
 
-    pub fn mate(&self) -> Option<NodeId> {
-        self.mate
+    /// The mate that it pleads with may be gone, or of no use.
+    pub fn carrier(&self, now: Time) -> Option<NodeId> {
+        self.escorted_by.filter(|_| now - self.carried_until < CARRIES_FOR)
     }
 
     pub fn via(&self) -> Option<Via> {
@@ -114,7 +119,7 @@ impl Access {
     }
 
     fn hear_mate(&mut self, now: Time, frame: &Frame) {
-        let wait = self.timing.scaled(ASTRAY_AFTER).max(2 * self.period);
+        let wait = (2 * self.period).clamp(self.timing.scaled(ASTRAY_AFTER), self.timing.scaled(2 * ASTRAY_AFTER));
         let Straying { any_caller_at, mate_heard_at, carried_until, .. } = self.straying;
         if frame.net != self.net {
             // Its knob has been turned to a net whose caller it does not hear.
@@ -143,7 +148,9 @@ impl Access {
             return frame.letters.iter().any(|(letter, _)| letter.to == Some(self.me));
         };
         let slots = 2 * self.timing.turn(self.twice(size.min(Size::FRAME)));
+        self.huddling.note_served();
         let it = &mut self.straying;
+        it.escorted_by = Some(mate);
         it.other = it.mate.replace(mate).filter(|&last| last != mate).or(it.other);
         (it.carried_until, it.pleas, it.may_plead_at) = (now + Time::from(lead_ms) * MILLISECOND + slots, 0, now);
         true

@@ -45,12 +45,13 @@ impl Huddle {
         self.beacon_at = self.beacon_at.min(now + self.about(gap));
     }
 
-    /// If a beacon is due, its labels, and whether it is to have the key.
-    pub fn poll_beacon(&mut self, now: Time) -> Option<(Vec<Label>, bool)> {
+    /// If a beacon is due, its labels, and whether it is to have the key. Mates that have a caller say nothing until they hear a radio
+    /// that `is_stranded`.
+    pub fn poll_beacon(&mut self, now: Time, is_stranded: bool) -> Option<(Vec<Label>, bool)> {
         if now < self.beacon_at {
             return None;
         }
-        let most = if self.offered_at.len() > LABELS_MAX { GREETED_WITHIN } else { BEACON_GAPS[2] };
+        let most = if is_stranded || self.offered_at.len() > LABELS_MAX { GREETED_WITHIN } else { BEACON_GAPS[2] };
         self.beacon_gap = (self.beacon_gap * 3 / 2).min(most);
         self.beacon_at = now + self.about(self.beacon_gap);
         let mut fresh = Vec::from_iter(self.offered_at.iter().filter(|(_, at)| now - **at < self.stretched(FRESH_FOR)));

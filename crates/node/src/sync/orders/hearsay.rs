@@ -45,11 +45,13 @@ struct Doubt {
     since: Time,
     /// On a device, whether it has found that no one in reach can say.
     is_unanswered: bool,
+    /// Whether a mate in a huddle has given it.
+    is_from_huddle: bool,
 }
 
 impl Doubt {
     fn new(is_kept: bool, now: Time) -> Self {
-        Self { is_kept, is_awaited: false, asked_at: None, since: now, is_unanswered: false }
+        Self { is_kept, is_awaited: false, asked_at: None, since: now, is_unanswered: false, is_from_huddle: false }
     }
 
     fn may_be_shown(&self) -> bool {
@@ -76,6 +78,10 @@ impl Hearsay {
 
     pub fn is_own_old_copy(&self, id: CommandId) -> bool {
         self.doubts.get(&id).is_some_and(|doubt| doubt.is_kept)
+    }
+
+    pub fn is_from_huddle(&self, id: CommandId) -> bool {
+        self.doubts.get(&id).is_some_and(|doubt| doubt.is_from_huddle)
     }
 
     /// Whether it must stay out of this device's inbox for now.
@@ -318,13 +324,14 @@ impl Replicating<'_> {
     /// A device is not left behind by others that are acting on a command. Its own copy then counts as their word.
     fn follow_mates(&mut self, stream: StreamId, numbers: &IdSet) {
         let awaited = self.state.orders.hearsay.among(stream, numbers, |doubt| doubt.is_awaited);
-        awaited.iter().for_each(|number| self.take_mates_word(stream.command(number)));
+        awaited.iter().for_each(|number| self.take_mates_word(stream.command(number), false));
     }
 
     /// No unit is in reach to say more.
-    pub(in crate::sync) fn take_mates_word(&mut self, id: CommandId) {
+    pub(in crate::sync) fn take_mates_word(&mut self, id: CommandId, is_in_huddle: bool) {
         if let Some(doubt) = self.state.orders.hearsay.doubts.get_mut(&id) {
             (doubt.is_kept, doubt.is_unanswered) = (false, true);
+            doubt.is_from_huddle |= is_in_huddle;
             self.replica.secondhand.insert(id);
             self.saver.mark(self.now, Row::Command(id));
             self.changes.push_back(Change::Vouched);
