@@ -2,8 +2,8 @@
 //! sign must end where the last word put it. `LAST_WORD_STEPS=4` searches deeper.
 
 use echelon_api::{NewDevice, Request, Status};
-use echelon_incident::Credentials;
-use echelon_sim::{Cluster, Micros, SECOND};
+use echelon_incident::{Credentials, NodeId};
+use echelon_sim::{Cluster, Datagram, Micros, SECOND};
 use echelon_suites::*;
 
 /// More than the error in an age.
@@ -28,6 +28,25 @@ use Step::*;
 
 const STEPS: [Step; 10] =
     [IcOrders, TeamOrders, HolderMoves, Ridge, SwitchOff, Restart, Restore, Wipe, Replace, ReplaceInNamedCrew];
+
+/// A radio outside the cluster is in range of every node, so it would find a way round the ridge.
+struct InRange<'a> {
+    radio: &'a mut Guest,
+    beyond_ridge: Vec<NodeId>,
+}
+
+impl Outsider for InRange<'_> {
+    fn seat(&self) -> NodeId {
+        self.radio.seat()
+    }
+
+    fn exchange(&mut self, now: Micros, mut heard: Vec<Datagram>) -> Vec<(NodeId, Vec<u8>)> {
+        heard.retain(|datagram| !self.beyond_ridge.contains(&datagram.from));
+        let mut sent = self.radio.exchange(now, heard);
+        sent.retain(|(to, _)| !self.beyond_ridge.contains(to));
+        sent
+    }
+}
 
 struct Story {
     cluster: Cluster,
@@ -65,7 +84,9 @@ impl Story {
     }
 
     fn run_for(&mut self, span: Micros) {
-        if self.is_on { self.radio.run_for(&mut self.cluster, span) } else { self.cluster.run_for(span) }
+        let beyond_ridge = ["ic", "d1"].iter().filter(|_| self.has_ridge).map(|unit| self.cluster.id(unit)).collect();
+        let mut radio = InRange { radio: &mut self.radio, beyond_ridge };
+        if self.is_on { radio.run_for(&mut self.cluster, span) } else { self.cluster.run_for(span) }
     }
 
     fn start(&mut self, disk: Image) {
