@@ -16,10 +16,10 @@ That is to be expected where a truck's radio is stronger than a handheld. With `
 Both were so in 2 of 2 runs. A radio that hears less is better served. The roll call truly says `pending`. No promise covers a one-way link.
 
 ## Cause
-Any frame of a caller's rounds keeps a radio out of a huddle (`Access::listen_for_rounds`), whether or not the caller hears it. Why no mate carries it was not traced.
+Any frame of a caller's rounds keeps a radio out of a huddle (`Access::listen_for_rounds`), whether or not the caller hears it. It also ends being a stray, so the radio never names a mate.
 
 ## Fix
 None.
 
 ## Test
-None.
+`crew_mates`: `open_a_radio_that_hears_its_relay_and_is_not_heard_is_carried`.
