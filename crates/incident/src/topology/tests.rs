@@ -48,7 +48,10 @@ fn assert_sets_agree_with_parents(tree: &Topology) {
     }
     let units = tree.units_in(tree.top());
     assert!(tree.are_units(&units) && !tree.are_devices(&units) && !tree.are_units(&tree.devices()));
-    assert!(tree.are_nodes(&tree.devices()) && !tree.are_nodes(&IdSet::of(tree.added_device_ids().end)));
+    assert!(tree.are_nodes(&tree.devices()) && !tree.are_nodes(&IdSet::of(tree.repeater_ids().end)));
+    let repeaters = IdSet::from(tree.repeater_ids());
+    assert_eq!(tree.repeater_ids().start, tree.added_device_ids().end);
+    assert!(tree.are_units(&repeaters) && !repeaters.meets(&IdSet::union([units, tree.devices()])));
 }
 
 fn uneven() -> Topology {
