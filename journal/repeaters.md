@@ -54,6 +54,7 @@ I expected the short first letter to cut the median. It cut only the tail. The t
 With a hidden head, both callers began at the very end of the round that the radios' frames gave, and so collided every time. One seed took 72 s. [Some runs are still late](bugs/3780-repeater-beside-a-hidden-head.md).
 
 **The target of 8 s applied is missed,** in 10 of 12 seeds. That of 12 s confirmed is met in 10.
+In a full division, seeds 9101 and 9102 took 16.3 and 9.9 s to apply, and 17.3 and 10.6 s to confirm. The second [left a radio `partial`](bugs/3781-partial-after-a-repeater-on-a-net.md).
 Each radio needs three rounds: its hello, the welcome and its first letter, and then the order. With ten radios a round is 1.4 to 2.2 s, and someone nearly always needs one more.
 The order could ride behind the welcome if a session could carry data before its first frame. That changes the link's defence against replayed hellos, and was not tried.
 Smaller gains were not tried either: about 0.5 s from calling the whole crew at the first knock, and as much from fewer doors in these rounds.
