@@ -44,3 +44,23 @@ fn bridges_that_come_and_go_count_no_one_twice() {
     // The ridge stays for over 140 s after the first order.
     assert!(report.orders["everyone"].via.confirmed_ms.max.is_some_and(|wait_ms| wait_ms < 60_000.0), "{report}");
 }
+
+/// Bug 3740. Each of thirty crews has a stray and one mate.
+#[test]
+#[should_panic(expected = "ic leaves out a stray's via")]
+fn open_a_roll_call_gives_the_via_of_thirty_strays() {
+    let scenario = r#"
+        shape = "1x6x5x2"
+        duration_s = 100
+        net = { tiers = ["crew"], hidden = 0, loss = 0 }
+        load = { events_per_s = 0, moves_per_h = 0, commands_per_min = 0 }
+        step = [
+            { at_s = 1, do = "stray", nodes = { tier = "device", in_each = "crew" } },
+            { at_s = 20, do = "command", nodes = "ic" },
+        ]"#;
+    let report = run(&scenario.parse().unwrap(), &Options::default()).unwrap();
+    assert!(!report.has_wrong(), "{report}");
+    let mut examples = report.promises.values().flat_map(|verdict| &verdict.examples);
+    let left_out = examples.find(|example| example.starts_with("late: ic at") && example.contains("gave no via"));
+    assert!(left_out.is_none(), "ic leaves out a stray's via: {left_out:?}");
+}
