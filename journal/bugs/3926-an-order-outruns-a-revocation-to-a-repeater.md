@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # 3926: An order can reach a revoked radio through a repeater that has just returned
 
@@ -15,11 +15,37 @@ With `--shape 2x1x1x4`, on links:
 In 2 of 3 runs the radio had the order, and was then told that it is revoked. In the one that was read closely, that took about a second, and the roll call listed it under `released` with `had_order`.
 With a repeater that restarted beside the radio, it was 1 of 3 on an empty disk and 0 of 3 on an old one. On nets each case was run once, and held.
 
+In the simulator it happens with a team's or a division's relay as the host too. Over ten draws, before the fix:
+
+| the host | had the order |
+| --- | ---: |
+| a repeater, a team or a division, which serves the radio when its way returns | 137 of 150 |
+| a repeater that meets the radio after a pass just long enough for the order | 20 of 50 |
+| a team, likewise | 50 of 50 |
+
 ## Cause
-Not traced. It fits with the race of [2370](2370-orders-outrun-a-revocation.md): orders stop naming a revoked radio once the crews have been in reach for a minute, whether or not each repeater has.
+The race of [2370](2370-orders-outrun-a-revocation.md). Orders stop naming a revoked radio once its crew has been in reach for a minute, but any relay can now be its host. One that returns gets its orders first, and the revocation with the roster or the history.
 
 ## Fix
-None.
+For repeaters only (`sync/roster/kept_from.rs`). A copy of an order for a repeater lists the revoked radios among its guests, and up to 64 others whose revocations no comparison has yet shown it to hold.
+The repeater keeps that order from them. The list is in the same item as the order, so no honest guest waits, and no loss can part the two. The bar lasts until the repeater has had a way to a post for a minute.
+
+The list is not signed. So it counts only on the copy that first brings the order, and only from the upstream, a post, or the issuer's side. Such a neighbour, if captured, can delay that order to a guest of the repeater.
+
+## What is left
+- **A team's, a division's or another crew's relay as the host.**
+- A repeater forgets the lists if it restarts before the revocations have come. It also lacks the 65th radio, if it meets that one in the same gap.
+- The words of an order that has already been cancelled go with no list.
+
+## What failed
+The first form also sent every other relay the list, cut down to the guests in its advert. It changed nothing: the same 10 of 12 cases failed. This was not traced. The likely cause is that the session outlives the cut, so the
+queued order leaves before the advert that names the guest has come. It was taken out.
+
+| option, on paper | |
+| --- | --- |
+| List the revocations that a link may lack on every link between units | The likely fix, and it covers a short pass. It changes what is sent wherever a revocation meets an outage, so it needs a full run of the pinned scenarios. |
+| Go on naming the radio while any relay is out of reach | A repeater that has landed would keep the 32 places full, and an emptied relay gets old orders that name no one. |
+| The host asks upstream about each guest before it gives an order | It costs honest guests a round trip for each hop, and can't help after a short pass. |
 
 ## Test
-None.
+Three tests in `found_ways`, from `a_repeater_that_missed_a_revocation…` on. The two whose names begin `open_nor_does_a_team` are expected to fail.

@@ -1,6 +1,6 @@
 //! A unit or a radio that has lost every way up finds any relay in range, and every promise holds over that way.
 
-use echelon_api::{Answer, NewUnit, Request};
+use echelon_api::{Answer, CommandsQuery, NewUnit, Reply, Request, Stale};
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND};
 use echelon_suites::*;
 
@@ -285,4 +285,87 @@ fn a_stolen_relay_gets_no_way_up_from_any_relay() {
         assert!(cluster.at(to).counter("handshakes_refused") > refused);
         assert!(cluster.at(DEVICE).entries_for(&order).is_empty());
     }
+}
+
+/// A radio of the revoked one's crew, which must get the order.
+const HONEST: &str = "d1-s1-c1-u2";
+
+/// The order is given once orders have stopped naming the radio.
+fn revoke_and_order_later(cluster: &mut Cluster) -> String {
+    [DEVICE, HONEST].into_iter().for_each(|radio| _ = cluster.cut(radio));
+    revoke(cluster, DEVICE);
+    cluster.run_for(75 * SECOND);
+    cluster.at("ic").evacuate("ic")
+}
+
+fn bring_guests(cluster: &mut Cluster, host: &str) {
+    [DEVICE, HONEST].into_iter().for_each(|radio| _ = cluster.bridge(radio, host));
+}
+
+fn has_revoked_guest_got(cluster: &mut Cluster, order: &str) -> bool {
+    cluster.expect_delivery(HONEST, order);
+    cluster.expect("it is told", |cluster| cluster.at(DEVICE).status().revoked);
+    !cluster.at(DEVICE).entries_for(order).is_empty()
+}
+
+/// Whether the radio gets the order, if it is a guest when the host's way returns.
+fn leaks_on_return(host: &str, is_emptied: bool, seed: u64) -> bool {
+    let mut cluster = settled("2x2x2x2", seed);
+    let away = cluster.cut(host);
+    let order = revoke_and_order_later(&mut cluster);
+    bring_guests(&mut cluster, host);
+    cluster.expect("it serves both", |cluster| has_link(cluster, host, DEVICE) && has_link(cluster, host, HONEST));
+    cluster.run_for(20 * SECOND);
+    if is_emptied {
+        cluster.restart(host, echelon_scenario::StartDisk::Empty);
+    }
+    cluster.mend(away);
+    has_revoked_guest_got(&mut cluster, &order)
+}
+
+#[test]
+fn a_repeater_that_missed_a_revocation_gives_that_guest_no_later_order_when_it_returns() {
+    assert_eq!((1..=5).find(|&seed| leaks_on_return(REPEATER, false, seed)), None);
+}
+
+#[test]
+fn nor_does_a_repeater_that_has_been_emptied_beside_that_guest() {
+    assert_eq!((1..=5).find(|&seed| leaks_on_return(REPEATER, true, seed)), None);
+}
+
+/// Its uplink lasts only until it has the order, and it meets the radio after that.
+fn leaks_after_a_short_pass(host: &str, seed: u64) -> bool {
+    let mut cluster = settled("2x2x2x2", seed);
+    let away = cluster.cut(host);
+    let order = revoke_and_order_later(&mut cluster);
+    cluster.mend(away);
+    cluster.expect("it has the order", |cluster| {
+        let query = CommandsQuery { stale: Some(Stale::Ok), ..CommandsQuery::default() };
+        let reply = cluster.call(host, Request::Commands(query));
+        matches!(reply, Ok(Reply::Commands(list)) if list.commands.iter().any(|it| it.id == order))
+    });
+    let away = cluster.cut(host);
+    cluster.run_for(90 * SECOND);
+    bring_guests(&mut cluster, host);
+    cluster.expect_delivery(HONEST, &order);
+    cluster.run_for(30 * SECOND);
+    cluster.mend(away);
+    has_revoked_guest_got(&mut cluster, &order)
+}
+
+#[test]
+fn nor_does_a_repeater_that_meets_it_after_a_short_pass() {
+    assert_eq!((1..=5).find(|&seed| leaks_after_a_short_pass(REPEATER, seed)), None);
+}
+
+#[test]
+#[should_panic(expected = "bug 3926")]
+fn open_nor_does_a_team_that_meets_it_after_a_short_pass() {
+    assert!(!(1..=8).any(|seed| leaks_after_a_short_pass("d2-s1", seed)), "bug 3926");
+}
+
+#[test]
+#[should_panic(expected = "bug 3926")]
+fn open_nor_does_a_team_that_serves_it_when_it_returns() {
+    assert!(!(1..=8).any(|seed| leaks_on_return("d2-s1", false, seed)), "bug 3926");
 }

@@ -220,6 +220,8 @@ impl Records<'_> {
             Part::Body => Signed::Body(entry.body.clone()?),
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
         };
+        let revoked = signed.body().map(|body| exchange.revoked_guests(self.replica, id, body)).unwrap_or_default();
+        let signed = signed.kept_from(revoked);
         let least = self.now - self.replica.surely_issued_by(id, self.now);
         let (dated, age, least) = match (entry.issued, entry.expires_at().filter(|_| entry.expired && !is_only_said)) {
             // The peer must find it expired, however its own bounds differ.

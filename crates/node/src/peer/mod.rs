@@ -110,6 +110,8 @@ pub struct Exchange {
     /// What the last frame carried, until its fate is known.
     pub last_sent: Weak<Vec<Sent>>,
     pub messages_seen: IdSet,
+    /// The radios whose revocations a repeater has been found to hold.
+    pub known_shut_out: IdSet,
     /// The highest number of a frame that has come.
     pub latest_frame: u64,
     /// On a spare link, when to stop sending the commands that were offered to it.

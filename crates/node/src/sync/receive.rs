@@ -39,6 +39,7 @@ impl Replicating<'_> {
                 self.ask_for_units_of(id, &header, peer);
             }
             Item::Command { id, header, dated, age, slack, signed } => {
+                let (signed, revoked) = signed.without_list();
                 let issued_by = built_by - age.least(slack);
                 let issued = match signed {
                     // It has lost the command, so it gave that before this start.
@@ -60,6 +61,7 @@ impl Replicating<'_> {
                 }
                 self.list_regained(id);
                 if !had_body && has_body(self) {
+                    self.keep_from(id, &revoked, peer);
                     self.list_undated_leavers(id);
                 }
                 self.note_enrolments_since_expiry(id);

@@ -313,13 +313,33 @@ pub enum Signed {
     Ended(Arc<Cancel>, #[serde(with = "packed_body")] Arc<Body>),
     /// A body that has expired by a device's word alone.
     SaidExpired(#[serde(with = "packed_body")] Arc<Body>),
+    /// A `Body`, or if true `Hearsay`, with revoked radios that are not to have it. Their list is not signed.
+    KeptFrom(#[serde(with = "packed_body")] Arc<Body>, bool, Box<IdSet>),
 }
 
 impl Signed {
     pub fn body(&self) -> Option<&Arc<Body>> {
         match self {
             Self::Body(body) | Self::Hearsay(body) | Self::Ended(_, body) | Self::SaidExpired(body) => Some(body),
+            Self::KeptFrom(body, ..) => Some(body),
             Self::Nothing | Self::Cancel(_) => None,
+        }
+    }
+
+    pub(crate) fn kept_from(self, radios: IdSet) -> Self {
+        match self {
+            Self::Body(body) if !radios.is_empty() => Self::KeptFrom(body, false, Box::new(radios)),
+            Self::Hearsay(body) if !radios.is_empty() => Self::KeptFrom(body, true, Box::new(radios)),
+            other => other,
+        }
+    }
+
+    /// Undoes `kept_from`.
+    pub(crate) fn without_list(self) -> (Self, IdSet) {
+        match self {
+            Self::KeptFrom(body, false, radios) => (Self::Body(body), *radios),
+            Self::KeptFrom(body, true, radios) => (Self::Hearsay(body), *radios),
+            other => (other, IdSet::default()),
         }
     }
 

@@ -8,6 +8,9 @@ use super::{Advert, Item, Remark, Signed};
 use crate::replica::is_sound_clearing;
 
 impl Item {
+    /// The most radios that one copy of an order is kept from.
+    pub(crate) const KEPT_FROM_MAX: u64 = 256;
+
     /// Whether it names only nodes and catalogue entries that exist, each in a role that it can have.
     pub fn is_well_formed(&self, incident: &Incident) -> bool {
         let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
@@ -68,6 +71,7 @@ impl Item {
                     && rivals.len() <= echelon_crdt::Route::REPLACES_MAX
                     && rivals.iter().all(|rival| rival.fits(tree))
                     && signed.body().is_none_or(|body| is_sound(body))
+                    && !matches!(signed, Signed::KeptFrom(.., radios) if radios.len() > Self::KEPT_FROM_MAX || !are_devices(radios))
             }
             // Those of the last rung are proofs of crews' receipts, and not ids.
             Self::Receipts { id, rung: u8::MAX, .. } => tree.may_issue(id.issuer()),

@@ -109,6 +109,7 @@ impl Replicating<'_> {
     /// At every tick. The news is still on its way while the radio's crew is out of reach.
     pub(in crate::sync) fn review_just_shut_out(&mut self) {
         let since = self.now - SPREADS_WITHIN.at(self.replica.path_period);
+        self.keep_bars_while_cut_off();
         self.lift_bars_set_by(since);
         let mut named = std::mem::take(&mut self.replica.notes.just_shut_out);
         let (tree, replica) = (&self.incident.tree, &*self.replica);

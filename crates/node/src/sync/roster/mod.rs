@@ -8,6 +8,7 @@ mod early_cards;
 mod enrolment_ages;
 mod heard_at;
 mod just_shut_out;
+mod kept_from;
 mod move_ages;
 mod other_teams;
 mod post_starts;
