@@ -53,6 +53,15 @@ The other changes were measured in groups, as the machine was overloaded and one
 
 Leaving out one change moved the last column by no more than the seeds do: 65 with recent orders, and 70 without verdicts on short broadcasts.
 
+These are on `99eb7760`, which also has [the changes to turns](net-deadlines.md), with seeds 9101 to 9103. None of those was used while I worked.
+
+| scenario | promises kept | also |
+| --- | --- | --- |
+| a shift change | 2 of 3, against none | evacuations are applied in 1.2 to 2.6 s and confirmed in 2.9 to 3.9 s, at the 99th percentile |
+| a crew of ten joins another division | 3 of 3 | its last radio is level 40, 13 and 28 s after its move. It has the other teams' cards only after 78 to 114 s, which was not traced |
+
+Turns for the radios that a reassignment brings, a latecomer's joining of a transfer, and one signature for an added unit's enrolments were not built.
+
 ## What failed
 
 | idea | finding |

@@ -33,5 +33,8 @@ Several of its turns held one short letter beside what was probably a hello to t
 The devices came over during 30 s, and the same missed orders were broadcast for each batch. One evacuation cut into six rounds, as it was new to each batch, and welcomes were lost with them.
 Each device also searched the roster for the same few records. Next, try not cutting in for a station that is opening its session, and a mark with the first verdict on the roster.
 
+With [lists](../net-lists.md), the head is current in time on 6 of seeds 1 to 10, against 3 with lists alone. Its sessions take 20 s to open, which is about 0.9 s of air for each radio, and the one transfer waits for them.
+After that each radio has a turn every 6 to 8 s, and the last to be level is one whose acknowledgments were lost. Next, put the net key in the welcome, which saves a turn for each radio.
+
 ## Test
 For the first, `nets::a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise`. It has 30 orders a minute, and no reassignment.

@@ -24,6 +24,10 @@ Not traced. The same changes settle in time on private links. It may be one with
 ## Fix
 One likely cause is mended, [2041](2041-quick-modem-idles-the-net.md), and so is [2043](2043-a-crew-that-arrives-misses-the-minute.md). On [ten fresh seeds](../net-checks.md), `nets` now passes every time, and `nets-tree` is late in four.
 
+With [lists](../net-lists.md) and the changes to turns that came with them, [3004's second scenario](3004-120000249.toml) keeps every promise in 8 of 12 draws, against 7 of 20. Lists alone changed nothing there.
+Its two crews need about 6 kB each across a channel of 9.6 kbps that another team shares. Then a crew holds its answers until 64 free doors have gone by, and radios hand in old orders one stream at a time.
+In the scenario with two moves, each crew's departure comes only once that crew is ready, and makes the whole team compare again.
+
 ## Test
 `python3 -m audit.field --binary target/release/echelon --seed 2 --plans nets-tree` has shown it on real processes.
 

@@ -29,6 +29,17 @@ These were then tried on `c944073a`, each acting only for 90 s after a relay is 
 
 More copies made it no better, so the next try should take out round trips and bytes. A crew that was level could tell a new relay which cards it has in one probe, with no search.
 
+[Lists](../net-lists.md) have since taken out the search, the 15 s that a card waited for its batch, and the trial of the old key. **The test still fails:** on `99eb7760`, seeds 1 to 3 all do, and in two the relay is not ready at the check.
+In the best of about 20 traced runs it was ready 24 s after its start. What is left is a net with too little air:
+
+- It carries about 280 B/s upwards, as rounds take 3 to 6 s and up to half of the frames are lost. Each crew has about 1.5 kB to send: 800 B of first readings, lists, adverts and presence.
+- Crews turn to the standby just before their new session opens, and so introduce themselves twice. The standby then calls rounds of its own, which collide with the head's, and letters to it take the first frame of many turns.
+- Radios leave the crews that have lost their way up, for those that have not. One crew then compared 103 tracks.
+- `exact` needs the last readings about 20 s before the check.
+
+Next, count a replaced head as one that has returned: in `Access::hear`, set `head_back_at` when the head's initial changes. No crew then turned to the standby on seed 1, and the relay was ready at 92 s, where it had not been at 106.
+With that, and with the comparison of tracks put off until the first readings have crossed, one of seeds 1 to 3 passed. Neither is in, as there was no time to run the other tests on them.
+
 ## Test
 `a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net` fails on `c944073a`, as do the next two seeds.
 It passed on `389950af`. It was right, and was made the expected failure `open_a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net` only because no fix was found in time.

@@ -10,7 +10,12 @@ Each of seeds 9101 to 9103 missed a deadline of `converged`, `caught_up` or both
 In seed 9103 the added team's radios were still `stale` after 60 s, and `ic` had not released all the retired radios at the check. The checker marked those as only late.
 
 ## Cause
-It was not traced. A smaller case, one added crew, takes about 50 s to be level. Much of that goes to opening its sessions, while the standby calls the same radios.
+[A trace](../net-lists.md) showed three causes. An added crew searched its roster for 30 s, and then its radios did. Each unit that left the division began those searches again. And a retired radio said that it had saved its retirement only after its next routine save.
+
+## Fix
+Those three are mended. On `99eb7760`, seeds 9101 and 9103 keep every promise. In 9102, 33 replies of the added team are still stale after 60 s.
+
+What is left is mostly bytes, and the order of the tiers. The team's 50 enrolments take 4.5 kB, which is two transfers on the team's net and then two on each crew's. Signing them as one batch would save about 3 kB on each, and was not built.
 
 ## Test
-None. A run takes over a minute, and its failure rests on the draw.
+None for what is left. A run takes over a minute, and its failure rests on the draw. `net_catching_up` has one for the retired radio.
