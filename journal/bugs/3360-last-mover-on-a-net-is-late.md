@@ -34,3 +34,7 @@ One station's backlog goes the same way, and only one mover hands in the old div
 
 ## Test
 `radios_that_move_to_a_division_with_many_orders_on_nets_are_current_in_a_minute`, with its first seeds, load and deadline. For a time it had wrongly been made an expected failure.
+
+## It came back once
+With [lists](../net-lists.md), seed 19 failed again. A mover's verdict came 26 s after its list, and it then handed back about 20 cancelled orders that the crew had just sent it.
+A round now notes the orders that arrive while a list is out, and doesn't push those.

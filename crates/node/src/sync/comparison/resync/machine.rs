@@ -324,6 +324,9 @@ impl Resync {
     pub fn note_item(&mut self, item: &Item) {
         self.stall.note(item);
         self.other_teams.note_item(item);
+        if let (Item::Command { id, signed, .. }, Some(round)) = (item, &mut self.round) {
+            round.note_command(*id, signed);
+        }
     }
 
     /// Whatever has become of a question or its answer, the comparison goes on. If it has stalled, the next tick probes

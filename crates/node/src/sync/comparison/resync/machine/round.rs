@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use echelon_crdt::{StreamId, Time};
+use echelon_crdt::{CommandId, StreamId, Time};
 
 use super::marks::Proof;
 use super::{Conditions, Difference, Lack, Upstream};
-use crate::peer::Key;
+use crate::peer::{Key, Part};
 use crate::sync::comparison::resync::refill::MANY_CARDS;
 use crate::sync::comparison::resync::sections::sections_where;
 use crate::sync::probe::{Probe, mark_of, probes_max, within};
 use crate::sync::shared::Record;
-use crate::wire::{Section, Verdict};
+use crate::wire::{Section, Signed, Verdict};
 
 const EVERYTHING: Range<u64> = 0..u64::MAX;
 
@@ -57,6 +57,8 @@ pub(super) struct Round {
     is_mark_due: bool,
     /// That of the last list.
     salt: u8,
+    /// The commands that the upstream has sent while a list of orders was out.
+    taken: BTreeSet<Key>,
     /// The streams whose ages it has asked for.
     pub undated: BTreeSet<StreamId>,
     /// On a unit that has just started, the streams of standing commands that the upstream lacked, and so may have swept.
@@ -244,6 +246,18 @@ impl Round {
             || (section == Section::Orders && !(self.undated.is_empty() && self.unvouched.is_empty()))
     }
 
+    /// A verdict may come long after it was given. What the upstream has sent meanwhile need not go back to it.
+    pub fn note_command(&mut self, id: CommandId, signed: &Signed) {
+        let part = match signed {
+            Signed::Body(_) => Part::Body,
+            Signed::Ended(..) => Part::Cancel,
+            _ => return,
+        };
+        if self.asked.values().any(|probe| probe.section == Section::Orders && probe.is_list()) {
+            self.taken.insert(Key::Command(id, part));
+        }
+    }
+
     /// `None` unless the verdict is on a probe that is out.
     pub fn take_verdict(
         &mut self,
@@ -276,6 +290,7 @@ impl Round {
             let is_all_unchanged = finding.is_about(records);
             for record in records.iter().filter(|record| probe.covers(record)) {
                 let lack = match record.key {
+                    key if self.taken.contains(&key) => Lack::Overtaken,
                     // Others may have come into its range since.
                     _ if is_all_unchanged || finding.is_about(&[*record]) => Lack::Sure,
                     // It has just been replaced. Had the upstream's copy been older, it was answered with ours.
