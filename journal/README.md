@@ -184,6 +184,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Slack for the scenarios that pass by a hair](slack.md)
 - [A newcomer's first turns](net-openings.md)
 - [One transfer for all who are behind](net-transfers.md)
+- [A comparison on a net takes one round trip](net-lists.md)
 - [Reaching a radio through its crew-mates](crew-mates.md)
 - [What goes last on a net](net-spare-air.md)
 - [Air by deadline on slow and crowded nets](net-deadlines.md)
