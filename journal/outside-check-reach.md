@@ -1,7 +1,7 @@
 # The outside check of reach
 
 A model that wrote none of the code tried to break [repeaters, found ways and crew-mates](../docs/reach.md), on real processes at `7735fdb4`. It made seven finds.
-It read the huddle's code only after the first. No later build was checked.
+It read the huddle's code only after the first. The results are of that build, but for [the second check](#after-the-fixes).
 
 ## What was run
 
@@ -40,9 +40,24 @@ it took other critical events for maydays, looked for names in a reply that had 
 
 Times are of single runs on a very busy machine. The manual says that an evacuation from a mate enters the inbox as a repeat, but two entered as `applied`, on a radio that had run on.
 
+## After the fixes
+
+Nine runs of stories and two storms on nets were played at `0c98bb28`. The storms broke no rule.
+
+| bug | then |
+| --- | --- |
+| 3920 | beside a repeater's guest, the order came in 21 s, and the mayday was at `ic` in 7 s. Beside a stray, they took 15 s and 19 s |
+| 3921 | in 2 of 2 runs, no revoked radio got the order or the mayday. The old build failed the same story |
+| 3922 | both radios had every order within 30 s |
+| 3923 | the dead caller's mayday reached `ic` once, through an emptied relay too, and ended its `safe`. One that had been cleared did not open again |
+
+- The first story for 3921 still failed for the division's own two revoked radios. Its huddle also has an honest radio of that division which missed the revocations, and the story without it holds. So one such mate is enough to serve a thief, as the manual warns.
+- That fix has a cost. An honest radio that joined from another division while no relay was in range used to get its mates' evacuation and mayday, and now gets neither.
+
 ## Not covered
 
 - The targets of speed, full divisions, and the air that a search or a stray costs.
 - Deadlines during the storms, which were judged only for wrong answers and for their end.
 - Forged frames, a mate or a repeater that lies, leaders, areas, accounts, MeshCore's modem and the console.
+- The fix of 3926, and all that landed after `0c98bb28`.
 - Reads are samples, so a short wrong answer can be missed.
