@@ -1,6 +1,6 @@
 # A review of the tests that changed with repeaters, found ways and crew-mates
 
-The reader is a model that wrote none of these changes. It read each change to an existing test, judge, pinned scenario and promise from `c663d41b` to `8c01d541`, and the new suites.
+The reader is a model that wrote none of these changes. It read each change to an existing test, judge, pinned scenario and promise from `c663d41b` to `4417bf4e`, and the new suites.
 **It built and ran nothing**, so each find comes from reading alone. The audit did not change.
 
 ## Refused
@@ -38,11 +38,14 @@ The reader is a model that wrote none of these changes. It read each change to a
 | The test of 3540 plays one seed, and not 64 | It looked for one symptom and expected it. It now allows nothing wrong, and there is a test with no draw too |
 | A radio that still asks its holder may be `pending` after its issuer has lost a disk | That is already right if its receipt has survived, and the checker can't know that it has not |
 | `test_tak_thefts` pauses the crew and its radio until the theft is reported | They would now find `ic` first, and a deed that the post holds at the report rightly stands. Each assertion is kept |
+| The radio of `last_word_search` can't hear `ic` and `d1` across the ridge | It is in range of every node, and had begun to find them. Each story's expected end assumes that `ic` hears nothing meanwhile. The reader did not see the one story that failed |
 
 ## As strict as before, or stricter
 
 - **The checker** now asks for a cause of `outcome_unknown`, a leader's requests in turn, no `cancelled` entry for a lapse, and the end of an old route. It also judges a leaver's mayday, a new radio's `safe`, and `via`.
 - **Browser tests** wait for their cancellations, and assert what they did. One test of safety first waits for a withdrawal, and keeps each assertion.
+- **A revoked mate** now waits until no order names it, which showed 3921. A captured mate in a huddle listens only to mates, and must still be given a real mayday.
+- **The first id that is no node's** is now past the repeaters', whose range is asserted too.
 - **The expected failure of 3440** tries 40 seeds of the same scenario.
 - **The swarm's options** each add steps after the old ones. No planted bug was removed, and six were added.
 
@@ -56,3 +59,10 @@ Those in virtual time are the same on each run. Each test of a refusal also show
 - **On loopback every relay is in range.** So a test on real processes that stops a relay now isolates those under it for only 12 to 20 s. The reader missed `test_tak_thefts`, which needed longer, and on a second pass found no other.
   Several in `season/new_addresses.rs` wait only for an evacuation, which a found way could now bring without the new address.
 - With no relay in range, the checker judges maydays and evacuations. Messages and cancellations have only fixed tests.
+
+## What is still owed
+
+- The two fault tests above that are not back.
+- The fix of [3921](bugs/3921-mates-serve-a-revoked-radio.md) shuts out an honest radio that joins from another division while no relay is in range. And a mate that restarts can't hand in a dead caller's mayday ([3923](bugs/3923-mates-keep-a-mayday-from-command.md)).
+  The manual says both, but the first falls short of [a promise](../docs/promises.md#paths-and-deadlines), and neither is a limit that no node could pass. At `4417bf4e` neither is listed as open.
+- `a_radio_that_another_division_has_revoked_gets_nothing` would thus pass with no revocation.
