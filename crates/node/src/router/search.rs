@@ -169,7 +169,7 @@ impl Routing<'_> {
     /// Gives any hello that asks for a berth.
     pub fn follow_invitation(&mut self, unit: NodeId) -> Option<Transmit> {
         let tree = &self.incident.tree;
-        let is_single = tree.is_hosted(self.replica.crew_of(self.me));
+        let is_single = self.is_device && tree.is_hosted(self.replica.crew_of(self.me));
         match self.is_device {
             _ if !tree.is_unit(unit) => {}
             true if is_single && !tree.is_crew(unit) && !tree.is_repeater(unit) => return self.ask_for_berth(unit),
