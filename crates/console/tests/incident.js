@@ -62,6 +62,8 @@ export const assertUnsaid = async (page, words) => assert.doesNotMatch(await pag
  * @param {string} name
  */
 export async function find(page, name) {
+  // While a dialog awaits its reply, the page behind it takes no typing.
+  await page.locator("dialog:modal").waitFor({ state: "detached" });
   await page.getByRole("searchbox").fill(name);
   await page.getByRole("treeitem", { name }).click();
 }

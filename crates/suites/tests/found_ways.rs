@@ -369,3 +369,16 @@ fn open_nor_does_a_team_that_meets_it_after_a_short_pass() {
 fn open_nor_does_a_team_that_serves_it_when_it_returns() {
     assert!(!(1..=8).any(|seed| leaks_on_return("d2-s1", false, seed)), "bug 3926");
 }
+
+/// An invitation is not sealed, so noise can make one.
+#[test]
+fn a_stray_invitation_stops_no_node() {
+    let mut cluster = settled("1x1x1x1", 1);
+    let nodes = ["ic", "d1", "d1-s1", CREW, DEVICE, REPEATER].map(|name| cluster.id(name));
+    for (from, to) in nodes.into_iter().flat_map(|from| nodes.map(|to| (from, to))) {
+        cluster.inject(from, to, [&[0xc6], &from.0.to_be_bytes()[..]].concat());
+    }
+    cluster.run_for(SECOND);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &order);
+}
