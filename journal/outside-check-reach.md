@@ -59,5 +59,5 @@ Nine runs of stories and two storms on nets were played at `0c98bb28`. The storm
 - The targets of speed, full divisions, and the air that a search or a stray costs.
 - Deadlines during the storms, which were judged only for wrong answers and for their end.
 - Forged frames, a mate or a repeater that lies, leaders, areas, accounts, MeshCore's modem and the console.
-- The fix of 3926, and all that landed after `0c98bb28`.
+- All that landed after `0c98bb28`. Only the story of 3926 was played again, three times at `89809471`: no revoked radio had the order from a repeater that was away, emptied or on an old disk.
 - Reads are samples, so a short wrong answer can be missed.

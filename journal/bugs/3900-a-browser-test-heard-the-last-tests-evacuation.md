@@ -18,5 +18,9 @@ I first blamed the tail of the tune in the test's analyser, on a busy machine. P
 ## Fix
 Seven files had that clean-up, and 14 tests ended likewise. All now wait for the radios to confirm the cancellation. No assertion changed.
 
+## A second one
+The next full run failed "a call sign that was mistyped on the deputy can be removed". It typed a search while the dialog before it still awaited its reply, and a page behind a dialog takes no typing.
+With that reply held for 1.5 s it failed, and it passes now that `find` waits for the dialog to close.
+
 ## Test
 The whole browser suite.
