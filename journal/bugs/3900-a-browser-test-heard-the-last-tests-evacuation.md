@@ -22,5 +22,9 @@ Seven files had that clean-up, and 14 tests ended likewise. All now wait for the
 The next full run failed "a call sign that was mistyped on the deputy can be removed". It typed a search while the dialog before it still awaited its reply, and a page behind a dialog takes no typing.
 With that reply held for 1.5 s it failed, and it passes now that `find` waits for the dialog to close.
 
+## A third one
+The same run failed `units_are_dialled_by_the_dns_names_that_a_roster_or_a_post_gives`, with "Address already in use". It let go of a port that the system had handed out, and another socket got that before the node did.
+It now takes ports below that range.
+
 ## Test
 The whole browser suite.

@@ -135,7 +135,9 @@ fn an_addition_is_safe_to_repeat_and_one_that_is_refused_disturbs_nothing() {
 
 #[test]
 fn units_are_dialled_by_the_dns_names_that_a_roster_or_a_post_gives() {
-    let sockets = [(); 2].map(|()| std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
+    // Below the ports that the system hands out, as any other socket could get one of those before its node starts.
+    let mut free = (23_750..23_800).filter_map(|port| std::net::UdpSocket::bind(("0.0.0.0", port)).ok());
+    let sockets = [(); 2].map(|()| free.next().unwrap());
     let [ic, birch] = sockets.each_ref().map(|socket| format!("localhost:{}", socket.local_addr().unwrap().port()));
     let [for_ic, for_birch] = sockets;
     let mut ground = Ground::made(23_700, &["-,-,Ash"], &format!(",,,,relay,{ic}\n-,-,Ash,a1,-,"), "");
