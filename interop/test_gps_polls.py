@@ -16,5 +16,6 @@ class PollTest(FakeGpsCase):
     def test_a_radio_that_first_polls_in_that_part_gets_its_fixes(self) -> None:
         self.start_radio()
         eventually(lambda: self.first_poll)
-        time.sleep(12)
-        self.assertGreater(len(self.latitudes()), 3)
+        # About half of the polls find a fix. Twelve of them would give three or fewer by chance in one run of 14.
+        time.sleep(48)
+        self.assertGreater(len(self.latitudes()), 12)

@@ -26,5 +26,11 @@ With that reply held for 1.5 s it failed, and it passes now that `find` waits fo
 The same run failed `units_are_dialled_by_the_dns_names_that_a_roster_or_a_post_gives`, with "Address already in use". It let go of a port that the system had handed out, and another socket got that before the node did.
 It now takes ports below that range.
 
+## Three more
+A third full run, in a fresh clone, failed three others. None was reproduced, and no second reader has seen these changes.
+
+- Two browser tests never saw a new report or warning named. The strip of news has two rows, and what earlier tests left may have been drawn after it. They now let the page settle first. That cause is a guess.
+- The test of a GPS's polls wanted over 3 fixes from 12 polls, of which about half find one. By arithmetic that fails one run in 14. It now wants over 12 from 48, which is the same share.
+
 ## Test
 The whole browser suite.

@@ -68,6 +68,14 @@ export async function find(page, name) {
   await page.getByRole("treeitem", { name }).click();
 }
 
+/**
+ * Lets a new page draw what earlier tests have left, so that the next thing to happen is its newest news.
+ * @param {Page} page
+ */
+export async function letSettle(page) {
+  for (let reads = 0; reads < 3; reads++) await page.waitForResponse(/v1\/status/);
+}
+
 /** @param {() => unknown} holds */
 export async function until(holds) {
   for (const end = Date.now() + PATIENCE_MS; !(await holds()); await setTimeout(100)) {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, cancelAll, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, json, letSettle, open, ROSTER, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { isInView, LONG, PHONES, SMALL_PHONE, seeInView } from "./screens.js";
 
@@ -74,6 +74,7 @@ test("a warning that comes below other warnings is named in view", async () => {
   const changes = { "/v1/status": status };
   const page = await open("Ortiz", changes, SMALL_PHONE);
   await see(page, "Cut off from command");
+  await letSettle(page);
   changes["/v1/status"] = { ...status, maybe_capabilities: {} };
   await seeInView(page, /Check your/);
 });
