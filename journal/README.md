@@ -75,7 +75,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 ## Restarts and disks
 
 - [Day 120](day-120.md)
-- [Lists of those who have gone](lists-of-the-gone.md), which is a patch
+- [Lists of those who have gone](lists-of-the-gone.md)
 - [Incarnations](incarnations.md)
 - [Stale answers](stale.md)
 - [Resync](resync.md)

@@ -78,7 +78,9 @@ Each of those is in some comparison, which lists its records from memory. The ma
 | enrolments of serving radios | 2,000 | 200 | 110 |
 | cards | 11,600 | 120 | 70 |
 
-| option, none of which was built | verdict |
+The last of these options became the [lists of the gone](lists-of-the-gone.md), but for its bound on memory.
+
+| option | verdict |
 | --- | --- |
 | leave gone radios out of a device's comparison | the serving ones alone take nearly twice the 60 s. Both ends must also agree on who has gone, and a device is not told who has saved a retirement |
 | send enrolments without their signatures | a captured crew could then invent radios |

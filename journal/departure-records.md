@@ -54,7 +54,7 @@ The crew was never there on the ground: had it saved the loser, the winner's dep
 
 The plan was that every node keeps every move and departure until the unit is retired. The season's benchmark moves a tenth of 4,000 crews in each shift, so 90 shifts make up to 36,000 of each.
 By count that is 7 MB on the air, or over an hour for a new radio. So below a division a node keeps the departures by the moves in force, and all that touch its own chain or division or name a radio that it serves.
-It forgets the rest, and is not sent them in a comparison. Divisions and posts keep all.
+It forgets the rest, and is not sent them in a comparison. Posts keep all, and so did divisions [at first](bugs/3302-divisions-keep-every-move.md).
 
 Both ends of a link must agree on which departures they compare, or they never come level. Three mistakes there:
 

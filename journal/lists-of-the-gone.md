@@ -1,7 +1,6 @@
 # Lists of those who have gone
 
-**This is not in the program yet.** It is [a patch](lists-of-the-gone.patch), with its tests and docs, and it also fixes [3302](bugs/3302-divisions-keep-every-move.md).
-Its own tests and a few others passed, and no whole suite has been run with it. When it is applied, remove 2100 and 3302 from the README.
+It also fixes [3302](bugs/3302-divisions-keep-every-move.md). It was first kept as a patch, for want of time to run the suites with it, and the figures below are from that build.
 
 ## The problem
 

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 2100: Teams that have gone home keep an emptied post catching up
 
@@ -15,10 +15,10 @@ It is only late. In the simulator, on the usual link, `ic` was ready after these
 | seconds | 6 | 97 | 106 | 208 |
 
 ## Cause
-It was not traced. The wait grows by half a second for each team, which is seven changes to the tree. By reading, posts and divisions keep every spent change, and an emptied one fetches them all before it is ready.
+The wait grew by half a second for each team, which is seven changes to the tree. A division's retired units counted as part of its chain, so all their changes came with the orders, before the link was level.
 
 ## Fix
-One is built, and is [a patch](../lists-of-the-gone.md). With it the case above was current after 7 s.
+A post [lists those who have gone](../lists-of-the-gone.md), and their records come afterwards. The case above then had a current roster and roll call after 7 s, in one run.
 
 ## Test
-`open_deadlines::bad_days::open_an_emptied_post_is_ready_in_a_minute_after_many_teams_have_gone_home`. It first requires the deadline to hold after four teams.
+`open_deadlines::bad_days::an_emptied_post_is_ready_in_a_minute_after_many_teams_have_gone_home`, which failed before the fix, and `season::gone`.

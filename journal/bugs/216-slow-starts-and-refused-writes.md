@@ -29,6 +29,8 @@ just written, on 32 shared cores:
 
 A start no longer reads the tracks of old starts. On a whole season that took it [from 61 s to between 2.1 and 3.4 s](../day-120.md) on a busy machine, where 2 s are asked for. K21 is open.
 
+Catching up no longer waits for [those who have gone](../lists-of-the-gone.md), and a device drops their changes to the tree. A unit still holds those of its own division, and a post holds all.
+
 For K10, a write is refused only if the commit that wipes it out has been synced. Otherwise the answer is the new error `outcome_unknown`, which the clients treat like a lost reply.
 That holds too for a file system that finds only at a sync that it is full. It replaces an expected failure which wanted the write gone, as no program can make a disk forget what it has written while every sync fails.
 
@@ -44,5 +46,5 @@ A large store runs for a while before its check has ended. Rows that are read me
 `a_large_store_takes_commits_while_it_is_checked_and_its_damage_is_still_found` in `crates/store/tests/damage.rs`, and `crates/store/tests/refused_write.rs`. `hostile_disk::a_start_reads_no_more_rows_after_many_starts_of_a_device` and `season::attic` cover the tracks. Expected to fail:
 `open_a_sector_that_never_reads_again_keeps_no_mayday_waiting` in `crates/cli/tests/failing_disks.rs`, and
 `hostile_disk::open_a_start_reads_no_more_rows_after_many_units_have_come_and_gone`. That one counts rows and not seconds: a start still reads all that was ever added and retired.
-`season::attic::open_an_emptied_radio_fetches_no_more_after_many_have_gone_home` counts 2,528 bytes after 10 radios have gone, and 31,605 after 200.
+`season::attic::open_an_emptied_radio_fetches_no_more_after_many_have_gone_home` counts 3,863 bytes after 10 radios have gone, and 13,692 after 200, of whom 70 are not yet listed as gone.
 `open_crews_that_have_gone_home_cost_no_node_more_memory`, in `crates/sim/tests/memory.rs`, counts each node's heap after 20 radios have gone, and after 300.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3302: Divisions and posts keep every past move and departure
 
@@ -13,7 +13,10 @@ By that entry's count, a season of 90 shifts makes up to 36,000 moves and as man
 An evacuation finds a moved crew by its departures, and a revocation of a post brings an earlier move back into force. So superseded moves are kept. Only nodes below a division forget the far ones.
 
 ## Fix
-A division can forget those that never touched it, as a strike team does. That is one line of [a patch](../lists-of-the-gone.md), with which the test below passes.
+A division forgets the history of other divisions, as a strike team does. No comparison had covered those records, so it could not have given them back to a post.
+
+## What is left
+A post keeps every move and departure, and a division keeps its own. That is part of [216](216-slow-starts-and-refused-writes.md).
 
 ## Test
-`open_bounds::open_a_division_holds_no_more_for_another_divisions_past_moves`, in the `slow` suite, is expected to fail.
+`open_bounds::a_division_holds_no_more_for_another_divisions_past_moves`, in the `slow` suite, which failed before the fix.

@@ -58,6 +58,7 @@ fn tree_changes() -> Vec<Vec<u8>> {
         Act::Move { parent, formers: vec![NodeId(2)], bound },
         Act::Address("192.0.2.1:1".into()),
         Act::Rate { bits_per_s: 256_000 },
+        Act::ListGone { units: IdSet::of(unit.0), devices: IdSet::of(device.0) },
         Act::Retire(Box::new(Retirees { units: IdSet::of(unit.0), devices, ..Retirees::default() })),
         Act::Replace { key, salt: [0; 8], after_theft: true },
         Act::Distrust { key, kept: vec![[0; 12]], part: Part::WHOLE },

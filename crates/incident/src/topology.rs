@@ -14,6 +14,7 @@ mod berths;
 mod changes;
 mod departures;
 mod following;
+mod gone;
 mod hosting;
 mod ids;
 mod overlay;

@@ -56,6 +56,12 @@ pub enum Act {
     },
     /// The radios whose holders may give its orders.
     Leaders(Vec<NodeId>),
+    /// Some of those whom its post has retired from this division, and who have gone home. It retires them too, so a node that has it
+    /// needs none of their records for the present tree.
+    ListGone {
+        units: IdSet,
+        devices: IdSet,
+    },
 }
 
 /// Where those who are moved may still believe themselves to be.
@@ -135,6 +141,7 @@ layouts! { Signed:
         6 = Claim { key: [u8; 32] },
         7 = Rate { bits_per_s: u32 },
         8 = Leaders { 0: Vec<NodeId> },
+        9 = ListGone { units: IdSet, devices: IdSet },
     }
 }
 
@@ -214,6 +221,11 @@ impl TreeChange {
         unsigned.signed_with(&post.signing_key(), mark)
     }
 
+    /// For an act of no register, which no client has asked for.
+    pub fn sign_unmarked(unit: NodeId, by: NodeId, act: Act, key: &SigningKey) -> Self {
+        Self { unit, by, act, seen: Vec::new(), signature: [0; 64].into() }.signed_with(key, &[])
+    }
+
     pub(crate) fn signed_with(self, key: &SigningKey, mark: &[u8]) -> Self {
         Self { signature: sign_marked(key, mark, &self.signed_bytes()), ..self }
     }
@@ -273,6 +285,11 @@ impl TreeChange {
 
     pub fn retirees(&self) -> Option<&Retirees> {
         if let Act::Retire(retirees) = &self.act { Some(retirees) } else { None }
+    }
+
+    /// The units and the devices that it lists as gone.
+    pub fn gone(&self) -> Option<[&IdSet; 2]> {
+        if let Act::ListGone { units, devices } = &self.act { Some([units, devices]) } else { None }
     }
 
     pub fn is_move(&self) -> bool {
@@ -393,6 +410,12 @@ impl TreeChange {
             Act::Distrust { kept, .. } => kept.is_sorted(),
             Act::Claim { .. } => {
                 !tree.is_post(self.unit) && self.by == self.unit && self.seen.len() <= Self::RIVALS_MAX
+            }
+            Act::ListGone { units, devices } => {
+                tree.is_unit(self.unit)
+                    && tree.tier(self.unit) == Tier::Division
+                    && tree.are_added_teams_or_crews(units)
+                    && tree.are_devices(devices)
             }
             Act::Retire(retirees) => {
                 let Retirees { units, devices, left, .. } = &**retirees;

@@ -101,7 +101,7 @@ impl Topology {
         let others = self.chain_of_command(unit).chain(self.spare_neighbours(unit)).map(|unit| unit.0);
         let units = IdSet::union(team.into_iter().chain([others.collect(), self.repeaters()]));
         let needed = self.changes().iter().map(|it| &it.change).filter(|change| change.changes_any(&units));
-        let mut changes = Vec::from_iter(needed.filter(|change| !change.revokes_post(self)).cloned());
+        let mut changes = Vec::from_iter(needed.filter(|it| !it.revokes_post(self) && it.gone().is_none()).cloned());
         // What a post has signed can be checked only after the warrant for its key.
         changes.sort_by_key(|change| (!change.gives_post_a_key(self), self.rank(change.by)));
         changes

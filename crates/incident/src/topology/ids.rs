@@ -14,7 +14,7 @@
 use std::ops::Range;
 
 use super::Topology;
-use crate::{NodeId, Tier, Tree};
+use crate::{IdSet, NodeId, Tier, Tree};
 
 /// A season adds about 20,000 crews. The rest makes it unlikely that a post which has lost its disk gives an id twice.
 const IDS_PER_TIER: u32 = 1 << 18;
@@ -50,6 +50,15 @@ impl Topology {
             None => self.founding.spare_ids(NodeId(crew)).start,
         };
         first_spare(crews.start)..first_spare(crews.end - 1) + Tree::SPARES_PER_CREW
+    }
+
+    pub(crate) fn are_added_teams_or_crews(&self, units: &IdSet) -> bool {
+        units.is_within(self.added_ids_of(Tier::Strike).start..self.added_ids_of(Tier::Crew).end)
+    }
+
+    /// The ids that are kept for the radios of the added crews among these units.
+    pub fn spares_of_added(&self, units: &IdSet) -> IdSet {
+        units.intersection(&self.added_ids_of(Tier::Crew).into()).runs().map(|run| self.spares_of(run)).collect()
     }
 
     /// Whether the id is one of those for added units, be it given out or not.

@@ -47,6 +47,8 @@ pub(super) struct Overlay {
     pub retired: IdSet,
     /// Those of them that may not know it yet.
     pub leaving: IdSet,
+    /// Those of them that a post has listed as gone.
+    pub listed_as_gone: IdSet,
     /// The units that have had a relay stolen.
     pub robbed: IdSet,
     pub adds_deputy: bool,
@@ -117,6 +119,8 @@ impl Overlay {
             told.insert_all(if *gone { &taken } else { &it.saved_by });
             overlay.retired.insert_all(&taken);
         }
+        overlay.listed_as_gone = IdSet::union(held.iter().filter_map(|it| it.change.gone()).flatten());
+        [&mut overlay.retired, &mut told].into_iter().for_each(|all| _ = all.insert_all(&overlay.listed_as_gone));
         // A post may have retired a host before it heard of that one's berth.
         for Held { change, .. } in held.iter().filter(|it| it.change.adds_to_berth()) {
             if overlay.retired.contains(change.by.0) && overlay.retired.insert(change.unit.0) {

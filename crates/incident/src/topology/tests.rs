@@ -1,5 +1,5 @@
 use super::*;
-use crate::{Act, Authority, Cause, Credentials, Departure, TreeChange};
+use crate::{Act, Authority, Cause, Credentials, Departure, Incident, Settings, TreeChange};
 
 fn post() -> Credentials {
     Authority::from_seed([1; 32]).credentials(NodeId::IC)
@@ -260,4 +260,33 @@ fn an_evacuation_does_not_grow_with_every_move_of_a_crew() {
         tree.departures_to_sign(Addressed { issuer: division, named: &IdSet::of(division.0) }, |_| None).len()
     });
     assert!(late <= early, "bug 3282: it names {early} departures, and later {late}");
+}
+
+#[test]
+fn a_list_keeps_the_ids_of_those_who_have_gone_and_has_only_its_posts_own_retirements() {
+    let (authority, founding) = (Authority::from_seed([1; 32]), Tree::from_shape("1x1x1x1".parse().unwrap()));
+    let first = Incident::new(founding, Settings::default(), &authority).unwrap().tree;
+    let (post, team, mut tree) = (authority.credentials(NodeId::IC), first.find("d1-s1").unwrap(), first.clone());
+    let mut crews = IdSet::default();
+    while crews.len() < 128 {
+        assert_eq!(tree.list_of_gone(&IdSet::default(), |_| true), None);
+        let crew = tree.free_unit_id(NodeId::IC, Tier::Crew, 0).unwrap();
+        let acts = [
+            post.for_new_unit(crew, team, "crew", None).0,
+            tree.act_to_retire(IdSet::of(crew.0), IdSet::default(), true),
+        ];
+        tree = tree.with_changes(acts.map(|act| Arc::new(TreeChange::sign(&tree, crew, act, &post, &[]))));
+        crews.insert(crew.0);
+    }
+    let one = crews.iter().next().unwrap();
+    assert_eq!(tree.list_of_gone(&IdSet::of(one), |_| true), None);
+    assert_eq!(tree.list_of_gone(&IdSet::default(), |change| change.unit.0 != one), None);
+
+    let (division, act) = tree.list_of_gone(&IdSet::default(), |_| true).unwrap();
+    let list = Arc::new(TreeChange::sign_unmarked(division, NodeId::IC, act, &post.signing_key()));
+    assert!(list.is_well_formed(&first));
+    assert_eq!(tree.with_changes([list.clone()]).list_of_gone(&IdSet::default(), |_| true), None);
+    let emptied = first.with_changes([list]);
+    assert_eq!((emptied.retired(), emptied.leaving().len()), (&crews, 0));
+    assert_eq!(emptied.free_unit_id(NodeId::IC, Tier::Crew, 0), tree.free_unit_id(NodeId::IC, Tier::Crew, 0));
 }

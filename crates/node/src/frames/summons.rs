@@ -185,7 +185,10 @@ impl Framing<'_> {
         let tree = &self.incident.tree;
         let own = tree.up_to_host(self.me).flat_map(|unit| tree.changes_of(unit)).map(|change| &**change);
         own.filter(|change| {
-            !change.is_move() && change.retirees().is_none() && !change.revokes_post(&self.incident.tree)
+            !change.is_move()
+                && change.retirees().is_none()
+                && change.gone().is_none()
+                && !change.revokes_post(&self.incident.tree)
         })
     }
 }

@@ -88,9 +88,12 @@ impl Key {
                 &[Class::Urgent, Class::Roster, Class::Archive]
             }
             Self::Details(..) => &[Class::Roster, Class::Repair],
-            Self::Amendment(_) | Self::Card(_) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
+            Self::Amendment(_) | Self::Card(_) => &[Class::Urgent, Class::Roster, Class::Archive],
+            Self::Clearing(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
-            Self::TreeChange(_) | Self::TreeSaved(_) | Self::Departure(_) => &[Class::Roster, Class::Repair],
+            Self::TreeChange(_) | Self::TreeSaved(_) | Self::Departure(_) => {
+                &[Class::Roster, Class::Repair, Class::Archive]
+            }
             Self::Message(_) => &[Class::Urgent, Class::Roster, Class::Repair],
             Self::Mayday(_) => &[Class::Maydays],
             Self::Start(_) => &[Class::Archive],
@@ -112,7 +115,7 @@ pub enum Class {
     /// Critical events that a resync found missing, an outage held back, or a device sends in a flood.
     Repair,
     Readings,
-    /// The ancestors' copies of commands and receipts that have reached all who wait for them, and earlier starts.
+    /// The ancestors' copies of commands and receipts that have reached all who wait for them, earlier starts, and the records of those who have gone home.
     Archive,
     Backfill,
 }

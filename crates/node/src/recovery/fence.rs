@@ -74,7 +74,11 @@ impl Exchange {
         let (late_copies, muster) = (std::mem::take(&mut word.late_copies), word.muster.take());
         let owed = || {
             let classes = Class::ALL.into_iter().filter(|&class| ![Class::Maydays, Class::Backfill].contains(&class));
-            let owed = classes.flat_map(|class| self.outbox.queued(class)).chain(self.outbox.owed(Class::Maydays));
+            // In the archive, any other record of the picture is of those who have gone home.
+            let is_awaited =
+                |class, key| class != Class::Archive || matches!(key, Key::Command(..) | Key::Receipts(..));
+            let owed = classes.flat_map(|class| self.outbox.queued(class).filter(move |&key| is_awaited(class, key)));
+            let owed = owed.chain(self.outbox.owed(Class::Maydays));
             // No comparison covers strays.
             let are_all_queued = self.strays.are_offered(self.resync.is_level());
             are_all_queued

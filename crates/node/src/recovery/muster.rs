@@ -62,9 +62,9 @@ fn digest(replica: &Replica, side: &Interest, issuer: NodeId) -> [u8; 8] {
     let resting = radios.runs().flat_map(|run| replica.resting.enrolments(run));
     let around = side.surroundings(tree).with_visitors(replica);
     let changes =
-        tree.changes().iter().filter(|held| around.nearness(&held.change).is_some_and(|it| it != Nearness::Far));
+        tree.changes().iter().filter(|held| around.nearness(&held.change).is_some_and(|it| it < Nearness::Far));
     let departures =
-        tree.departures().iter().filter(|it| around.nearness_of_departure(it).is_some_and(|it| it != Nearness::Far));
+        tree.departures().iter().filter(|it| around.nearness_of_departure(it).is_some_and(|it| it < Nearness::Far));
     let tries = replica.commands().range(CommandId::all_of(issuer)).filter(|&(&id, entry)| {
         entry.body.as_ref().is_some_and(|body| body.token.is_some()) && side.wants_body(replica, id, entry)
     });

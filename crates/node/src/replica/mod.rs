@@ -8,6 +8,7 @@ mod callers;
 mod check;
 mod commands;
 mod contest;
+mod gone;
 mod interest;
 mod issuer_notes;
 pub mod limits;
@@ -42,6 +43,7 @@ use echelon_crdt::{
     Time, Track, TrackId, Values,
 };
 use echelon_incident::{DepartureId, Incident, NodeId, Tier, Topology, TreeChangeId};
+pub use gone::Gone;
 pub use interest::{Guests, Interest, Part, gap_of_list, names_radio, signed_part};
 use issuer_notes::IssuerNotes;
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};

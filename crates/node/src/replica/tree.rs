@@ -9,7 +9,7 @@ mod model;
 use echelon_crdt::{CommandId, Entry, IdSet};
 use echelon_incident::{Departure, DepartureKey, Held, NodeId, Tier, Topology, TreeChange, TreeChangeId, name};
 
-use super::{Interest, Published, Replica};
+use super::{Gone, Interest, Published, Replica};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Nearness {
@@ -18,6 +18,8 @@ pub enum Nearness {
     /// It decides who is on that side's roster.
     Division,
     Far,
+    /// It is of units that have gone home, and nothing that is still here needs it.
+    Gone,
 }
 
 /// One side's view of the tree.
@@ -29,6 +31,7 @@ pub struct Surroundings<'a> {
     devices: IdSet,
     /// The enrolled radios that its roll calls name.
     named: IdSet,
+    gone: Gone,
 }
 
 impl Interest {
@@ -45,6 +48,7 @@ impl Interest {
             divisions: IdSet::union(held().map(|unit| tree.units_in(unit)).chain(beside)),
             devices: IdSet::union(at_home.chain(self.served().cloned())),
             named: IdSet::default(),
+            gone: Gone::default(),
         }
     }
 
@@ -74,11 +78,22 @@ impl Surroundings<'_> {
         if !self.side.is_device() && self.tree.changes().iter().any(|held| self.tree.is_spent(&held.change)) {
             self.named = self.side.enrolled_in_roll_calls(replica);
         }
-        self
+        Self { gone: self.side.gone(replica), ..self }
     }
 
     /// `None` for the history of units elsewhere, which a side does not need for the present tree.
     pub fn nearness(&self, change: &TreeChange) -> Option<Nearness> {
+        match change.gone() {
+            Some(_) => self.side.holds_lists_of(self.tree, change.unit).then_some(Nearness::Chain),
+            None => self.unless_gone(self.nearness_of_change(change), self.gone.has_change(change)),
+        }
+    }
+
+    fn unless_gone(&self, nearness: Option<Nearness>, has_gone: bool) -> Option<Nearness> {
+        if has_gone { nearness.filter(|_| !self.side.is_device()).map(|_| Nearness::Gone) } else { nearness }
+    }
+
+    fn nearness_of_change(&self, change: &TreeChange) -> Option<Nearness> {
         let own = self.nearness_by_units(change);
         if self.tree.is_superseded(change.id()) {
             return own.filter(|&it| it != Nearness::Far).map(|_| Nearness::Far);
@@ -101,6 +116,10 @@ impl Surroundings<'_> {
     }
 
     fn distance_to(&self, departure: &Departure) -> Option<Nearness> {
+        self.unless_gone(self.distance_by_units(departure), self.gone.has_departure(departure))
+    }
+
+    fn distance_by_units(&self, departure: &Departure) -> Option<Nearness> {
         let (tree, Departure { crew, moved, left, radios, .. }) = (self.tree, departure);
         // A device is not told who has saved a retirement, and both ends of its link must come to the same answer.
         let may_bind = match self.side.is_device() {
@@ -247,7 +266,7 @@ impl Replica {
     /// here names those, or they are among the `signers` of other records. The departures by those changes go with them. Each list is sorted.
     pub fn needless_history(&self, side: &Interest, signers: &IdSet) -> (Vec<TreeChangeId>, Vec<DepartureKey>) {
         let tree = self.tree();
-        if tree.tier(self.me) <= Tier::Division || tree.changes().is_empty() {
+        if tree.is_post(self.me) || tree.changes().is_empty() {
             return Default::default();
         }
         let around = side.surroundings(tree).with_visitors(self);
@@ -269,9 +288,17 @@ impl Replica {
             far.filter_map(|it| it.retirees()).filter(|it| !it.units.meets(&named) && !it.devices.meets(&named));
         let gone = IdSet::union(unnamed.map(|retirees| &retirees.units));
         let is_all_gone = |change: &TreeChange| change.retirees().is_none_or(|it| it.units.minus(&gone).is_empty());
-        let is_needless = |change: &TreeChange| match tree.is_spent(change) {
-            true => gone.contains(change.unit.0) && is_all_gone(change),
-            false => around.nearness(change).is_none(),
+        // A list may have come in place of a retirement.
+        let (listed, ours) =
+            (tree.listed_as_gone().minus(&named), IdSet::union([&named, &around.chain, &around.devices]));
+        let is_needless = |change: &TreeChange| match change.gone() {
+            Some(nodes) => around.nearness(change).is_none() && nodes.iter().all(|it| !it.meets(&ours)),
+            None if tree.is_spent(change) => {
+                let is_listed = change.retirees().is_none() && listed.contains(change.unit.0);
+                (gone.contains(change.unit.0) && is_all_gone(change))
+                    || (is_listed && around.nearness(change).is_none())
+            }
+            None => around.nearness(change).is_none(),
         };
         let mut ids = Vec::from_iter(changes().filter(|change| is_needless(change)).map(|change| change.id()));
         ids.sort_unstable();

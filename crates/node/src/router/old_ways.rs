@@ -2,7 +2,7 @@
 //! ones until it hears its parent or that parent's standby, and after that for as long as either end sends up by the link.
 //! A moved unit dials them again whenever it hears neither.
 
-use echelon_incident::{Act, NodeId, TreeChange};
+use echelon_incident::{Act, IdSet, NodeId, TreeChange};
 
 use super::Routing;
 use crate::change::Reshaping;
@@ -32,10 +32,16 @@ impl Routing<'_> {
         let side_before = self.route.interest.clone();
         self.retree();
         let (old, new) = (side_before.surroundings(before), self.route.interest.surroundings(&self.incident.tree));
-        let issuers = [side_before.issuers(before), self.route.interest.issuers(&self.incident.tree)];
-        let is_of_chain =
-            issuers[0] != issuers[1] || ((has_other_keys || change.key().is_some()) && change.changes_any(&new.chain));
-        let is_of_chain = is_of_chain || old.chain != new.chain;
+        // The history of units that have gone comes long after the picture, and changes nothing in it.
+        let differ = |one: &IdSet, other: &IdSet| {
+            let gone = before.listed_as_gone();
+            one != other && (gone.is_empty() || one.minus(gone) != other.minus(gone))
+        };
+        let has_new_key =
+            (has_other_keys || change.key().is_some()) && !before.listed_as_gone().contains(change.unit.0);
+        let is_of_chain = differ(&side_before.issuers(before), &self.route.interest.issuers(&self.incident.tree))
+            || (has_new_key && change.changes_any(&new.chain))
+            || differ(&old.chain, &new.chain);
         // A unit that has just been added has only those records that have overtaken it.
         // A deputy's may be orders, which were refused.
         let is_new = *is_fresh && change.name().is_some() && !self.incident.tree.is_deputy(change.unit);
@@ -44,7 +50,7 @@ impl Routing<'_> {
             () if !is_of_chain && new.divisions.minus(&old.divisions).is_empty() => Cue::DivisionShrank,
             () => Cue::TreeChanged { is_of_chain },
         };
-        if is_of_chain || old.divisions != new.divisions {
+        if is_of_chain || differ(&old.divisions, &new.divisions) {
             self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, cue));
         }
         let (wanted, dialled) = (self.wanted_neighbours(), self.peers.iter().filter(|(_, peer)| peer.is_dialled));

@@ -37,6 +37,7 @@ impl Replicating<'_> {
             self.replica.drop_sweep(stream);
         }
         self.sweep_own_commands();
+        self.look_for_gone_again();
         self.state.roll_calls.recount_unfounded(self.replica);
         self.replica.repack_commands();
         self.peers.exchanges_mut().for_each(|exchange| exchange.outbox.repack());

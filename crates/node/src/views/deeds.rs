@@ -135,14 +135,19 @@ impl View<'_> {
 
     fn changes_under(&self, post: NodeId, key: &Key, nodes: &Range<u32>) -> impl Iterator<Item = Row> {
         let changes = self.incident.tree.all_changes().map(|held| &held.change);
-        let changes = changes.filter(|change| nodes.contains(&change.unit.0));
+        // No revocation keeps a list of those who have gone, so each retirement stands or falls by itself.
+        let changes = changes.filter(|change| nodes.contains(&change.unit.0) && change.gone().is_none());
         changes.filter(move |change| change.by == post && change.is_under(key)).map(|change| {
             let at =
                 self.made(Record::TreeChange(change.id()), self.replica.tree_changed_at.get(&change.id()).copied());
             let (from, earlier) = self.way_back(change, key).unzip();
             let moved = from.map(|from| [change.unit, from].map(|unit| self.sure_name(unit)));
             let filler = change.parents().next().map(Act::add_hosted);
-            let harmless = self.incident.tree.changes_of(change.unit).all(|each| Some(&each.act) == filler.as_ref());
+            let harmless = self
+                .incident
+                .tree
+                .changes_of(change.unit)
+                .all(|each| Some(&each.act) == filler.as_ref() || each.gone().is_some());
             let row = self.deed(&change.signature, self.describe_change(change), at, Deed::Tree(change.clone()));
             Row { moved, earlier: earlier.flatten(), harmless, ..row }
         })
@@ -178,6 +183,7 @@ impl View<'_> {
             ),
             Act::Address(address) => format!("gave {unit} the address {address}"),
             Act::Retire(_) => format!("retired {unit}"),
+            Act::ListGone { .. } => format!("listed those who have gone from {unit}"),
             Act::Replace { .. } | Act::Claim { .. } => format!("gave {unit} a new relay"),
             Act::Distrust { .. } => format!("called the relay of {unit} stolen"),
         }

@@ -56,8 +56,7 @@ fn open_a_division_that_joins_the_posts_holds_no_other_divisions_records() {
 }
 
 #[test]
-#[should_panic(expected = "bug 3302")]
-fn open_a_division_holds_no_more_for_another_divisions_past_moves() {
+fn a_division_holds_no_more_for_another_divisions_past_moves() {
     let held = [1, 10].map(|round_trips| {
         let mut cluster = Cluster::ready("2x2x1x1", 1);
         for parent in ["d1-s2", STRIKE].repeat(round_trips) {

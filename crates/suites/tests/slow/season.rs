@@ -1,6 +1,7 @@
 //! A season that passes every cap on commands, one after another, leaves the main job as it was.
 
 mod attic;
+mod gone;
 
 use echelon_api::NewCommand;
 use echelon_sim::{Cluster, SECOND, StartDisk};

@@ -228,7 +228,7 @@ fn a_new_node_gets_the_present_tree_and_not_its_history() {
         assert_eq!(units_at(&mut cluster, FAR).units, units_at(&mut cluster, "ic").units);
         assert_eq!(cluster.at(FAR).counter("held_tree_changes"), held);
         cluster.run_for(11 * MINUTE);
-        assert_eq!([FAR, "d2-s1", "d2"].map(|node| cluster.at(node).counter("held_tree_changes")), [1, 1, 22]);
+        assert_eq!([FAR, "d2-s1", "d2"].map(|node| cluster.at(node).counter("held_tree_changes")), [1, 1, 1]);
     }
 }
 

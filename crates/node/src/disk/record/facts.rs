@@ -293,7 +293,7 @@ impl Fact {
             Act::Distrust { .. } => Self::RelayDistrusted { by },
             Act::Leaders(radios) => Self::Leaders { by, radios: radios.clone() },
             Act::Rate { .. } => Self::UnitRate { by, kbps: act.kbps()?.to_string() },
-            Act::Claim { .. } => return None,
+            Act::Claim { .. } | Act::ListGone { .. } => return None,
         };
         Some((fact, IdSet::of(unit.0)))
     }

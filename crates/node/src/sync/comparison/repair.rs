@@ -91,6 +91,8 @@ impl Replicating<'_> {
         // The link is not level until they have crossed.
         let class_up = if let Key::Receipts(id, _) = key { self.class_of_receipts_up(id) } else { Class::Roster };
         let class_up = class_up.min(Class::Roster);
+        let below = self.peers.get(&to).filter(|peer| !peer.is_upstream).and_then(|peer| peer.exchange.as_ref());
+        let is_history = self.is_history(key, below.map_or(&self.route.interest, |link| &link.interest));
         let Some(peer) = self.peers.get_mut(&to) else { return };
         peer.wake();
         let Some(exchange) = &mut peer.exchange else { return };
@@ -127,6 +129,7 @@ impl Replicating<'_> {
             Key::Track(id) => exchange.telemetry.mark(self.now, id),
             Key::Mayday(id) => exchange.outbox.owe_mayday(id),
             key if exchange.outbox.is_pending(key) => {}
+            key if is_history => exchange.outbox.mark(Class::Archive, key),
             Key::TreeChange(id) | Key::TreeSaved(id) if let Some(held) = self.replica.tree().change(id) => {
                 let side = if peer.is_upstream { &self.route.interest } else { &exchange.interest };
                 exchange.outbox.mark(class_for(side.surroundings(self.replica.tree()).nearness(&held.change)), key);

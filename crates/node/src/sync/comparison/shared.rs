@@ -83,8 +83,30 @@ struct Listing<'a> {
     records: Vec<Record>,
 }
 
-/// Sorted by place. Without a `link`, no track has been carried.
+/// Sorted by place. Without a `link`, no track has been carried. The radios that have gone home are part of a unit's history.
 pub fn shared(
+    replica: &Replica,
+    interest: &Interest,
+    link: Option<Carriage>,
+    section: Section,
+    places: Range<u64>,
+) -> Vec<Record> {
+    let (gone, mut records) = (interest.gone(replica), list(replica, interest, link, section, places.clone()));
+    let has_gone = |record: &Record| match record.key {
+        Key::Amendment(id) => gone.has_amendment(replica, id),
+        Key::Card(radio) => gone.has_radio(radio),
+        _ => false,
+    };
+    if gone.has_radios() && section != Section::History {
+        records.retain(|record| !has_gone(record));
+    } else if gone.has_radios() && !interest.is_device() {
+        records.extend(list(replica, interest, link, Section::Roster, places).into_iter().filter(has_gone));
+        records.sort_by_key(|record| record.place);
+    }
+    records
+}
+
+fn list(
     replica: &Replica,
     interest: &Interest,
     link: Option<Carriage>,
@@ -316,21 +338,19 @@ impl Listing<'_> {
             Section::History => Nearness::Far,
             Section::Tracks | Section::OtherTeams => return,
         };
+        let is_due = |of: Option<Nearness>| of.map(|it| it.min(Nearness::Far)) == Some(nearness);
         let place_of = |unit: NodeId, tag: [u8; 4]| TREE + (u64::from(unit.0) << 10 | u64::from(tag[0]) << 2);
         for departure in replica.tree().departures() {
             let key @ (id, _) = departure.key();
             let place = place_of(id.crew, id.tag) + 2;
-            if self.places.contains(&place) && around.nearness_of_departure(departure) == Some(nearness) {
+            if self.places.contains(&place) && is_due(around.nearness_of_departure(departure)) {
                 self.add(place, Key::Departure(key), || Some(fingerprint(&key)));
             }
         }
         for held in replica.tree().all_changes() {
             let id = held.change.id();
             let place = place_of(id.unit, id.tag);
-            if self.places.start <= place + 1
-                && place < self.places.end
-                && around.nearness(&held.change) == Some(nearness)
-            {
+            if self.places.start <= place + 1 && place < self.places.end && is_due(around.nearness(&held.change)) {
                 self.add(place, Key::TreeChange(id), || Some(fingerprint(&id)));
                 let share = Some(around.share_of(held)).filter(|share| !share.is_empty());
                 self.add(place + 1, Key::TreeSaved(id), || share.map(|share| fingerprint(&(id, share))));

@@ -96,6 +96,9 @@ impl Replicating<'_> {
             self.saver.save_soon(self.now);
         }
         self.changes.push_back(Change::Amendment(amendment.clone()));
+        if class == Class::Roster && self.is_history(Key::Amendment(id), &self.route.interest) {
+            return self.changes.push_back(Change::Placed(id.device));
+        }
         self.spread(
             source,
             |replica, side| {

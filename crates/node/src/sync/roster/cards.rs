@@ -72,7 +72,9 @@ impl Replicating<'_> {
             && card.past.came_after.is_subset(&held.past.came_after)
             && card.past.duty <= held.past.duty
             && card.past.later_tries <= held.past.later_tries;
-        self.spread_card(device, &about, is_unmoved, source);
+        if moves || !self.is_history(Key::Card(device), &self.route.interest) {
+            self.spread_card(device, &about, is_unmoved, source);
+        }
         if moves {
             self.send_amendments_after(device, from);
             self.send_maydays_after(device, from);

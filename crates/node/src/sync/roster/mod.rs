@@ -6,6 +6,7 @@ mod berths;
 mod cards;
 mod early_cards;
 mod enrolment_ages;
+mod gone;
 mod heard_at;
 mod just_shut_out;
 mod kept_from;
@@ -25,6 +26,8 @@ pub struct Roster {
     shut_out_by: just_shut_out::HeardBy,
     /// Whether the clearings that it holds have been checked against every theft that it knows of.
     has_weighed_thefts: bool,
+    /// On a post, whether it has found no list of those who have gone to be due, since it last had cause to look.
+    has_listed_gone: bool,
     early_cards: early_cards::EarlyCards,
     batches: other_teams::Batches,
 }

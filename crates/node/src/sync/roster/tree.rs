@@ -22,6 +22,7 @@ pub(in crate::sync) fn class_for(nearness: Option<Nearness>) -> Class {
     match nearness {
         Some(Nearness::Chain | Nearness::Division) => Class::Roster,
         Some(Nearness::Far) | None => Class::Repair,
+        Some(Nearness::Gone) => Class::Archive,
     }
 }
 
@@ -44,6 +45,12 @@ impl Replicating<'_> {
             return;
         }
         self.answer_source(Some(from), Key::TreeChange(change.id()), false);
+        // The history that a list has gone ahead of shows no one to be behind.
+        if change.gone().is_some()
+            || (tree.listed_as_gone().contains(change.unit.0) && tree.change(change.id()).is_none())
+        {
+            return self.merge_tree_change(change, made_since, Some(from));
+        }
         // A side that offers what is held here lacks a change, or word of one, that has taken those units elsewhere. The two ends
         // then compare it in different sections, or in none if it is history.
         let is_behind = match self.is_lower_end(from) {
@@ -112,17 +119,21 @@ impl Replicating<'_> {
             self.reshape(later.clone(), before.with_changes([change.clone()]), None);
             return self.spread_tree_change(change, &before, source);
         }
-        if let Some(retirees) = change.retirees() {
-            self.list_released(&retirees.devices, change.by == self.me, source);
-            if retirees.gone && change.by == self.me && source.is_none() {
-                self.list_released_outsiders(&retirees.devices);
+        let listed = change.gone().map(|[_, devices]| devices.minus(before.retired()));
+        if let Some(devices) = listed.or_else(|| Some(change.retirees()?.devices.minus(before.listed_as_gone()))) {
+            self.list_released(&devices, change.by == self.me, source);
+            if change.retirees().is_some_and(|it| it.gone) && change.by == self.me && source.is_none() {
+                self.list_released_outsiders(&devices);
             }
+            // A list is later than its retirements, so its age says nothing of theirs.
+            let made_since = made_since.filter(|_| change.gone().is_none());
             if source.is_some() && made_since >= Some(self.started_at) {
-                self.list_as_targets(&retirees.devices, true);
+                self.list_as_targets(&devices, true);
             } else if !self.saver.meta.filled {
-                self.list_retired_since_issue(&retirees.devices, made_since);
+                self.list_retired_since_issue(&devices, made_since);
             }
-            self.note_retirements(&Vec::from_iter(retirees.devices.iter().map(NodeId)));
+            self.note_retirements(&Vec::from_iter(devices.iter().map(NodeId)));
+            self.state.roster.has_listed_gone = false;
         }
         for earlier in
             before.changes_of(change.unit).filter(|earlier| !earlier.is_of_register() && change.supersedes(earlier))
@@ -155,6 +166,9 @@ impl Replicating<'_> {
     }
 
     fn spread_tree_change(&mut self, change: &TreeChange, before: &Topology, source: Source) {
+        if self.is_history(Key::TreeChange(change.id()), &self.route.interest) {
+            return;
+        }
         self.each_onward(source, |replica, _, way, exchange| {
             let class = match way {
                 Way::Up => Class::Roster,
@@ -234,7 +248,7 @@ impl Replicating<'_> {
         self.changes.extend(movers.iter().map(NodeId).map(Change::Placed));
     }
 
-    /// Below a division, which has the memory for a season's. A neighbour that brings one of these back is answered from there.
+    /// On any node but a post, which keeps a season's. A neighbour that brings one of these back is answered from there.
     pub(in crate::sync) fn drop_history_of_tree(&mut self) {
         let (mut ids, mut departures) = self.replica.needless_history(&self.route.interest, &IdSet::default());
         // Only the change that gave a unit its key can show that its clearing has become void.
@@ -261,6 +275,7 @@ impl Replicating<'_> {
     /// A unit's word ends its old chain's evacuations, so it follows that of the new parent, whose evacuations take their place.
     pub(in crate::sync) fn confirm_tree_changes(&mut self) {
         self.sign_converted_departures();
+        self.list_gone();
         let (tree, me) = (self.replica.tree(), self.me);
         let is_open = |held: &&Held| !self.is_device && held.change.is_move() && !tree.has_saved(me, held.change.id());
         let (mut due, mut ours) = (Vec::from_iter(tree.retirements_of(me).map(|change| change.id())), Vec::new());

@@ -6,8 +6,7 @@ use echelon_sim::{Cluster, Options, StartDisk, run};
 use echelon_suites::*;
 
 #[test]
-#[should_panic(expected = "bug 2100")]
-fn open_an_emptied_post_is_ready_in_a_minute_after_many_teams_have_gone_home() {
+fn an_emptied_post_is_ready_in_a_minute_after_many_teams_have_gone_home() {
     let mut cluster = Cluster::changing("1x1x1x2", false, &[], 1);
     let [after_few, after_many] = [0..4, 4..200].map(|teams| {
         for team in teams.map(|number| format!("Team {number}")) {

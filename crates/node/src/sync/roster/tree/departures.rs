@@ -125,9 +125,11 @@ impl Replicating<'_> {
             Some(held) => self.reshape(held.change.clone(), after, None),
             None => self.replica.set_tree(after),
         }
+        let is_history = self.is_history(Key::Departure(key), &self.route.interest);
         self.each_onward(source, |replica, _, way, exchange| {
             let nearness = |tree| exchange.interest.surroundings(tree).nearness_of_departure(&departure);
             let class = match way {
+                _ if is_history => return false,
                 Way::Up => Class::Roster,
                 Way::Down => class_for(nearness(&before)).min(class_for(nearness(replica.tree()))),
                 Way::Spare => return false,
