@@ -11,17 +11,23 @@ from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
 PAGES = [
+    "README.md",
+    "docs/api.md",
     "docs/areas.md",
-    "docs/routes.md",
+    "docs/cli.md",
+    "docs/commander.md",
+    "docs/console.md",
+    "docs/formats.md",
     "docs/leaders.md",
     "docs/messages.md",
+    "docs/operations.md",
+    "docs/radios.md",
     "docs/record.md",
-    "docs/safety.md",
-    "README.md",
-    *(
-        f"docs/{name}.md"
-        for name in ["api", "cli", "console", "field", "formats", "operations", "radios", "security", "tak"]
-    ),
+    "docs/roster.md",
+    "docs/routes.md",
+    "docs/security.md",
+    "docs/tak.md",
+    "docs/technician.md",
 ]
 BLOCK = re.compile(r"^```(\w+) ?(\S*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 # It only keeps a failure from hanging.

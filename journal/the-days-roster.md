@@ -33,7 +33,7 @@ The first version went by the age alone, and a test showed that a running crew c
 `init` gives a bare IP address `--base-port`, which no shared file records. To assume 17000 would re-address every relay of an incident on another port, and cut it apart. A bare address therefore keeps its unit's port.
 
 ## Cost
-[The field guide](../docs/field.md#the-mornings-roster) has the times. An addition took about 0.2 s of CPU among 42,000 folders. That was not profiled, but each one lists them all twice, to find a namesake in any letter case.
+[The field guide](../docs/roster.md#the-mornings-roster) has the times. An addition took about 0.2 s of CPU among 42,000 folders. That was not profiled, but each one lists them all twice, to find a namesake in any letter case.
 
 Of 51 ways to save or alter one sample file, 28 gave the same plan, and one more only added a note. Twelve changed a name on purpose, and gave another plan. Ten were refused with their cause.
 
