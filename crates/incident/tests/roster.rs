@@ -390,3 +390,17 @@ fn a_row_names_the_units_that_its_holder_leads() {
     let ticked = file(["yes", "", "no"]).unwrap();
     assert!(ticked.leaders.is_none() && ticked.catalogue.capabilities.contains(&"leads".to_owned()));
 }
+
+#[test]
+fn a_rate_whose_mark_may_part_thousands_is_refused() {
+    let rates = |cell: &str| {
+        let roster = read(format!("crew;device;kind;kbps\nAsh;;relay;{cell}\nAsh;a1;-;\n"))?;
+        Ok::<Vec<f64>, String>(roster.kbps.into_values().collect())
+    };
+    for (cell, kbps) in [("1000", 1000.0), ("1.00E+03", 1000.0), ("9.6", 9.6), ("9,6", 9.6), ("19.20", 19.2)] {
+        assert_eq!(rates(cell), Ok(vec![kbps]), "{cell}");
+    }
+    for cell in ["1.000", "1,000", "2.048", "1.000.000", "1.000,5"] {
+        assert!(rates(cell).is_err_and(|problem| problem.contains("plain digits")), "{cell}");
+    }
+}

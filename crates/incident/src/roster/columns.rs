@@ -160,10 +160,10 @@ pub fn kbps(cell: &str, is_relay: bool) -> Result<f64, String> {
     if !is_relay {
         return Err("only a unit's uplink has a rate, so give it in a row of kind `relay`".to_owned());
     }
-    // Three digits after a comma could as well be thousands.
-    let has_decimal_comma = cell.split_once(',').is_some_and(|(_, decimals)| decimals.len() < 3);
-    let number = if has_decimal_comma { cell.replace(',', ".") } else { cell.to_owned() };
-    let kbps = number.parse().map_err(|_| "give kilobits a second in plain digits, such as 1000 or 9.6")?;
+    // Three digits after a comma or a point could as well be thousands.
+    let is_ambiguous = cell.split_once([',', '.']).is_some_and(|(_, decimals)| decimals.len() == 3);
+    let kbps = cell.replace(',', ".").parse().ok().filter(|_| !is_ambiguous);
+    let kbps = kbps.ok_or("give kilobits a second in plain digits, with two decimals at most, such as 1000 or 9.6")?;
     uplinks::check_kbps("that", kbps).map(|()| kbps).map_err(|problem| problem.0)
 }
 
