@@ -191,3 +191,4 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Air by deadline on slow and crowded nets](net-deadlines.md)
 - [The promises that were weakened, and whether they can hold again](weakened-promises.md)
 - [Four promises about keys that were weakened](weakened-promises-on-keys.md)
+- [An order carries the revocations that its sender knew](orders-and-revocations.md)

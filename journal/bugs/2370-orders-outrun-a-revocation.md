@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 2370: An order that follows a revocation can reach the stolen radio
 
@@ -24,7 +24,7 @@ That leaves the issuer which has not heard. So the reply to `revoke` now waits, 
 A replacement does not wait, as its reply brings the new key. To be sure of the old radio, revoke it first.
 
 ## What is left
-An order names 32 radios at most, as each adds about 3 B to every hop of an evacuation. If more are revoked while their crews are cut off, the first of them race as before when contact returns. We would not hold up an evacuation to prevent that.
+An order names 32 radios at most, as each adds about 3 B to every hop of an evacuation. Any more go in [a list on each copy](../orders-and-revocations.md), which a radio that carries an order does not bring.
 
 An issuer that is itself cut off from the revocation can't name the radio. Its packets are the same as if there had been none, and its order must not wait. The same holds for an order from before a crew's start once a post has been stolen ([2802](2802-barred-radio-is-welcomed.md)):
 the crew can't tell a radio that is truly revoked from a thief's victim.
@@ -43,7 +43,7 @@ Four ways past the 32 were weighed later, also on paper.
 | Sign runs of ids | It covers one lost crew, and moves the bug to 32 runs. |
 | Sign ranges that cover them all | It bars radios that were not revoked from an evacuation. |
 | Let a full list make the order wait for the revocations on a link that has just returned | At about 80 B each, 34 cost that side 1.6 s and 500 cost it 23 s. |
-| Put the rest in an unsigned list on each copy, cut down to the radios of that link's side | This alone has no cap and no wait. A copy without the list must lift the bar, or a captured relay could silence a radio on every path. It needs a rule for each of spare links, pieces and broadcasts, and was not built. |
+| Put the rest in an unsigned list on each copy, cut down to the radios of that link's side | This alone has no cap and no wait. A copy without the list must lift the bar, or a captured relay could silence a radio on every path. It needs a rule for each of spare links, pieces and broadcasts. It was built later, and not cut down, as a relay may meet any radio. |
 
 Some such list must cross with the order, or ahead of it, as the crew has no other way to tell these radios from the rest.
 
@@ -54,4 +54,4 @@ By count, an order in that minute is 3 B longer, and up to 3 B more for each rad
 
 ## Test
 Three tests in `revoke::later_orders` failed without the fix: after a revocation or a replacement, after a restart of the post, and from the other post.
-So did three more for lower units, for a crew that is cut off, and for 37 revocations at once. `open_nor_does_one_after_as_many_in_a_crew_that_is_cut_off` is expected to fail.
+So did three more for lower units, for a crew that is cut off, and for 37 revocations at once. `nor_does_one_after_as_many_in_a_crew_that_is_cut_off` was an expected failure until the lists.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 3926: An order can reach a revoked radio through a repeater that has just returned
 
@@ -27,15 +27,9 @@ In the simulator it happens with a team's or a division's relay as the host too.
 The race of [2370](2370-orders-outrun-a-revocation.md). Orders stop naming a revoked radio once its crew has been in reach for a minute, but any relay can now be its host. One that returns gets its orders first, and the revocation with the roster or the history.
 
 ## Fix
-For repeaters only (`sync/roster/kept_from.rs`). A copy of an order for a repeater lists the revoked radios among its guests, and up to 64 others whose revocations no comparison has yet shown it to hold.
-The repeater keeps that order from them. The list is in the same item as the order, so no honest guest waits, and no loss can part the two. The bar lasts until the repeater has had a way to a post for a minute.
+Every copy of an order between two units lists the revoked radios that the receiver may not know of. [The design](../orders-and-revocations.md) has the rule, its cost and its limits.
 
-The list is not signed. So it counts only on the copy that first brings the order, and only from the upstream, a post, or the issuer's side. Such a neighbour, if captured, can delay that order to a guest of the repeater.
-
-## What is left
-- **A team's, a division's or another crew's relay as the host.**
-- A repeater forgets the lists if it restarts before the revocations have come. It also lacks the 65th radio, if it meets that one in the same gap.
-- The words of an order that has already been cancelled go with no list.
+The first fix did that for repeaters only, for their guests and 64 other radios. It left out every other relay, a restart, and the text of a cancelled order.
 
 ## What failed
 The first form also sent every other relay the list, cut down to the guests in its advert. It changed nothing: the same 10 of 12 cases failed. This was not traced. The likely cause is that the session outlives the cut, so the
@@ -43,9 +37,9 @@ queued order leaves before the advert that names the guest has come. It was take
 
 | option, on paper | |
 | --- | --- |
-| List the revocations that a link may lack on every link between units | The likely fix, and it covers a short pass. It changes what is sent wherever a revocation meets an outage, so it needs a full run of the pinned scenarios. |
+| List the revocations that a link may lack on every link between units | Built later. It covers a short pass too. |
 | Go on naming the radio while any relay is out of reach | A repeater that has landed would keep the 32 places full, and an emptied relay gets old orders that name no one. |
 | The host asks upstream about each guest before it gives an order | It costs honest guests a round trip for each hop, and can't help after a short pass. |
 
 ## Test
-Three tests in `found_ways`, from `a_repeater_that_missed_a_revocation…` on. The two whose names begin `open_nor_does_a_team` are expected to fail.
+Seven tests in `found_ways`, from `a_repeater_that_missed_a_revocation…` on. The two whose names begin `nor_does_a_team` were expected failures. Two in `revoke::later_orders` give a false list.

@@ -334,7 +334,7 @@ fn nor_does_a_repeater_that_has_been_emptied_beside_that_guest() {
 }
 
 /// Its uplink lasts only until it has the order, and it meets the radio after that.
-fn leaks_after_a_short_pass(host: &str, seed: u64) -> bool {
+fn leaks_after_a_short_pass(host: &str, restarts: bool, seed: u64) -> bool {
     let mut cluster = settled("2x2x2x2", seed);
     let away = cluster.cut(host);
     let order = revoke_and_order_later(&mut cluster);
@@ -346,6 +346,9 @@ fn leaks_after_a_short_pass(host: &str, seed: u64) -> bool {
     });
     let away = cluster.cut(host);
     cluster.run_for(90 * SECOND);
+    if restarts {
+        cluster.restart(host, echelon_scenario::StartDisk::Kept);
+    }
     bring_guests(&mut cluster, host);
     cluster.expect_delivery(HONEST, &order);
     cluster.run_for(30 * SECOND);
@@ -355,19 +358,30 @@ fn leaks_after_a_short_pass(host: &str, seed: u64) -> bool {
 
 #[test]
 fn nor_does_a_repeater_that_meets_it_after_a_short_pass() {
-    assert_eq!((1..=5).find(|&seed| leaks_after_a_short_pass(REPEATER, seed)), None);
+    assert_eq!((1..=5).find(|&seed| leaks_after_a_short_pass(REPEATER, false, seed)), None);
 }
 
 #[test]
-#[should_panic(expected = "bug 3926")]
-fn open_nor_does_a_team_that_meets_it_after_a_short_pass() {
-    assert!(!(1..=8).any(|seed| leaks_after_a_short_pass("d2-s1", seed)), "bug 3926");
+fn nor_does_a_team_that_meets_it_after_a_short_pass() {
+    assert!(!(1..=8).any(|seed| leaks_after_a_short_pass("d2-s1", false, seed)), "bug 3926");
 }
 
 #[test]
-#[should_panic(expected = "bug 3926")]
-fn open_nor_does_a_team_that_serves_it_when_it_returns() {
+fn nor_does_a_team_that_serves_it_when_it_returns() {
     assert!(!(1..=8).any(|seed| leaks_on_return("d2-s1", false, seed)), "bug 3926");
+}
+
+#[test]
+fn nor_does_a_division_or_a_crew_or_a_relay_that_was_emptied() {
+    for (seed, host) in (1..=2).flat_map(|seed| ["d2", "d2-s1-c1"].map(|host| (seed, host))) {
+        assert!(!leaks_on_return(host, seed == 2, seed), "{host} returns");
+        assert!(!leaks_after_a_short_pass(host, false, seed), "{host} has a short pass");
+    }
+}
+
+#[test]
+fn nor_does_a_relay_that_has_restarted_since_its_short_pass() {
+    assert_eq!((1..=3).find(|&seed| leaks_after_a_short_pass("d2-s1", true, seed)), None);
 }
 
 /// An invitation is not sealed, so noise can make one.

@@ -191,6 +191,7 @@ impl Saving<'_> {
             }
             Row::HiddenPlaces => Some(put(key, &replica.notes.hidden_places)),
             Row::JustShutOut => Some(put(key, &replica.notes.just_shut_out)),
+            Row::Bars => Some(replica.amendments.bars.to_saved()).filter(|it| !it.is_empty()).map(|it| put(key, &it)),
             Row::Silences => Some(put(key, &replica.silences)),
             Row::Retirement(id) => replica.notes.newest_at_retirement.get(&id).map(|newest| put(key, &(id, newest))),
             Row::Unconfirmed(id) => replica.notes.unconfirmed.get(&id).map(|count| put(key, &(id, count))),

@@ -41,6 +41,8 @@ pub enum Table {
     PostStarts = b'b',
     /// One row, on a post: the radios that its orders are to shut out.
     JustShutOut = b'x',
+    /// One row, on a unit: the orders that it keeps from radios whose revocations have yet to come.
+    Bars = b'X',
     Cards = b'C',
     /// One row, while a device asks its holder about another disk's crew or capabilities.
     Questions = b'Q',
@@ -217,6 +219,7 @@ pub enum Row {
     HeardAt(NodeId),
     PostStart(Incarnation),
     JustShutOut,
+    Bars,
     /// Its value has no id.
     TreeChange(TreeChangeId),
     /// Likewise.
@@ -259,6 +262,7 @@ impl Row {
             Self::Silences => Table::Silences.key(&[]),
             Self::Retirement(radio) => Table::Retirements.key(&radio.0.to_be_bytes()),
             Self::JustShutOut => Table::JustShutOut.key(&[]),
+            Self::Bars => Table::Bars.key(&[]),
             Self::PostStart(start) => Table::PostStarts.key(&start),
             Self::HeardAt(radio) => Table::HeardAt.key(&radio.0.to_be_bytes()),
             Self::Unconfirmed(radio) => Table::Unconfirmed.key(&radio.0.to_be_bytes()),

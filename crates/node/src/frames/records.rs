@@ -183,9 +183,7 @@ impl Records<'_> {
     }
 
     fn command(&self, exchange: &Exchange, id: CommandId, part: Part) -> Option<Item> {
-        let is_revoked = |radio| exchange.interest.is_device() && exchange.interest.serves(radio);
-        let is_withheld = self.replica.amendments.withheld_from(id).any(is_revoked);
-        let entry = self.replica.commands().get(&id).filter(|_| !is_withheld)?;
+        let entry = self.replica.commands().get(&id)?;
         let may_lead_to_issuer = self.is_upstream || exchange.interest.has_over(self.replica.tree(), id.issuer());
         // Among orders it would hold up those that stand, so a unit gets it with the next comparison.
         let is_for_roll_call = || {
@@ -220,8 +218,13 @@ impl Records<'_> {
             Part::Body => Signed::Body(entry.body.clone()?),
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
         };
-        let revoked = signed.body().map(|body| exchange.revoked_guests(self.replica, id, body)).unwrap_or_default();
-        let signed = signed.kept_from(revoked);
+        let is_barred = self.replica.amendments.bars.on(id).is_some_and(|radios| radios.contains(exchange.peer.0));
+        let signed = match signed.body().and_then(|_| exchange.list_for(self.replica, id)) {
+            // Whatever a list says, a radio that may be acting on an order must learn of its end.
+            _ if is_barred && signed.body().is_some() => Signed::Cancel(entry.cancel.clone()?),
+            Some(list) => signed.kept_from(list),
+            None => signed,
+        };
         let least = self.now - self.replica.surely_issued_by(id, self.now);
         let (dated, age, least) = match (entry.issued, entry.expires_at().filter(|_| entry.expired && !is_only_said)) {
             // The peer must find it expired, however its own bounds differ.

@@ -176,6 +176,7 @@ fn read_replica(
     replica.notes.hidden_places.retain(|span| tree.is_device(span.ward));
     replica.notes.just_shut_out = get(disk, &Row::JustShutOut.key()).ok().flatten().unwrap_or_default();
     replica.notes.just_shut_out.retain(|&(radio, at)| tree.is_device(radio) && at <= clock);
+    replica.amendments.bars.restore(get(disk, &Row::Bars.key()).ok().flatten().unwrap_or_default(), tree, clock);
     let silences: Silences = get(disk, &Row::Silences.key()).ok().flatten().unwrap_or_default();
     replica.silences = silences.into_iter().filter(|&(at, _)| sound::time(at)).collect();
     Table::Retirements.each(

@@ -12,6 +12,7 @@ mod key;
 mod nets;
 mod outbox;
 mod pieces;
+mod revocations;
 mod roll_call;
 mod told;
 mod unplaced;
@@ -76,6 +77,7 @@ pub struct Peer {
 /// All that lasts as long as one session.
 #[derive(Default)]
 pub struct Exchange {
+    pub peer: NodeId,
     /// Each with its version.
     pub theirs: Option<(u32, Advert)>,
     pub ours: (u32, Advert),
@@ -110,8 +112,7 @@ pub struct Exchange {
     /// What the last frame carried, until its fate is known.
     pub last_sent: Weak<Vec<Sent>>,
     pub messages_seen: IdSet,
-    /// The radios whose revocations a repeater has been found to hold.
-    pub known_shut_out: IdSet,
+    pub revocations: Option<Box<revocations::RevocationsOnLink>>,
     /// The highest number of a frame that has come.
     pub latest_frame: u64,
     /// On a spare link, when to stop sending the commands that were offered to it.

@@ -1,5 +1,6 @@
 //! Who is on the roster, once devices have been enrolled, replaced and revoked.
 
+mod bars;
 mod clashes;
 mod voided;
 
@@ -7,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, IdSet, Time, Visit};
+use echelon_crdt::{IdSet, Time, Visit};
 use echelon_incident::{Amendment, AmendmentId, Ban, Heritage, Listing, Newcomer, NodeId, Topology, name};
 
 use super::Replica;
@@ -32,8 +33,7 @@ pub struct Amendments {
     shut_out: IdSet,
     /// The radios that a post's order has shut out ahead of their amendment, each with since when.
     pub barred: BTreeMap<NodeId, Time>,
-    /// On a crew, the lower units' orders that are kept from such radios, likewise.
-    pub withheld: BTreeMap<(CommandId, NodeId), Time>,
+    pub bars: bars::Bars,
     contested: IdSet,
     /// The enrolled radios that have had each name, in small letters.
     by_name: BTreeMap<String, IdSet>,
@@ -83,11 +83,6 @@ impl Amendments {
     pub(super) fn follow_tree(&mut self, tree: &Topology) {
         self.retired.insert_all(&tree.retired().intersection(&tree.devices()));
         self.find_bearers(tree);
-    }
-
-    /// The radios that an order is kept from, as its issuer knew them to be revoked.
-    pub fn withheld_from(&self, id: CommandId) -> impl Iterator<Item = NodeId> {
-        self.withheld.range((id, NodeId::MIN)..).map_while(move |(&(order, radio), _)| (order == id).then_some(radio))
     }
 
     /// Whether an amendment or an order says that this radio is to have no session.

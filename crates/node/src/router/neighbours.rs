@@ -132,7 +132,7 @@ impl Routing<'_> {
         self.counters.sessions_opened += 1;
         self.peers.keep_held_back(id, tree, self.now);
         let interest = Interest::of_bystander(id, self.replica.unit_of(id));
-        let mut exchange = Exchange { interest, start: theirs.start, ..Exchange::default() };
+        let mut exchange = Exchange { peer: id, interest, start: theirs.start, ..Exchange::default() };
         exchange.ours.1.crew = self.endpoint.greeting().crew;
         exchange.resync.note(self.now, Cue::NewRole);
         let peer = self.peers.entry(id).or_default();

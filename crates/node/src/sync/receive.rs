@@ -39,7 +39,6 @@ impl Replicating<'_> {
                 self.ask_for_units_of(id, &header, peer);
             }
             Item::Command { id, header, dated, age, slack, signed } => {
-                let (signed, revoked) = signed.without_list();
                 let issued_by = built_by - age.least(slack);
                 let issued = match signed {
                     // It has lost the command, so it gave that before this start.
@@ -61,7 +60,6 @@ impl Replicating<'_> {
                 }
                 self.list_regained(id);
                 if !had_body && has_body(self) {
-                    self.keep_from(id, &revoked, peer);
                     self.list_undated_leavers(id);
                 }
                 self.note_enrolments_since_expiry(id);
@@ -210,6 +208,8 @@ impl Replicating<'_> {
         age: Age,
         signed: Signed,
     ) {
+        let (signed, list) = signed.without_list();
+        let listed = self.read_list(list, origin.peer);
         if self.refuses_as_swept(id, Some(origin.peer)) {
             return;
         }
@@ -238,11 +238,12 @@ impl Replicating<'_> {
             if known.zip(entry.body.as_ref()).is_some_and(|(known, body)| known != body) {
                 self.note_arrival_of(Key::Command(id, crate::peer::Part::Body));
             }
-            entry
-                .body
-                .iter()
-                .filter(|_| is_new)
-                .for_each(|body| self.bar_as_ordered(id, body, origin.built_at - age.span()));
+            if let Some(body) = entry.body.as_ref().filter(|_| self.may_bar(origin.built_at - age.span())) {
+                self.keep_from(id, body, &listed, origin.peer);
+                if is_new {
+                    self.bar_as_ordered(id, body);
+                }
+            }
             self.merge_entry(id, &entry, Some(origin.peer));
             self.weigh_copy(id, &signed, origin.peer, is_new);
             if is_new && entry.body.is_some() {
@@ -297,6 +298,7 @@ impl Replicating<'_> {
             Remark::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
             Remark::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
             Remark::ShutOut(radio) => self.receive_shut_out(radio, origin.peer),
+            Remark::Revocations(theirs) => self.receive_revocations(serial, theirs, origin.peer),
             Remark::Forgery(evidence) => self.receive_evidence(*evidence, origin.peer),
             Remark::WhoIs(device) => self.tell_name(device, origin.peer),
             Remark::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),

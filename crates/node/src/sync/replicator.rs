@@ -141,6 +141,7 @@ impl Replicating<'_> {
 
     /// `last` is the exchange of the session that this one replaces.
     pub fn begin_session(&mut self, id: NodeId, last: Option<&Exchange>) {
+        self.tell_revocations(Some(id));
         if self.peers[&id].is_upstream { self.turn_to(id) } else { self.pass_on_recent_commands(id, last) }
     }
 

@@ -290,6 +290,8 @@ pub enum Remark {
     Leader(Box<super::Hop>),
     /// A mayday that a device was given in a huddle, under the signature of its caller.
     Carried(Box<super::Gift>),
+    /// From one unit to another. The highest serial holds.
+    Revocations(super::Revocations),
 }
 
 /// Who says that a command stands.
@@ -313,8 +315,8 @@ pub enum Signed {
     Ended(Arc<Cancel>, #[serde(with = "packed_body")] Arc<Body>),
     /// A body that has expired by a device's word alone.
     SaidExpired(#[serde(with = "packed_body")] Arc<Body>),
-    /// A `Body`, or if true `Hearsay`, with revoked radios that are not to have it. Their list is not signed.
-    KeptFrom(#[serde(with = "packed_body")] Arc<Body>, bool, Box<IdSet>),
+    /// One of the others, with revoked radios that are not to have it.
+    KeptFrom(#[serde(with = "packed_body")] Arc<Body>, Box<(super::Unlisted, super::RadioList)>),
 }
 
 impl Signed {
@@ -326,25 +328,12 @@ impl Signed {
         }
     }
 
-    pub(crate) fn kept_from(self, radios: IdSet) -> Self {
-        match self {
-            Self::Body(body) if !radios.is_empty() => Self::KeptFrom(body, false, Box::new(radios)),
-            Self::Hearsay(body) if !radios.is_empty() => Self::KeptFrom(body, true, Box::new(radios)),
-            other => other,
-        }
-    }
-
-    /// Undoes `kept_from`.
-    pub(crate) fn without_list(self) -> (Self, IdSet) {
-        match self {
-            Self::KeptFrom(body, false, radios) => (Self::Body(body), *radios),
-            Self::KeptFrom(body, true, radios) => (Self::Hearsay(body), *radios),
-            other => (other, IdSet::default()),
-        }
-    }
-
     pub fn cancel(&self) -> Option<&Arc<Cancel>> {
-        if let Self::Cancel(cancel) | Self::Ended(cancel, _) = self { Some(cancel) } else { None }
+        match self {
+            Self::Cancel(cancel) | Self::Ended(cancel, _) => Some(cancel),
+            Self::KeptFrom(_, listed) if let super::Unlisted::Ended(cancel) = &listed.0 => Some(cancel),
+            _ => None,
+        }
     }
 }
 

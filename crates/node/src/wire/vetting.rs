@@ -8,9 +8,6 @@ use super::{Advert, Item, Remark, Signed};
 use crate::replica::is_sound_clearing;
 
 impl Item {
-    /// The most radios that one copy of an order is kept from.
-    pub(crate) const KEPT_FROM_MAX: u64 = 256;
-
     /// Whether it names only nodes and catalogue entries that exist, each in a role that it can have.
     pub fn is_well_formed(&self, incident: &Incident) -> bool {
         let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
@@ -71,7 +68,7 @@ impl Item {
                     && rivals.len() <= echelon_crdt::Route::REPLACES_MAX
                     && rivals.iter().all(|rival| rival.fits(tree))
                     && signed.body().is_none_or(|body| is_sound(body))
-                    && !matches!(signed, Signed::KeptFrom(.., radios) if radios.len() > Self::KEPT_FROM_MAX || !are_devices(radios))
+                    && !matches!(signed, Signed::KeptFrom(_, listed) if !listed.1.fits(tree))
             }
             // Those of the last rung are proofs of crews' receipts, and not ids.
             Self::Receipts { id, rung: u8::MAX, .. } => tree.may_issue(id.issuer()),
@@ -180,7 +177,9 @@ impl Item {
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())
             }
             Self::Remark { remark: Remark::OutOfReach(..) | Remark::Since(..), .. } | Self::Gap { .. } => false,
-            Self::Remark { remark: Remark::Standing { .. } | Remark::HeardAt { .. }, .. } => false,
+            Self::Remark {
+                remark: Remark::Standing { .. } | Remark::HeardAt { .. } | Remark::Revocations(_), ..
+            } => false,
             Self::Remark { remark: Remark::SinceWhen(device, _), .. } => *device == sender,
             Self::Remark { remark: Remark::Leader(hop), .. } => {
                 hop.path == [sender] && matches!(hop.leg, super::Leg::Out(..))

@@ -160,14 +160,24 @@ impl Framing<'_> {
     pub(super) fn audience(&self, sending: &Sending, listeners: &[NodeId], class: Class, key: Key) -> Vec<NodeId> {
         // A revoked radio can read every broadcast for as long as it has a session.
         let is_secret = matches!(key, Key::Command(id, _)
-            if self.replica.amendments.withheld_from(id).any(|radio| self.peers.get(&radio).is_some()));
+            if self.replica.amendments.bars.on(id).is_some_and(|radios| self.peers.keys().any(|it| radios.contains(it.0))));
         let waits = |id: &NodeId| {
             is_shareable(key) && !is_secret && self.outbox(*id).is_some_and(|it| it.is_waiting(class, key))
         };
-        let all = Vec::from_iter(listeners.iter().copied().filter(waits));
+        let mut all = Vec::from_iter(listeners.iter().copied().filter(waits));
+        if let Some(&first) = all.first() {
+            all.retain(|&id| self.have_one_list([first, id], key));
+        }
         let fits = || is_news(key) || self.item_bytes(all[0], key) <= RECORD_FRAMES_MAX * sending.net.item_bytes();
         let is_of_backlog = |&id: &NodeId| self.outbox(id).is_some_and(|it| is_of_backlog(it, class, key));
         if (all.len() > 1 || all.iter().any(is_of_backlog)) && fits() { all } else { Vec::new() }
+    }
+
+    /// Whether their copies of an order would list the same revoked radios.
+    fn have_one_list(&self, stations: [NodeId; 2], key: Key) -> bool {
+        let Key::Command(order, _) = key else { return true };
+        let [one, other] = stations.map(|id| self.peers[&id].exchange.as_ref()?.list_for(self.replica, order));
+        one == other
     }
 
     /// Each outbox makes keys of its maydays one at a time, and in an order of its own. This gives each at least so many.
@@ -333,8 +343,9 @@ impl Framing<'_> {
                 };
                 keys.truncate(keys.iter().take_while(&mut fits).count().max(1));
             }
-            let others = listeners.iter().copied().filter(|id| !audience.contains(id));
-            let offers = Vec::from_iter(others.filter_map(|id| Some((id, self.offer_orders(id, &keys)?))));
+            let is_alike = |&id: &NodeId| keys.iter().all(|&(_, key)| self.have_one_list([audience[0], id], key));
+            let others = Vec::from_iter(listeners.iter().copied().filter(|id| !audience.contains(id)).filter(is_alike));
+            let offers = Vec::from_iter(others.into_iter().filter_map(|id| Some((id, self.offer_orders(id, &keys)?))));
             audience.extend(offers.iter().map(|&(id, _)| id));
             let compose = |&id: &NodeId| {
                 let carries = Carries::Keys(keys.clone());

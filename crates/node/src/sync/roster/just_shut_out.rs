@@ -1,9 +1,9 @@
-//! An order goes ahead of all else, and would overtake a revocation. Two things keep it from the revoked radio.
+//! Two more things keep an order from a radio that has just been revoked, beside the lists of `kept_from.rs`.
 //!
-//! **An issuer that has the news signs that radio's id into each order,** for as long as the news can be on its way. A unit that gets a
-//! post's order ends the radio's session before it sends anything, and opens none until the revocation is due. A lower unit may be in a
-//! thief's hands, and must silence no one, so only that order is kept from the radio. Only the revocation lasts. If that is voided as a
-//! thief's it never comes, so news of a post's theft lifts every such bar.
+//! **An issuer that has the news signs that radio's id into each order,** for as long as the news can be on its way. That holds even
+//! where a radio carries the order. A unit that gets a post's order ends the radio's session before it sends anything, and opens none
+//! until the revocation is due. A lower unit may be in a thief's hands, and must silence no one, so only that order is kept from the
+//! radio. Only the revocation lasts. If that is voided as a thief's it never comes, so news of a post's theft lifts every bar.
 //!
 //! **For the other issuers, a revocation's reply waits until the radio's team has it.** Each unit says when it and those below it do.
 
@@ -14,7 +14,7 @@ use echelon_incident::NodeId;
 
 use crate::change::Change;
 use crate::disk::Row;
-use crate::peer::{Class, Part, Source};
+use crate::peer::{Class, Source};
 use crate::period::Timer;
 use crate::sync::Replicating;
 use crate::wire::Remark;
@@ -41,19 +41,16 @@ impl Replicating<'_> {
         }
     }
 
-    /// For a body that is new here, and genuine. It was given no earlier than `given_from`.
-    pub(in crate::sync) fn bar_as_ordered(&mut self, id: CommandId, body: &Body, given_from: Time) {
-        let may_be_void = self.replica.post_distrusted_at.is_some_and(|at| at > given_from);
-        for &radio in body.shuts_out.iter().filter(|_| !self.is_device && !may_be_void) {
-            if self.incident.tree.is_post(id.issuer()) {
-                self.replica.amendments.barred.insert(radio, self.now);
-                self.changes.push_back(Change::Barred(radio));
-            } else if self.incident.tree.is_crew(self.me)
-                || self.incident.tree.is_repeater(self.me)
-                || self.peers.contains_key(&radio)
-            {
-                self.replica.amendments.withheld.insert((id, radio), self.now);
-            }
+    /// Whether an order that was given no earlier than this can have named no thief's victim.
+    pub(in crate::sync) fn may_bar(&self, given_from: Time) -> bool {
+        !self.is_device && self.replica.post_distrusted_at.is_none_or(|at| at <= given_from)
+    }
+
+    /// For a body that is new here, and genuine.
+    pub(in crate::sync) fn bar_as_ordered(&mut self, id: CommandId, body: &Body) {
+        for &radio in body.shuts_out.iter().filter(|_| self.incident.tree.is_post(id.issuer())) {
+            self.replica.amendments.barred.insert(radio, self.now);
+            self.changes.push_back(Change::Barred(radio));
         }
     }
 
@@ -65,11 +62,7 @@ impl Replicating<'_> {
 
     fn lift_bars_set_by(&mut self, time: Time) {
         self.replica.amendments.barred.retain(|_, at| *at > time);
-        let lifted = Vec::from_iter(self.replica.amendments.withheld.extract_if(.., |_, at| *at <= time));
-        // Only the radio could begin a comparison, and it has no cause to.
-        for ((id, radio), _) in lifted {
-            self.send_after(radio, id, Part::Body);
-        }
+        self.lift_orders_barred_by(time);
     }
 
     /// Whether each neighbour below this unit through which the radio's team is served has said that it has the news.
@@ -109,7 +102,7 @@ impl Replicating<'_> {
     /// At every tick. The news is still on its way while the radio's crew is out of reach.
     pub(in crate::sync) fn review_just_shut_out(&mut self) {
         let since = self.now - SPREADS_WITHIN.at(self.replica.path_period);
-        self.keep_bars_while_cut_off();
+        self.review_bars();
         self.lift_bars_set_by(since);
         let mut named = std::mem::take(&mut self.replica.notes.just_shut_out);
         let (tree, replica) = (&self.incident.tree, &*self.replica);

@@ -24,6 +24,7 @@ pub struct Roster {
     pub forgeries: thefts::Forgeries,
     pub post_starts: post_starts::Inquiries,
     shut_out_by: just_shut_out::HeardBy,
+    bars_reviewed_at: Option<echelon_crdt::Time>,
     /// Whether the clearings that it holds have been checked against every theft that it knows of.
     has_weighed_thefts: bool,
     /// On a post, whether it has found no list of those who have gone to be due, since it last had cause to look.

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use echelon_incident::NodeId;
-use echelon_node::wire::{Item, Signed, Statement};
+use echelon_incident::{IdSet, NodeId};
+use echelon_node::wire::{Item, RadioList, Signed, Statement};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use echelon_suites::*;
@@ -180,8 +180,7 @@ fn a_lower_units_order_reaches_a_radio_whose_revocation_was_voided() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2370")]
-fn open_nor_does_one_after_as_many_in_a_crew_that_is_cut_off() {
+fn nor_does_one_after_as_many_in_a_crew_that_is_cut_off() {
     for seed in 1..=10 {
         let mut cluster = Cluster::ready("1x1x1x35", seed);
         cluster.cut(CREW);
@@ -193,4 +192,68 @@ fn open_nor_does_one_after_as_many_in_a_crew_that_is_cut_off() {
         cluster.expect_delivery(MATE, &order);
         assert!(cluster.at(DEVICE).entries_for(&order).is_empty(), "bug 2370, seed {seed}");
     }
+}
+
+/// Every other radio of four crews, from the first of `DEVICE`'s on.
+fn revoke_scattered(cluster: &mut Cluster) {
+    let names = (1..=4).flat_map(|crew| (1..=20).step_by(2).map(move |radio| format!("d1-s1-c{crew}-u{radio}")));
+    for call in Vec::from_iter(names.map(|name| cluster.begin_call("ic", revocation(&name)))) {
+        cluster.expect("it has a reply", |cluster| cluster.take_outcome(call).is_some());
+    }
+}
+
+#[test]
+fn nor_does_any_of_a_backlog_that_crosses_several_relays_which_have_missed_many_revocations() {
+    let on_nets = || Cluster::ready_on_nets("1x1x4x20", "tiers = ['crew', 'strike']", 1);
+    for mut cluster in [Cluster::ready("1x1x4x20", 1), on_nets()] {
+        cluster.cut("d1");
+        revoke_scattered(&mut cluster);
+        let mut orders = Vec::from_iter((0..20).map(|_| cluster.at("ic").issue(notice("ic"))));
+        orders.push(cluster.at("ic").evacuate("ic"));
+        cluster.heal();
+        orders.iter().for_each(|order| cluster.expect_delivery(MATE, order));
+        cluster.expect("the radio is told", |cluster| cluster.at(DEVICE).status().revoked);
+        assert!(orders.iter().all(|order| cluster.at(DEVICE).entries_for(order).is_empty()));
+    }
+}
+
+/// `d2` is captured, and is the first to give `d1` an evacuation of `ic`'s. Its copy says that an honest radio is revoked.
+/// Returns `ic`, and its true copy.
+fn race_with_a_false_list(cluster: &mut Cluster) -> (Captured, Item) {
+    let mut liar = Captured::take(cluster, "d2");
+    liar.link(cluster, "d1");
+    let post = Captured::with(cluster, cluster.authority().credentials(NodeId::IC));
+    let order = post.evacuation(NodeId::IC, NodeId::IC);
+    let mut lie = order.clone();
+    let Item::Command { signed, .. } = &mut lie else { unreachable!() };
+    *signed = signed.clone().kept_from(RadioList::of(&IdSet::of(cluster.id(DEVICE).0)));
+    liar.say(cluster, "d1", &[lie]);
+    cluster.expect("its mate has it", |cluster| has_orders(cluster, MATE) == 1);
+    assert_eq!(has_orders(cluster, DEVICE), 0);
+    (post, order)
+}
+
+fn has_orders(cluster: &mut Cluster, radio: &str) -> usize {
+    cluster.at(radio).inbox().len()
+}
+
+#[test]
+fn a_false_list_holds_up_only_its_own_order_and_only_for_a_minute() {
+    let mut cluster = Cluster::ready("2x1x1x2", 1);
+    cluster.run_for(20 * SECOND);
+    race_with_a_false_list(&mut cluster);
+    let other = cluster.at("d1").evacuate("d1");
+    assert!(cluster.run_until(5 * SECOND, |cluster| !cluster.at(DEVICE).entries_for(&other).is_empty()));
+    assert!(cluster.run_until(65 * SECOND, |cluster| has_orders(cluster, DEVICE) == 2));
+}
+
+#[test]
+fn a_false_list_ends_when_the_true_copy_comes_from_above() {
+    let mut cluster = Cluster::ready("2x1x1x2", 1);
+    cluster.run_for(20 * SECOND);
+    let (mut post, order) = race_with_a_false_list(&mut cluster);
+    cluster.kill("ic");
+    post.link(&mut cluster, "d1");
+    post.say(&mut cluster, "d1", &[order]);
+    assert!(cluster.run_until(5 * SECOND, |cluster| has_orders(cluster, DEVICE) == 1));
 }

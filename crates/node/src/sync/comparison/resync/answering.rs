@@ -75,10 +75,6 @@ impl Replicating<'_> {
                 }
             }
         }
-        if verdict.differs == 0 && owed.is_empty() && probe.section == Section::History && probe.span() == (0..u64::MAX)
-        {
-            exchange.note_same_history(self.replica);
-        }
         verdict.is_early = !self.progress.readiness.can_answer(probe.section);
         if verdict.is_early {
             let withheld = owed.extract_if(.., |record| may_have_ended(record.key));

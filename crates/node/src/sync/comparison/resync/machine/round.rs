@@ -248,7 +248,7 @@ impl Round {
 
     /// A verdict may come long after it was given. What the upstream has sent meanwhile need not go back to it.
     pub fn note_command(&mut self, id: CommandId, signed: &Signed) {
-        let part = match signed {
+        let part = match signed.clone().without_list().0 {
             Signed::Body(_) => Part::Body,
             Signed::Ended(..) => Part::Cancel,
             _ => return,
