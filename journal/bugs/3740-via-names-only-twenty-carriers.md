@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3740: A post gives `via` for only about twenty carriers in each division
 
@@ -7,6 +7,8 @@ Those people are still confirmed and present. But their roll call has no `via`, 
 
 `scenarios/reach-strays.toml` with `shape = "1x4x5x10"` and seed 9101 has 40 strays. `ic` named 23 or 24 of them in each read that we looked at.
 
-A larger item only moves the limit. The report should be a record for each crew, and be sent as those are.
+## Fix
+The report has as many pages as it needs, each with its own version. What still holds stays on its page, so a change costs one item. A report that fits one page takes the same bytes as before.
 
-The test is `open_a_roll_call_gives_the_via_of_thirty_strays`, in `links/judged_reach.rs`.
+## Test
+`links`: `a_roll_call_gives_the_via_of_thirty_strays`, and `pages_hold_all_of_a_report_and_a_change_alters_one` in `wire/vias.rs`.

@@ -122,7 +122,7 @@ impl Records<'_> {
             }
             Key::MessageClosed(id) => Item::MessageClosed(id),
             Key::Faults => exchange.faults.as_ref()?.item(),
-            Key::Vias => exchange.vias.as_ref()?.item(),
+            Key::Vias(page) => exchange.vias.as_ref()?.item(page)?,
             Key::AskForMates => Item::AskForMates,
             Key::Mates => crate::sync::mates_item(replica, now, &exchange.interest)?,
             Key::Confirmation(id) => Item::Confirmation(id),

@@ -52,8 +52,8 @@ pub enum Key {
     MaydayFix(echelon_crdt::Caller),
     /// The faults of equipment on our side.
     Faults,
-    /// Who is reached through whom.
-    Vias,
+    /// A page of who is reached through whom.
+    Vias(u32),
     AskForMates,
     /// Where the rest of the peer's crew are now.
     Mates,
@@ -71,7 +71,7 @@ pub enum Key {
 impl Key {
     /// Whether it can wait, as a newer one is sure to follow or nothing depends on it.
     pub fn is_periodic(self) -> bool {
-        matches!(self, Self::Summary(_) | Self::Watermark | Self::Vias)
+        matches!(self, Self::Summary(_) | Self::Watermark | Self::Vias(_))
     }
 
     pub fn event(self) -> Option<EventId> {

@@ -189,7 +189,7 @@ impl Exchange {
     pub fn drop_records(&mut self) {
         self.outbox.drop_records();
         self.faults.iter_mut().for_each(|link| link.is_owed = true);
-        self.vias.iter_mut().for_each(|link| link.told.is_owed = link.told.ours.0 > 0);
+        self.vias.iter_mut().for_each(|link| link.owe_all());
         self.fence = Fence::default();
         self.telemetry.clear();
         self.starts = OwedStarts::default();

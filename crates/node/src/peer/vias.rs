@@ -10,7 +10,7 @@ use echelon_incident::{NodeId, Topology};
 use super::told::Told;
 use super::{Class, Key, Peer, Peers};
 use crate::replica::Replica;
-use crate::wire::{Item, Vias};
+use crate::wire::{Edition, Item, Vias};
 
 /// A radio that moves, or a unit that starts, may be on another relay for about this long. That is not worth the air.
 const DETOUR_TOLD_AFTER: Time = 10 * SECOND;
@@ -19,14 +19,39 @@ const MATE_TOLD_AFTER: Time = 2 * SECOND;
 
 #[derive(Default)]
 pub struct ViasOnLink {
-    pub(super) told: Told<Vias>,
+    /// Both ends' reports.
+    pages: Vec<Told<Vias>>,
     /// The peer's carrier, if that is this node or a mate, and from when that is told.
     carrier: Option<(NodeId, Time)>,
 }
 
 impl ViasOnLink {
-    pub fn item(&self) -> Item {
-        Item::Vias(self.told.ours.0, self.told.ours.1.clone())
+    pub fn item(&self, page: u32) -> Option<Item> {
+        let (version, vias) = &self.pages.get(page as usize)?.ours;
+        Some(Item::Vias(Edition::new(page, *version), vias.clone()))
+    }
+
+    pub(super) fn owe_all(&mut self) {
+        self.pages.iter_mut().for_each(|page| page.is_owed = page.ours.0 > 0);
+    }
+
+    fn theirs(&self) -> impl Iterator<Item = &Vias> {
+        self.pages.iter().map(|page| &page.theirs.1)
+    }
+
+    fn page(&mut self, page: usize) -> &mut Told<Vias> {
+        let count = self.pages.len().max(page + 1);
+        self.pages.reserve_exact(count - self.pages.len());
+        self.pages.resize_with(count, Told::default);
+        &mut self.pages[page]
+    }
+
+    /// Returns the pages that are to be queued now.
+    fn revise(&mut self, now: Time, report: Vias) -> Vec<u32> {
+        let pages = (0..).zip(report.into_pages(self.pages.iter().map(|page| &page.ours.1)));
+        pages
+            .filter_map(|(place, vias)| self.page(place as usize).revise(now, vias.runs(), vias).then_some(place))
+            .collect()
     }
 }
 
@@ -65,7 +90,7 @@ impl Peers {
         let (upstream, peer) = ways.min_by_key(|&(id, peer)| (root(peer), Some(id) != parent))?;
         if tree.is_device(me) {
             let host = (!leads_home(tree, parent, upstream)).then_some(upstream);
-            let beyond = peer.vias().and_then(|link| link.told.theirs.1.carrier_of(tree, upstream));
+            let beyond = peer.vias().and_then(|link| link.theirs().next()?.carrier_of_unit(upstream));
             return Vias::foremost(tree, [self.mate_of(me), host, beyond].into_iter().flatten());
         }
         let uppers = peer.advert()?.path.iter().rev().copied();
@@ -82,16 +107,15 @@ impl Peers {
         let mut all = Vias::default();
         let sides = self.iter().filter(|&(&id, peer)| Some(id) != other && peer.is_on_tree());
         for (id, link) in sides.filter_map(|(&id, peer)| Some((id, peer.vias()?))) {
-            all.add_all(&link.told.theirs.1);
+            link.theirs().for_each(|page| all.add_all(page));
             link.carrier.filter(|&(_, from)| from <= now).into_iter().for_each(|(carrier, _)| all.add(carrier, id));
         }
         all
     }
 
-    pub fn receive_vias(&mut self, from: NodeId, version: u32, vias: Vias) {
-        self.exchange_mut(from)
-            .into_iter()
-            .for_each(|with| with.vias.get_or_insert_default().told.hear(version, vias.clone()));
+    pub fn receive_vias(&mut self, from: NodeId, edition: Edition, vias: Vias) {
+        let Some(with) = self.exchange_mut(from) else { return };
+        with.vias.get_or_insert_default().page(edition.page() as usize).hear(edition.version(), vias);
     }
 
     /// With how long it must have carried a neighbour before that is told.
@@ -144,13 +168,12 @@ impl Peers {
                 () if peer.vias().is_some() => self.vias_apart_from(now, Some(id)).select(is_wanted),
                 () => all.select(is_wanted),
             };
-            (!vias.is_empty() || peer.vias().is_some_and(|link| link.told.ours.0 > 0)).then_some((id, vias))
+            (!vias.is_empty() || peer.vias().is_some_and(|link| link.pages.iter().any(|page| page.ours.0 > 0)))
+                .then_some((id, vias))
         };
         for (id, vias) in Vec::from_iter(self.iter().filter(|(_, peer)| peer.is_alive).filter_map(report)) {
             let Some(link) = self.exchange_mut(id).map(|with| with.vias.get_or_insert_default()) else { continue };
-            if link.told.revise(now, vias.runs(), vias) {
-                self.queue(id, Class::Roster, Key::Vias);
-            }
+            link.revise(now, vias).into_iter().for_each(|page| self.queue(id, Class::Roster, Key::Vias(page)));
         }
     }
 }

@@ -121,7 +121,7 @@ impl Replicating<'_> {
             Item::MessageReceipts(id, nodes, rulings) => self.merge_message_receipts(id, &nodes, &rulings, source),
             Item::MessageClosed(id) => self.close_message(id, source),
             Item::Faults(version, faults) => self.peers.receive_faults(peer, version, faults),
-            Item::Vias(version, vias) => self.peers.receive_vias(peer, version, vias),
+            Item::Vias(edition, vias) => self.peers.receive_vias(peer, edition, vias),
             Item::AskForMates => self.peers.queue(peer, crate::peer::Class::Roster, Key::Mates),
             Item::Mates(all) => self.receive_mates(all.fixes(built_at)),
             Item::Confirmation(id) => self.receive_confirmation(id),

@@ -6,6 +6,7 @@ use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
 
 use super::View;
+use crate::wire::{Advert, Vias};
 
 /// Each device that is reached through a mate, a repeater or another unit's relay, with that one.
 pub(super) type Carried = BTreeMap<NodeId, NodeId>;
@@ -19,7 +20,26 @@ impl View<'_> {
         let candidates = IdSet::union(units.iter().map(|unit| replica.members(NodeId(unit))).chain([nodes]));
         let candidates = candidates.intersection(devices).minus(&replica.amendments.contested());
         let reached = candidates.iter().map(NodeId).filter(|&it| replica.is_present(it) && self.is_below(it));
-        reached.filter_map(|it| Some((it, vias.between(tree, self.me, (it, replica.crew_of(it)))?))).collect()
+        let carriers = vias.carriers(tree);
+        reached.filter_map(|device| Some((device, self.carrier_to_name(&carriers, device)?))).collect()
+    }
+
+    /// On the way from a device to this node.
+    fn carrier_to_name(&self, carriers: &BTreeMap<NodeId, NodeId>, device: NodeId) -> Option<NodeId> {
+        let (tree, mut on_way, mut node) = (&self.incident.tree, Vec::new(), device);
+        for _ in 0..Advert::PATH_MAX {
+            if tree.is_post(node) || tree.share_a_machine(node, self.me) {
+                break;
+            }
+            let carrier = carriers.get(&node).copied();
+            on_way.extend(carrier);
+            node = carrier.or(if tree.is_device(node) {
+                Some(self.replica.crew_of(device))
+            } else {
+                tree.parent(node)
+            })?;
+        }
+        Vias::foremost(tree, on_way)
     }
 
     /// The names of those that each carries.

@@ -518,8 +518,8 @@ pub enum Item {
     },
     /// All the faults of equipment on the sender's side. The highest version holds.
     Faults(u32, super::Faults),
-    /// Who is reached through whom, of those that the receiver may show. The highest version holds.
-    Vias(u32, super::Vias),
+    /// A page of who is reached through whom, of those that the receiver may show. Its highest version holds.
+    Vias(super::Edition, super::Vias),
 }
 
 /// On disk and under its signature, a command's text is plain.

@@ -27,7 +27,7 @@ pub use mates::MateFixes;
 pub use next_item::{LastItem, NextCard, NextItem};
 pub use presence::{Ago, Report};
 pub use roll_call::{Answer, Question};
-pub use vias::Vias;
+pub use vias::{Edition, Vias};
 pub use word::{CaughtUp, Challenge, EarlyWord, Muster, Word};
 
 pub use crate::signing::Statement;

@@ -109,7 +109,7 @@ impl Item {
             Self::MessageReceipts(_, nodes, rulings) => tree.are_nodes(nodes) && rulings.fits(tree),
             Self::MessageClosed(_) => true,
             Self::Faults(_, faults) => faults.fits(tree),
-            Self::Vias(_, vias) => vias.fits(tree),
+            Self::Vias(edition, vias) => edition.fits() && vias.fits(tree),
             Self::AskForMates => true,
             Self::Mates(all) => all.fixes(0).all(|(device, _)| tree.is_device(device)),
             Self::Confirmation(id) => id.fits(tree),

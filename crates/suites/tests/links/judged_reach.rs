@@ -45,10 +45,9 @@ fn bridges_that_come_and_go_count_no_one_twice() {
     assert!(report.orders["everyone"].via.confirmed_ms.max.is_some_and(|wait_ms| wait_ms < 60_000.0), "{report}");
 }
 
-/// Bug 3740. Each of thirty crews has a stray and one mate.
+/// Each of thirty crews has a stray and one mate, which is more than one item can tell of.
 #[test]
-#[should_panic(expected = "ic leaves out a stray's via")]
-fn open_a_roll_call_gives_the_via_of_thirty_strays() {
+fn a_roll_call_gives_the_via_of_thirty_strays() {
     let scenario = r#"
         shape = "1x6x5x2"
         duration_s = 100
