@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3924: A radio that hears its relay, but is not heard by it, gets no help from its mates
 
@@ -19,7 +19,8 @@ Both were so in 2 of 2 runs. A radio that hears less is better served. The roll 
 Any frame of a caller's rounds keeps a radio out of a huddle (`Access::listen_for_rounds`), whether or not the caller hears it. It also ends being a stray, so the radio never names a mate.
 
 ## Fix
-None.
+A radio that has no live link, and has knocked eight times in vain, turns to its mates (`turns/src/access/unheard.rs`). An escort tells it when the caller hears it again.
+That takes 40 to 56 s from the fault, and up to 90 s for a whole crew that was resting. See [the journal](../gaps-in-reach.md#a-radio-that-is-not-heard).
 
 ## Test
-`crew_mates`: `open_a_radio_that_hears_its_relay_and_is_not_heard_is_carried`.
+`crew_mates`: `unheard`.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3925: A radio never uses a repeater that it has not learnt of
 
@@ -17,7 +17,9 @@ One that had known the repeater for a minute used it after a restart. Each case 
 A radio dials only the units in its own tree, and a new repeater calls only units. The manual says to add repeaters before anyone is cut off.
 
 ## Fix
-None.
+A new repeater sends radios its signed addition. On a net it does so while it hears one that seems to have no way up. On links a post hands it the addresses of absent radios in turn. See [the journal](../gaps-in-reach.md#a-repeater-that-a-radio-does-not-know).
+
+On links that needs the radio's strike team to be in reach of a post, as the team keeps the addresses. If the team was cut off too before the repeater was added, the repeater must hear one of its relays once.
 
 ## Test
-None.
+`links`: `new_repeaters`.

@@ -142,6 +142,7 @@ impl<F, T: Decode<F>> Decode<F> for Option<T> {
 
 /// What a later version has added to the end of a record. It takes no bytes while it has its default, so an older record reads
 /// as having that. Several additions share one tail, as a tuple.
+#[derive(Default, PartialEq)]
 pub struct Tail<T>(pub T);
 
 impl<F, T: Encode<F> + Default + PartialEq> Encode<F> for Tail<T> {

@@ -11,6 +11,7 @@ mod roll_call;
 mod station;
 mod stray;
 mod transfers;
+mod unheard;
 
 use echelon_incident::{NetSettings, NodeId, Role};
 use rand::{Rng, SeedableRng};
@@ -21,11 +22,13 @@ use self::caller::{HUSHED_FOR, REST};
 use self::huddle::Huddling;
 pub use self::huddle::Plight;
 use self::mate::Carrying;
+pub use self::repeater::Overheard;
 use self::repeater::Repeating;
 use self::roll_call::Asking;
 pub use self::roll_call::Seat;
 use self::station::BLIND_KNOCK_PERIOD;
 use self::stray::Straying;
+use self::unheard::Unanswered;
 use crate::burst::Burst;
 use crate::errands::Errands;
 use crate::floor::{Floor, caller_name, skips};
@@ -215,6 +218,7 @@ pub struct Access {
     /// Whether it is a device, which crew-mates carry when it hears no caller.
     may_carry: bool,
     straying: Straying,
+    unanswered: Unanswered,
     carrying: Carrying,
     errands: Errands,
     repeating: Repeating,
@@ -291,6 +295,7 @@ impl Access {
             is_covering: false,
             may_carry: false,
             straying: Straying::new(now),
+            unanswered: Unanswered::default(),
             carrying: Carrying::default(),
             errands: Errands::default(),
             repeating: Repeating::default(),
@@ -484,7 +489,11 @@ impl Access {
     ) -> Option<Heard> {
         let (frame, is_of_incident) = self.incidents.read(bytes)?;
         let (has_left, is_heeded) = (now > self.leaves_at, is_of_incident && !is_replaced(frame.from, frame.initial));
-        if is_of_incident {
+        if is_heeded && self.turns_deaf_ear(now, &frame) {
+            return Some(Heard { from: frame.from, letters: Vec::new(), is_from_child: false, has_restarted: false });
+        }
+        let is_of_no_help = self.is_of_no_help(&frame);
+        if is_of_incident && !is_of_no_help {
             self.listen_for_rounds(now, &frame);
         }
         let frame = if is_heeded { self.hear_beside_repeater(now, frame) } else { frame };
@@ -499,7 +508,7 @@ impl Access {
         if may_move && frame.net != self.net && (frame.net == self.home || has_left) {
             self.move_to(frame.net);
         }
-        if is_heeded && frame.via.is_none() {
+        if is_heeded && frame.via.is_none() && !is_of_no_help {
             self.hear_straight(now, &frame, may_serve);
         }
         // A head leaves alone those who follow its successor, but not those who have yet to hear of it.
@@ -614,7 +623,7 @@ impl Access {
 
     fn move_to(&mut self, net: NodeId) {
         (self.net, self.turn_had_at, self.knocks, self.rounds_without_head) = (net, LONG_AGO, 0, 0);
-        (self.head_start, self.beside_at) = (None, LONG_AGO);
+        (self.head_start, self.beside_at, self.unanswered) = (None, LONG_AGO, Unanswered::default());
     }
 
     fn name(&self) -> NodeId {

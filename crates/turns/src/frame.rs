@@ -139,7 +139,8 @@ impl Call {
     fn write(&self, bytes: &mut Vec<u8>) {
         let mut last = 0;
         let step = |&(station, size): &(NodeId, Size)| {
-            (i64::from(station.0) - std::mem::replace(&mut last, station.0.into())) << Size::BITS | i64::from(size.0)
+            let step = station.0.wrapping_sub(std::mem::replace(&mut last, station.0)).cast_signed();
+            i64::from(step) << Size::BITS | i64::from(size.0)
         };
         let steps: Vec<i64> = self.turns.iter().map(step).collect();
         put(

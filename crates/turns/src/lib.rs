@@ -20,7 +20,7 @@ mod roll;
 mod timing;
 mod transfers;
 
-pub use access::{Access, Grant, Heard, Need, Plight, Seat, Slot};
+pub use access::{Access, Grant, Heard, Need, Overheard, Plight, Seat, Slot};
 pub use frame::{Initial, Letter};
 pub use incidents::Mark;
 pub use load::Load;

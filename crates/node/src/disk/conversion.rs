@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use echelon_api::TEXT_BYTES_MAX;
 use echelon_crdt::{Card, Incarnation, Sample, Track, TrackId, Values};
-use echelon_incident::layout::{self, Decode, Encode};
+use echelon_incident::layout::{self, Decode, Encode, Tail};
 use echelon_incident::{Catalogue, Credentials, Incident, NodeId, ReadingKind};
 
 use super::attic::{AllTracks, forget_sums};
@@ -90,11 +90,12 @@ impl Converting<'_> {
             (map.is_inherited, map.tells) = (track.is_some_and(is_old), track.is_some_and(|track| track.device == me));
             map.critical(event);
         })?;
-        self.table(Table::Maydays, |map, _, (id, _, call, _): &mut OpenRow| {
+        self.table(Table::Maydays, |map, _, (id, _, call, (_, Tail((.., Tail(proof))))): &mut OpenRow| {
             let signed = call.event.clone();
             map.is_inherited = is_old(id.track);
             map.critical(&mut call.event);
             call.witness.take_if(|_| call.event != signed);
+            proof.take_if(|_| call.event != signed);
         })?;
         self.table(Table::History, |map, _, (_, chunk): &mut (Incarnation, Vec<Logged>)| {
             for entry in chunk {

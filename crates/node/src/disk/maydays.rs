@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use echelon_crdt::{Clearing, EventId, Fix, Incarnation, Location, Sighting, Time};
 use echelon_incident::layout::Tail;
-use echelon_incident::{Incident, NodeId};
+use echelon_incident::{Incident, NodeId, RadioSignature};
 
 use super::{Row, Saver, Table, put};
 use crate::replica::is_sound_clearing;
@@ -13,8 +13,8 @@ use crate::{Disk, DiskError, Write};
 
 /// With its order of arrival.
 pub(super) type OpenRow = (EventId, u64, Call, Known);
-/// Where its caller was when the row was written, and in which start; the rank of its own start; and who may have cleared it.
-type Known = (Option<Location>, Tail<(Incarnation, u32, Option<NodeId>)>);
+/// Where its caller was when the row was written, and in which start; the rank of its own start; who may have cleared it; and its caller's signature.
+type Known = (Option<Location>, Tail<(Incarnation, u32, Option<NodeId>, Tail<Option<RadioSignature>>)>);
 
 pub fn put_mayday(id: EventId, order: u64, call: &Call, location: Option<Location>) -> Write {
     put(Row::Mayday(id).key(), &(id, order, call, location))
@@ -24,7 +24,7 @@ pub fn put_clearing(id: EventId, clearing: &Clearing) -> Write {
     put(Row::Clearing(id).key(), &(id, clearing))
 }
 
-pub(super) fn is_sound_mayday(incident: &Incident, (id, _, call, (_, Tail((.., clearer)))): &OpenRow) -> bool {
+pub(super) fn is_sound_mayday(incident: &Incident, (id, _, call, (_, Tail((.., clearer, _)))): &OpenRow) -> bool {
     id.fits(&incident.tree)
         && clearer.is_none_or(|unit| incident.tree.is_unit(unit))
         && call.event.readings.fits(incident.settings.catalogue.readings.len())
@@ -36,7 +36,8 @@ pub fn write_mayday(replica: &Replica, id: EventId) -> Option<Write> {
     let call = open.call.as_ref().expect("only what is saved is paged out");
     let (seen, rank) = (replica.location(replica.maydays.caller(id)), replica.rank_of_start(id.track).unwrap_or(0));
     let location = seen.map(|Sighting { rank, events, fix, .. }| Location { version: (rank, events), fix });
-    let tail = Tail((seen.map_or(Sighting::UNNAMED, |seen| seen.start), rank, open.maybe_cleared_by));
+    let proof = Tail(open.proof.as_deref().cloned());
+    let tail = Tail((seen.map_or(Sighting::UNNAMED, |seen| seen.start), rank, open.maybe_cleared_by, proof));
     Some(put(Row::Mayday(id).key(), &(id, open.order, &**call, (location, tail))))
 }
 
@@ -45,10 +46,11 @@ pub fn read_maydays(disk: &dyn Disk, incident: &Incident, now: Time) -> Result<M
     Table::Maydays.each(
         disk,
         |row| is_sound_mayday(incident, row),
-        |(id, order, call, (location, Tail((start, rank, clearer)))): OpenRow| {
+        |(id, order, call, (location, Tail((start, rank, clearer, Tail(proof))))): OpenRow| {
             maydays.load(id, order, call);
             maydays.note_rank(id, rank, None);
             clearer.into_iter().for_each(|unit| _ = maydays.note_old_notice(id, unit));
+            proof.into_iter().for_each(|proof| _ = maydays.note_proof(id, proof));
             if let Some(Location { version: (rank, events), fix }) = location {
                 maydays.locate(now, maydays.caller(id), Sighting { start, rank, events, fix: Fix { at: None, ..fix } });
             }

@@ -11,6 +11,7 @@ mod nets;
 mod overtaking;
 mod receive;
 mod records;
+mod repeaters;
 mod send;
 mod sessions;
 mod shares;

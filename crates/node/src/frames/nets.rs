@@ -117,7 +117,7 @@ impl Framing<'_> {
         self.peers.nets = Some(nets);
     }
 
-    fn put_on_air(&mut self, role: Role, frames: Vec<Vec<u8>>) {
+    pub(super) fn put_on_air(&mut self, role: Role, frames: Vec<Vec<u8>>) {
         self.counters.frames_sent += frames.len() as u64;
         self.outputs.extend(frames.into_iter().map(|bytes| Output::Frame { role, bytes }));
     }

@@ -63,9 +63,7 @@ impl Framing<'_> {
     /// On a repeater. Each tick takes one of those whose parent is in reach, and one of the rest.
     fn summon_missing_units(&mut self) {
         let (tree, reach) = (&self.incident.tree, self.replica.reach());
-        let is_known_to_all =
-            |change: &TreeChange| self.incident.first_repeaters.iter().any(|first| **first == *change);
-        if self.own_particulars().all(is_known_to_all) {
+        if self.replica.new_repeaters().all(|repeater| repeater != self.me) {
             return;
         }
         let missing = tree.units_in(tree.top()).minus(reach).minus(tree.retired()).minus(&tree.posts());
@@ -174,7 +172,7 @@ impl Framing<'_> {
     }
 
     /// Its particulars, after the warrants that are needed to check them.
-    fn proofs(&self) -> impl Iterator<Item = &TreeChange> {
+    pub(super) fn proofs(&self) -> impl Iterator<Item = &TreeChange> {
         let warrants = self.own_particulars().flat_map(|change| self.incident.tree.keys_of_signer(change));
         let warrants = BTreeMap::from_iter(warrants.map(|warrant| (warrant.id(), warrant)));
         warrants.into_values().chain(self.own_particulars())

@@ -162,6 +162,11 @@ impl Node {
                     self.receive_items(Items::new(origin, frame, &bytes));
                 }
             }
+            Item::Remark { remark: Remark::HeardAt { to, radio, address }, .. }
+                if to == self.me && self.incident.tree.is_repeater(to) =>
+            {
+                self.framer().summon_to_repeater(radio, &address);
+            }
             Item::Card { device, ref card, .. } => {
                 self.writer().weigh_own_card(device, card);
                 return self.replicator().receive_item(origin, item);

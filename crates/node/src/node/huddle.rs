@@ -9,7 +9,7 @@ use super::Node;
 use crate::Output;
 use crate::peer::{Huddle, Word};
 use crate::sync::{Origin, authorship};
-use crate::wire::{Beacon, Gift, Label, Talk};
+use crate::wire::{Beacon, Gift, Kind, Label, Talk};
 
 /// What it holds is listed no more often than this, unless a mate has just added to it.
 const STOCKED_FOR: Time = 100 * MILLISECOND;
@@ -53,6 +53,8 @@ impl Node {
     }
 
     fn take_stock(&mut self, huddle: &mut Huddle) {
+        let saved = self.replica.maydays.proofs();
+        huddle.proofs.extend(saved.map(|(id, proof)| (Label::new(Kind::Mayday, &id), proof.clone())));
         let stock = self.framer().stock(&huddle.proofs);
         huddle.sessions.set_directory(self.incident.clone());
         huddle.drop_mates(self.now, |id| self.replica.amendments.refuses(id) || stock.shuts_out.contains(id.0));
@@ -88,17 +90,16 @@ impl Node {
         self.outputs.extend(frames.into_iter().map(|bytes| Output::Frame { role: Role::Child, bytes }));
     }
 
-    /// A device holds only its own division's roster, so it could not know that a radio of another has been revoked.
+    /// It may be of any division, as a device on a net is sent every revocation.
     fn is_mate(&self, huddle: &Huddle, id: NodeId) -> bool {
-        let is_listed = || {
-            self.route.interest.wants_card(&self.replica, id, self.replica.crew_of(id))
-                && !self.replica.lacks_enrolment(id)
-        };
         let is_shut_out = self.replica.amendments.refuses(id) || huddle.stock.shuts_out.contains(id.0);
-        self.incident.tree.is_device(id) && id != self.me && is_listed() && !is_shut_out
+        self.incident.tree.is_device(id) && id != self.me && !is_shut_out
     }
 
     pub(super) fn receive_from_mate(&mut self, from: NodeId, letter: Letter) {
+        if self.incident.tree.is_repeater(from) {
+            return self.replicator().receive_summons(&letter.bytes);
+        }
         self.in_huddle(|node, huddle| {
             if letter.to == Some(from) {
                 let is_certified = |(key, certificate): (_, _)| node.incident.certifies(from, &key, &certificate);

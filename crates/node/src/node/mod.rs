@@ -328,6 +328,7 @@ impl Node {
         self.reroute();
         self.framer().summon_silent_units();
         self.framer().introduce_silent_parent();
+        self.framer().announce_new_repeater();
         self.saver().tick();
         self.writer().tick();
         self.presence().tick();

@@ -11,6 +11,13 @@ impl Replica {
         tree.up_to_host(crew).flat_map(|unit| tree.changes_of(unit)).any(|change| !change.is_move())
     }
 
+    /// The repeaters that a radio can't dial from its folder alone.
+    pub fn new_repeaters(&self) -> impl Iterator<Item = NodeId> {
+        let (tree, first) = (self.tree(), &self.incident.first_repeaters);
+        let is_new = move |&unit: &NodeId| tree.changes_of(unit).any(|change| !first.contains(change));
+        Vec::from_iter(tree.repeaters().iter().map(NodeId)).into_iter().filter(is_new)
+    }
+
     /// The radios of its team that may have no other way up than this crew.
     pub fn dependants_of(&self, crew: NodeId) -> Vec<NodeId> {
         let depends = |&radio: &NodeId| {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use echelon_crdt::{
     Card, Clearing, EventId, Fix, SECOND, Sample, Seal, Sighting, SourceId, Time, Witness, fingerprint,
 };
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, RadioSignature};
 use locations::Locations;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,8 @@ pub struct Open {
     pub call: Option<Box<Call>>,
     /// The issuer of a notice with which release 0.2 cleared it. That release could take such a clearing back.
     pub maybe_cleared_by: Option<NodeId>,
+    /// On a device that was given it in a huddle, its caller's signature. Without that no one would take it from there.
+    pub proof: Option<Box<RadioSignature>>,
 }
 
 /// One device's cleared maydays.
@@ -198,6 +200,7 @@ impl Maydays {
                 seal: call.event.stamp().seal,
                 call: Some(Box::new(call)),
                 maybe_cleared_by: None,
+                proof: None,
             },
         );
         // A source is at the point of its call until any other word of it comes.
@@ -220,6 +223,17 @@ impl Maydays {
     pub fn note_old_notice(&mut self, id: EventId, issuer: NodeId) -> bool {
         let open = self.open.get_mut(&id).filter(|open| open.maybe_cleared_by.is_none());
         open.map(|open| open.maybe_cleared_by = Some(issuer)).is_some()
+    }
+
+    /// Returns whether it is open, and had none.
+    pub fn note_proof(&mut self, id: EventId, proof: RadioSignature) -> bool {
+        let open = self.open.get_mut(&id).filter(|open| open.proof.is_none());
+        open.map(|open| open.proof = Some(Box::new(proof))).is_some()
+    }
+
+    /// The open ones that have their callers' signatures.
+    pub fn proofs(&self) -> impl Iterator<Item = (EventId, &RadioSignature)> {
+        self.open.iter().filter_map(|(&id, open)| Some((id, open.proof.as_deref()?)))
     }
 
     /// For one whose row is to be written again, and whose event may have been paged out.

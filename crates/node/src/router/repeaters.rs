@@ -35,6 +35,8 @@ impl Routing<'_> {
         else {
             return;
         };
+        let is_linked = self.peers.values().any(|peer| peer.is_alive);
+        let confirmed_at = self.peers.keys().filter_map(|&id| Some(self.endpoint.session(id)?.confirmed_at())).max();
         let mut usual = self.peers.iter().filter(|&(&id, peer)| peer.is_alive && !tree.is_repeater(id));
         let is_lacking = !tree.repeaters().is_empty()
             && now - self.started_at >= CUT_OFF_AFTER_START.at(self.replica.path_period)
@@ -46,6 +48,7 @@ impl Routing<'_> {
         let is_cut_off = is_cut_off || (is_lacking && had.is_some());
         if let Some(net) = self.peers.net_mut(Role::Child) {
             net.cut_off_since = since;
+            net.access.set_linked(now, is_linked, confirmed_at);
             net.access.set_cut_off(now, is_cut_off);
         }
         if self.repeater_on_net() != had {

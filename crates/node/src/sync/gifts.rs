@@ -1,31 +1,29 @@
 //! Takes what a crew-mate has given in a huddle. A mate is believed in its own maydays and messages, and otherwise only in what is
 //! signed. So another's have no age here, and an order is hearsay.
 //!
-//! A caller may never reach a relay again. So a device that does hands in the maydays that it was given, with their signatures.
+//! A caller may never reach a relay again. So a device saves the maydays that it is given with their signatures, and hands them in.
 
 use std::collections::BTreeMap;
 
 use echelon_crdt::{EventId, SECOND, Sample, Time};
-use echelon_incident::{Incident, NodeId};
+use echelon_incident::{Incident, NodeId, RadioSignature};
 
 use super::{Origin, Replicating};
 use crate::peer::{Class, Cue, Key};
 use crate::signing::Statement;
 use crate::telemetry::{decode_marked, encode_marked};
-use crate::wire::{Background, Gift, Item, Kind, Label, Remark, Signed};
+use crate::wire::{Background, Gift, Item, Kind, Label, Remark, Signed, Whereabouts};
 
 /// A caller that is back too has been heard by then.
 const HANDED_IN_AFTER: Time = 20 * SECOND;
 const HANDED_IN_AGAIN_AFTER: Time = 30 * SECOND;
-const CARRIED_MAX: usize = 256;
 /// They must leave room for a comparison's remarks.
 const QUEUED_MAX: usize = 4;
 
-/// On a device, its mates' open maydays that came in a huddle.
+/// On a device, when it last handed in each open mayday that came in a huddle.
 #[derive(Default)]
 pub struct Carried {
-    /// Each with when it was last handed in.
-    maydays: BTreeMap<EventId, (Gift, Option<Time>)>,
+    handed_at: BTreeMap<EventId, Time>,
     alone_at: Time,
 }
 
@@ -41,6 +39,17 @@ pub fn authorship(incident: &Incident, item: &Item) -> Option<(NodeId, Label, St
         }
         _ => None,
     }
+}
+
+fn mayday(id: EventId, sample: Vec<u8>, whereabouts: Option<Whereabouts>) -> Item {
+    let background = Background::default();
+    Item::Mayday { id, sample, whereabouts, background, witness: None, moved: None, wants_confirmation: false }
+}
+
+/// With only what its caller has signed.
+fn bare_mayday(incident: &Incident, now: Time, id: EventId, event: &Sample) -> Item {
+    let event = Sample { at: None, ..event.clone() };
+    mayday(id, encode_marked(&incident.settings.catalogue, now, &[&event], false), None)
 }
 
 impl Replicating<'_> {
@@ -80,38 +89,44 @@ impl Replicating<'_> {
         for card in item.card_within(self.incident, origin.peer).into_iter().filter(|_| origin.peer == author) {
             self.counters.items_malformed += u64::from(self.receive_item(origin, card).is_err());
         }
-        if let (&Item::Mayday { id, .. }, true) = (item, self.is_device) {
-            self.route.interest.wants_maydays_of(self.replica, author).then_some(())?;
-            self.carry(id, Gift { item: self.believed(item.clone(), &statement, false)?, proof: proof.clone() });
-        }
+        let carried = if let (&Item::Mayday { id, .. }, true) = (item, self.is_device) { Some(id) } else { None };
+        (carried.is_none() || self.route.interest.wants_maydays_of(self.replica, author)).then_some(())?;
         let item = self.believed(item.clone(), &statement, origin.peer == author)?;
         self.counters.items_malformed += u64::from(self.receive_item(Origin { peer: author, ..origin }, item).is_err());
+        if let Some((id, proof)) = carried.zip(proof.clone()) {
+            self.carry(id, proof);
+        }
         Some(label)
     }
 
-    fn carry(&mut self, id: EventId, gift: Gift) {
-        if self.state.carried.maydays.len() < CARRIED_MAX {
-            self.state.carried.maydays.entry(id).or_insert((gift, None));
+    fn carry(&mut self, id: EventId, proof: RadioSignature) {
+        if self.replica.maydays.note_proof(id, proof) {
+            self.save_mayday_again(id);
+            self.saver.save_soon(self.now);
         }
         self.peers.exchanges_mut().for_each(|with| with.resync.note(self.now, Cue::MayDiffer));
     }
 
-    /// Hands in each whose caller is absent, once, and each that a comparison has found the relay to lack.
+    /// Hands in each whose caller is absent, once in a start, and each that a comparison has found the relay to lack.
     pub fn hand_in_carried(&mut self, is_alone: bool) {
-        let (Carried { maydays, alone_at }, now) = (&mut self.state.carried, self.now);
+        let (Carried { handed_at, alone_at }, now) = (&mut self.state.carried, self.now);
         *alone_at = if is_alone { now } else { *alone_at };
-        maydays.retain(|id, _| self.replica.maydays.open().contains_key(id));
+        handed_at.retain(|id, _| self.replica.maydays.open().contains_key(id));
         let upstream = self.peers.live_upstreams().next().map(|(id, _)| id);
         let Some(upstream) = upstream.filter(|_| !is_alone) else { return };
-        for (&id, (gift, handed_at)) in maydays {
-            let is_absent = now - *alone_at > HANDED_IN_AFTER && !self.replica.is_present(id.device());
+        let has_waited = now - self.started_at.max(*alone_at) > HANDED_IN_AFTER;
+        for (id, proof) in self.replica.maydays.proofs() {
+            let is_absent = has_waited && !self.replica.is_present(id.device());
             let is_lacked = self.peers.is_pending(Key::Mayday(id));
-            let is_due = handed_at.map_or(is_absent || is_lacked, |at| is_lacked && now - at > HANDED_IN_AGAIN_AFTER);
+            let is_due =
+                handed_at.get(&id).map_or(is_absent || is_lacked, |at| is_lacked && now - at > HANDED_IN_AGAIN_AFTER);
+            let Some(Ok(Some(call))) = is_due.then(|| self.saver.mayday(&self.replica.maydays, id)) else { continue };
+            let gift = Gift { item: bare_mayday(self.incident, now, id, &call.event), proof: Some(proof.clone()) };
             let has_room = |outbox: &crate::peer::Outbox| {
                 outbox.count_remarks(|remark| matches!(remark, Remark::Carried(_))) < QUEUED_MAX
             };
-            if is_due && self.peers.post(now, upstream, Class::Urgent, Remark::Carried(gift.clone().into()), has_room) {
-                *handed_at = Some(now);
+            if self.peers.post(now, upstream, Class::Urgent, Remark::Carried(gift.into()), has_room) {
+                handed_at.insert(id, now);
             }
         }
     }
@@ -127,18 +142,8 @@ impl Replicating<'_> {
     /// Without what no signature covers, unless it comes from its author.
     fn believed(&self, item: Item, statement: &Statement, is_first_hand: bool) -> Option<Item> {
         Some(match (item, statement) {
-            (Item::Mayday { id, sample, whereabouts, .. }, Statement::Raised(_, event)) => Item::Mayday {
-                id,
-                sample: match is_first_hand {
-                    true => sample,
-                    false => encode_marked(&self.incident.settings.catalogue, self.now, &[event], false),
-                },
-                whereabouts: whereabouts.filter(|_| is_first_hand),
-                background: Background::default(),
-                witness: None,
-                moved: None,
-                wants_confirmation: false,
-            },
+            (Item::Mayday { id, sample, whereabouts, .. }, _) if is_first_hand => mayday(id, sample, whereabouts),
+            (Item::Mayday { id, .. }, Statement::Raised(_, event)) => bare_mayday(self.incident, self.now, id, event),
             (Item::Message { id, to, is_direct, text, age, .. }, _) => {
                 let age = age.filter(|_| is_first_hand);
                 Item::Message { id, to, is_direct, text, age, rulings: Default::default() }

@@ -140,6 +140,50 @@ fn mates_hand_in_the_mayday_of_a_caller_whose_radio_has_died() {
 }
 
 #[test]
+fn a_dead_callers_mayday_outlasts_a_restart_of_every_mate_and_is_handed_on_and_in() {
+    for last in [MATE, THIRD] {
+        let mut cluster = crews(3, 0.0, 1);
+        leave_relays(&mut cluster, 3);
+        cluster.kill(THIRD);
+        let mayday = call_mayday(&mut cluster, DEVICE, "pinned down");
+        cluster.expect("a mate has it", |it| maydays(it, MATE).len() == 1);
+        cluster.kill(DEVICE);
+        cluster.run_for(SECOND);
+        cluster.restart(MATE, StartDisk::Kept);
+        if last == THIRD {
+            cluster.start(THIRD, StartDisk::Kept);
+            cluster.run_for(MINUTE);
+            cluster.kill(MATE);
+            cluster.restart(THIRD, StartDisk::Kept);
+        }
+        cluster.heal();
+        expect_open(&mut cluster, &["ic"], &[&mayday]);
+        assert_eq!(maydays(&mut cluster, "ic"), [(DEVICE.into(), "pinned down".into())]);
+    }
+}
+
+#[test]
+fn a_radio_that_joins_from_another_division_shares_evacuations_and_maydays_with_its_new_mates() {
+    let (mut cluster, newcomer) =
+        (Cluster::ready_on_nets("2x1x2x3", "tiers = ['crew']\nhidden = 0.0", 1), "d2-s1-c1-u1");
+    let cut = miss(&mut cluster, newcomer);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(MATE, &order);
+    leave_relays(&mut cluster, 3);
+    cluster.stray(newcomer);
+    cluster.call(newcomer, place(CREW)).unwrap();
+    cluster.walk(newcomer, CREW);
+    cluster.mend(cut);
+    cluster.expect_delivery(newcomer, &order);
+    call_mayday(&mut cluster, newcomer, "pinned down");
+    call_mayday(&mut cluster, MATE, "trapped");
+    cluster.expect("each has both", |it| [newcomer, MATE, THIRD].iter().all(|radio| maydays(it, radio).len() == 2));
+    cluster.kill(newcomer);
+    cluster.heal();
+    cluster.expect("ic has both", |it| maydays(it, "ic").len() == 2);
+}
+
+#[test]
 fn a_radio_that_another_division_has_revoked_gets_nothing() {
     let (mut cluster, stolen) = (Cluster::ready_on_nets("2x1x2x3", "tiers = ['crew']\nhidden = 0.0", 1), "d2-s1-c1-u1");
     let cut = miss(&mut cluster, stolen);

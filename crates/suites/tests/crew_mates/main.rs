@@ -3,6 +3,7 @@
 mod captured;
 mod huddles;
 mod strays;
+mod unheard;
 
 use echelon_api::*;
 use echelon_sim::Cluster;

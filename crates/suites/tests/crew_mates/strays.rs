@@ -141,13 +141,3 @@ fn with_two_strays_in_each_crew_every_promise_holds_under_load() {
     let report = run(&text.parse().unwrap(), &Options::default()).unwrap();
     assert!(report.ok, "{report}");
 }
-
-#[test]
-#[should_panic(expected = "bug 3924")]
-fn open_a_radio_that_hears_its_relay_and_is_not_heard_is_carried() {
-    let scenario = "shape = '1x1x1x4'\nneighbours = false\n[net]\ntiers = ['crew']\nhidden = 0.0";
-    let mut cluster = Cluster::ready_as(scenario, 1);
-    cluster.cut_uplink(DEVICE, echelon_scenario::CutDirection::Up);
-    call_mayday(&mut cluster, DEVICE, "pinned down");
-    assert!(cluster.run_until(MINUTE, |it| maydays(it, "ic").len() == 1), "bug 3924");
-}

@@ -6,6 +6,7 @@ mod guests;
 mod judged_reach;
 mod link_faults;
 mod long_items;
+mod new_repeaters;
 mod passing;
 mod presence;
 mod presence_outages;

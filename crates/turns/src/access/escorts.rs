@@ -60,6 +60,7 @@ impl Access {
             (Role::Standby, Role::Child, false) if frame.is_lost => {
                 return Ok(Frame { via: None, call: None, ..frame });
             }
+            (Role::Head | Role::Standby, Role::Child, false) => self.errands.note_heard(frame.from),
             (Role::Standby, Role::Head, true) => self.head_heard_at = now,
             _ => {}
         }
@@ -90,7 +91,8 @@ impl Access {
             let down = self.slot_down(now, stray, mate, up);
             // The mate must have heard the last copy before it begins. Whole frames seldom fill their slot.
             let out = if up < Size::FRAME { self.slot_for(timing.turn(up) + timing.delay - gap) } else { up };
-            turns.extend(Escort { mate, stray, down, out, up }.to_turns());
+            let is_heard = self.errands.begin_escort(stray);
+            turns.extend(Escort { mate, stray, down, out, up, is_heard }.to_turns());
         }
         turns
     }

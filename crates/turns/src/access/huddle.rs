@@ -1,5 +1,5 @@
 //! With no caller in range there are no turns. Crew-mates then speak to each other whenever their radios find the channel clear, in
-//! frames that name their own sender as the mate.
+//! frames that name their own sender as the mate. A repeater makes itself known in such frames too.
 
 use echelon_incident::Role;
 
@@ -87,7 +87,8 @@ impl Access {
         if frame.is_lost {
             self.huddling.stranded_heard_at = now;
         }
-        let is_heeded = self.plight(now).is_some_and(|plight| plight != Plight::Helping || frame.is_lost);
+        let is_heeded = self.is_repeater(frame.from)
+            || self.plight(now).is_some_and(|plight| plight != Plight::Helping || frame.is_lost);
         let (from, me) = (frame.from, self.me);
         let is_ours = |letter: &Letter| is_heeded && letter.to.is_none_or(|to| to == me || to == from);
         let ours = Vec::from_iter(frame.letters.into_iter().filter(|(letter, _)| is_ours(letter)));
@@ -101,8 +102,8 @@ impl Access {
             return Vec::new();
         }
         let is_lost = self.plight(now) == Some(Plight::Stranded);
-        let heading =
-            Frame { via: Some(Via { mate: self.me, is_repeat: false }), is_lost, need: Need::None, ..self.frame() };
+        let via = Some(Via { mate: self.me, is_repeat: false });
+        let heading = Frame { role: Role::Child, via, is_lost, need: Need::None, ..self.frame() };
         let frames = pack(&self.timing, &heading, &[letter], copies);
         self.sent_until = self.sent_until.max(now) + self.length_of(&frames);
         self.huddling.air += self.length_of(&frames);

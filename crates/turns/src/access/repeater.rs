@@ -7,6 +7,7 @@
 //! A repeater and a head that don't hear each other would begin their bursts together, and each would talk into the other's long ones.
 //! So the devices say when they hear both, and each caller then waits for a turn in the other's round before it calls again.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use echelon_incident::{NodeId, Role};
@@ -28,6 +29,18 @@ const HEADS_BURST_MAX: Time = 1_200 * MILLISECOND;
 /// The copies of a repeater's first call take no longer than this.
 const FIRST_CALL: Time = 160 * MILLISECOND;
 
+/// Anyone can claim any name in a frame.
+const OVERHEARD_MAX: usize = 64;
+
+/// What a repeater has heard of a station on its channel.
+#[derive(Debug, Clone, Copy)]
+pub struct Overheard {
+    /// The head of its net.
+    pub net: NodeId,
+    /// Whether it says that it is cut off, or seems to have no caller.
+    pub is_in_need: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Repeating {
     /// Those that repeaters have.
@@ -39,6 +52,7 @@ pub(super) struct Repeating {
     /// On a caller: when a device that hears a repeater last had a turn on its own net, and when a turn of the other caller was last heard.
     shared_at: Option<Time>,
     other_heard_at: Option<Time>,
+    overheard: BTreeMap<NodeId, Overheard>,
 }
 
 impl Access {
@@ -68,6 +82,11 @@ impl Access {
     /// The one whose rounds this device takes part in.
     pub fn repeater(&self) -> Option<NodeId> {
         self.repeating.followed.map(|(repeater, ..)| repeater)
+    }
+
+    /// On a repeater, the stations that it has heard since it was last asked.
+    pub fn take_overheard(&mut self) -> BTreeMap<NodeId, Overheard> {
+        std::mem::take(&mut self.repeating.overheard)
     }
 
     /// Whether this is a repeater that has no one to call.
@@ -110,6 +129,18 @@ impl Access {
         let is_direct = frame.via.is_none_or(|via| !via.is_repeat);
         if self.is_repeater(self.me) && !is_cut_off && frame.cut_off.is_some() && is_direct {
             self.take_on(now, frame.from);
+        }
+        if self.is_repeater(self.me)
+            && frame.role == Role::Child
+            && is_direct
+            && self.repeating.overheard.len() < OVERHEARD_MAX
+        {
+            let is_in_huddle = frame.via.is_some_and(|via| via.mate == frame.from);
+            let is_in_need = frame.cut_off.is_some()
+                || self.is_repeater(frame.net)
+                || is_in_huddle
+                || (frame.is_lost && frame.taken == 0);
+            self.repeating.overheard.insert(frame.from, Overheard { net: frame.net, is_in_need });
         }
         if self.role != Role::Child {
             self.note_other_caller(now, &frame);

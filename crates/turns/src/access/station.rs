@@ -166,6 +166,9 @@ impl Access {
         let wants_more = is_knock || (has_rest && slot == Slot::Turn) || likely_lost > 0;
         let frame = Frame { need: self.need.max(if wants_more { Need::Soon } else { Need::None }), ..self.frame() };
         self.knocks += 1;
+        if is_knock && !is_blind {
+            self.unanswered.note_knock(now);
+        }
         // A newcomer's first knock is made again at the next door.
         let next_door = self.next_door.take().filter(|_| slot == Slot::Knock && self.knocks == 1);
         self.turn = next_door.filter(|&at| at > now).map(|at| (at, None, caller));

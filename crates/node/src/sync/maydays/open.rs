@@ -244,7 +244,7 @@ impl Replicating<'_> {
     }
 
     /// More is known of an open one. If its event can't be read back, its row stays as it is.
-    pub(super) fn save_mayday_again(&mut self, id: EventId) {
+    pub(in crate::sync) fn save_mayday_again(&mut self, id: EventId) {
         self.changes.push_back(Change::Maydays);
         if let Ok(Some(call)) = self.saver.mayday(&self.replica.maydays, id) {
             self.replica.maydays.recall(id, call);

@@ -1,12 +1,12 @@
 //! Spreads enrolments and revocations, and asks for those that a radio's records have overtaken.
 //!
 //! An amendment goes where its devices' cards go, and where a roll call names them. One that kills a key also goes to every
-//! unit, as a stolen radio can be carried to any crew.
+//! unit, as a stolen radio can be carried to any crew, and to every device on a net, which may meet it in a huddle.
 
 use std::sync::Arc;
 
 use echelon_crdt::{SECOND, Time};
-use echelon_incident::{Amendment, AmendmentId, Edit, IdSet, NodeId, Tier};
+use echelon_incident::{Amendment, AmendmentId, Edit, IdSet, NodeId, Role, Tier};
 
 use crate::change::Change;
 use crate::disk::Row;
@@ -43,7 +43,8 @@ impl Interest {
         {
             Some(Section::Roster)
         } else {
-            (!self.is_device() && !amendment.retires().is_empty()).then_some(Section::History)
+            let may_meet_it = !self.is_device() || replica.incident.settings.allows_radio(Tier::Device, Role::Child);
+            (may_meet_it && !amendment.retires().is_empty()).then_some(Section::History)
         }
     }
 }

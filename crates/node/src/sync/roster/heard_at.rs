@@ -2,8 +2,11 @@
 //!
 //! The crews that know the address may all burn. So each also leaves its radios' with its *keeper*, the nearest unit above it on
 //! another machine, which passes them to any crew of that team which the radios can't dial from their folders.
+//!
+//! A new repeater may have to summon any radio. So while there is one, keepers give the posts the addresses of those that are absent,
+//! and a post hands those to the repeater in turn.
 
-use echelon_crdt::{SECOND, Time};
+use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Topology};
 
 use crate::disk::{Row, Saver};
@@ -19,6 +22,10 @@ const QUEUED_MAX: usize = 32;
 const OWN_QUEUED_MAX: usize = 10;
 /// An address may overtake its radio's card, so a unit keeps up to this many in all without knowing why.
 const UNEXPLAINED_MAX: usize = 256;
+/// How many addresses a post hands a repeater in a tick, and among how many absent radios it looks for them. Their summonses take
+/// about a third of the repeater's air.
+const HANDED_MAX: usize = 4;
+const SOUGHT_AMONG: usize = 64;
 const PRUNED_EVERY: Time = 600 * SECOND;
 
 fn keeper_of(tree: &Topology, crew: NodeId) -> Option<NodeId> {
@@ -37,7 +44,8 @@ fn count_queued(outbox: &Outbox) -> usize {
 
 fn is_of_use(replica: &Replica, unit: NodeId, radio: NodeId) -> bool {
     let (tree, crew) = (replica.tree(), replica.crew_of(radio));
-    (tree.team_of(crew) == tree.team_of(unit) || keeper_of(tree, crew) == Some(unit))
+    let is_for_repeaters = || tree.is_post(unit) && replica.new_repeaters().next().is_some();
+    (tree.team_of(crew) == tree.team_of(unit) || keeper_of(tree, crew) == Some(unit) || is_for_repeaters())
         && !replica.amendments.shut_out().contains(radio.0)
 }
 
@@ -72,14 +80,40 @@ impl Replicating<'_> {
                 due.extend(replica.dependants_of(crew).into_iter().map(|radio| (crew, radio)));
             }
         }
+        if !self.is_device && !tree.is_post(me) && self.progress.ready && replica.new_repeaters().next().is_some() {
+            let absent = IdSet::union(crews_kept_by(tree, me).map(|crew| replica.absent_in(crew)));
+            due.extend(tree.posts().iter().flat_map(|post| absent.iter().map(move |it| (NodeId(post), NodeId(it)))));
+        }
         // One that is out of reach may lose its disk, or what is on its way there.
         let is_in_reach = |unit: &NodeId| replica.reach().contains(unit.0);
         self.peers.exchanges_mut().for_each(|with| with.addresses_told.retain(|to, _| is_in_reach(to)));
         due.retain(|(to, _)| is_in_reach(to));
         due.into_iter().for_each(|(to, radio)| _ = self.tell_address(to, radio));
+        if self.incident.tree.is_post(me) && self.progress.ready {
+            Vec::from_iter(self.replica.new_repeaters()).into_iter().for_each(|it| _ = self.hand_addresses_to(it));
+        }
         if self.now % PRUNED_EVERY < SECOND && self.progress.ready {
             self.drop_needless_addresses();
         }
+    }
+
+    /// On a post. It goes round the absent radios, and the repeater keeps nothing.
+    fn hand_addresses_to(&mut self, repeater: NodeId) -> Option<()> {
+        let peer = self.peers.get_mut(&repeater).filter(|peer| peer.is_alive && peer.is_attached())?;
+        let with = peer.exchange.as_mut().filter(|with| count_queued(&with.outbox) < HANDED_MAX)?;
+        let (absent, told) =
+            (self.replica.absent_in(self.incident.tree.top()), with.addresses_told.entry(repeater).or_default());
+        if absent.minus(told).is_empty() {
+            *told = IdSet::default();
+        }
+        let rest = absent.minus(told);
+        let tried = rest.iter().take(SOUGHT_AMONG).map(NodeId).inspect(|radio| _ = told.insert(radio.0));
+        let found = tried.filter_map(|radio| Some((radio, last_heard_at(self.replica, self.saver, radio)?)));
+        for (radio, address) in Vec::from_iter(found.take(HANDED_MAX)) {
+            with.outbox.post(self.now, Class::Repair, Remark::HeardAt { to: repeater, radio, address });
+        }
+        peer.wake();
+        Some(())
     }
 
     /// Once in a session. One that is only being put by waits until the link has nothing else to catch up on.
