@@ -57,6 +57,17 @@ fn a_stray_that_starts_on_an_empty_disk_has_its_hello_carried() {
 }
 
 #[test]
+fn a_strays_hello_is_carried_where_no_frame_can_hold_it() {
+    for seed in 1..=2 {
+        let mut cluster = Cluster::ready_on_nets("1x1x2x6", "tiers = ['crew']\nhidden = 0.0\nmtu = 200", seed);
+        cluster.stray(DEVICE);
+        let order = cluster.at("ic").evacuate(CREW);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.expect("it has confirmed", |it| it.at("ic").roll_call(&order).pending.is_empty());
+    }
+}
+
+#[test]
 fn any_one_mate_will_do() {
     for last in [MATE, THIRD] {
         let mut cluster = with_stray(3, 1);

@@ -5,7 +5,7 @@
 use echelon_incident::{NodeId, Role};
 use rand::Rng;
 
-use super::{Access, Need, Slot};
+use super::{Access, Grant, Need, Slot};
 use crate::frame::{Frame, Via};
 use crate::roll::{CARRIED_ROUTINE, REST};
 use crate::timing::Size;
@@ -203,6 +203,18 @@ impl Access {
         true
     }
 
+    /// A stray's longest turn is two copies of one frame, and a small frame can't hold a hello. So that takes the air of both, in parts.
+    /// Returns whether it does.
+    pub fn make_room_for_hello(&self, grant: &mut Grant, to: NodeId, bytes: usize) -> bool {
+        let is_longest = grant.slot == Slot::Turn && grant.length >= self.timing.turn(Size::FRAME);
+        let is_needed =
+            self.is_astray() && is_longest && grant.load.is_empty() && bytes > grant.load.room_in_parts(Some(to));
+        if is_needed {
+            grant.load.make_room(2);
+        }
+        is_needed
+    }
+
     /// A stray's frames have two hops to cross, so each goes twice. Answers and alarms have their copies already.
     /// Only an escort brings it an acknowledgment, so it asks for one after anything urgent.
     pub(super) fn as_stray_sends(&mut self, frames: Vec<Frame>, slot: Slot, was_urgent: bool) -> Vec<Frame> {
@@ -211,7 +223,8 @@ impl Access {
         }
         self.straying.alarms += u8::from(slot == Slot::Alarm);
         self.straying.has_told = was_urgent && slot == Slot::Turn;
-        let times = if matches!(slot, Slot::Turn | Slot::Knock) { 2 } else { 1 };
+        let is_cut = frames.iter().flat_map(|frame| &frame.letters).any(|(_, part)| part.is_some());
+        let times = if matches!(slot, Slot::Turn | Slot::Knock) && !is_cut { 2 } else { 1 };
         let least = if self.straying.has_told { Need::Soon } else { Need::None };
         let all = frames.iter().cycle().take(times * frames.len());
         all.map(|frame| Frame { need: frame.need.max(least), ..frame.clone() }).collect()

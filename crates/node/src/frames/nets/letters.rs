@@ -121,14 +121,22 @@ impl Framing<'_> {
     pub(super) fn add_hello(&mut self, Sending { net, grant, dialled, .. }: &mut Sending, id: NodeId) {
         let is_due = self.is_hello_due(net, id) && !dialled.contains(&id);
         let hello = is_due.then(|| self.endpoint.dial(self.now, id)).flatten();
-        let fits = |bytes: &Vec<u8>| bytes.len() <= grant.load.room_in_parts(Some(id));
-        let Some(bytes) = hello.map(|(hello, _)| hello.bytes).filter(fits) else { return };
+        let Some(bytes) = hello.map(|(hello, _)| hello.bytes) else { return };
+        let fills_turn = net.access.make_room_for_hello(grant, id, bytes.len());
+        if bytes.len() > grant.load.room_in_parts(Some(id)) {
+            return;
+        }
         grant.load.add(Letter { to: Some(id), bytes }, 1);
+        if fills_turn {
+            grant.load.make_room(0);
+        }
         net.access.expect(id, Reply::Full);
         dialled.push(id);
         if let Some((due, sent)) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut()) {
             *sent = sent.saturating_add(1);
-            let wait = (2 * net.access.period() * Time::from(1 + *sent / 6)).min(HELLO_PERIODS_MAX);
+            // Most of those in parts are lost on one of their two hops.
+            let period = if fills_turn { net.access.period() / 4 } else { net.access.period() };
+            let wait = (2 * period * Time::from(1 + *sent / 6)).min(HELLO_PERIODS_MAX);
             *due = self.now + wait;
         }
     }
