@@ -38,8 +38,8 @@ class FakeGpsCase(GatewayCase):
                         next_in_backlog = case.made_at + timedelta(milliseconds=1)
                         case.made_at = next_in_backlog if case.lags else datetime.now(UTC) + case.ahead
                         time = case.made_at.isoformat()
-                        fix = {"mode": case.mode(), "time": time, "lat": case.lat, "lon": -120.2}
                         if b"POLL" in line:
+                            fix = {"mode": case.mode(), "time": time, "lat": case.lat, "lon": -120.2}
                             self.wfile.write(json.dumps({"class": "POLL", "tpv": [fix]}).encode() + b"\n")
 
         self.gpsd = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Gpsd)

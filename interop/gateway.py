@@ -1,11 +1,14 @@
 """A radio with its TAK gateway, and the faults that can befall them."""
 
+import json
 import re
 import shutil
 import signal
 import tempfile
 import xml.etree.ElementTree as ET
+from collections.abc import Callable
 from datetime import timedelta
+from pathlib import Path
 from typing import Any
 
 from interop.handset import Handset, remarks
@@ -34,6 +37,15 @@ class GatewayCase(IncidentTest):
         self.start(
             f"tak-{node}", "tak", "--node", node, "--listen", f"127.0.0.1:{port}", "--certs", self.memory
         )
+
+    def await_memory(self, holds: Callable[[Any], object]) -> None:
+        """The gateway writes in the background whatever it has promised to no handset."""
+        file = Path(self.memory, "memory-8087.json")
+        eventually(lambda: file.exists() and holds(json.loads(file.read_text())))
+
+    def await_call_done(self) -> None:
+        """A gateway that is killed sooner confirms the call again when it starts."""
+        self.await_memory(lambda memory: memory["calls"] and not memory["errands"]["waiting"])
 
     def nameless(self, uid: str = "ANDROID-1", port: int = 8087, skew_s: float = 0) -> Handset:
         handset = Handset(port, uid, timedelta(seconds=skew_s))

@@ -7,15 +7,18 @@ from interop.rig import eventually
 
 
 class PollTest(FakeGpsCase):
-    first_poll: float | None = None
+    """The daemon's own tests count the fixes in each minute, in virtual time."""
+
+    # When the last poll came, if it found no fix.
+    missed_at: float | None = 0
 
     def mode(self) -> int:
-        self.first_poll = self.first_poll or time.monotonic()
-        return 1 if (time.monotonic() - self.first_poll + 0.05) % 1 < 0.5 else 3
+        """A poll that comes a whole second after a miss is in that part again, however slow the machine is."""
+        now = time.monotonic()
+        is_in_step = self.missed_at is not None and now - self.missed_at > 0.95
+        self.missed_at = now if is_in_step or now % 1 < 0.5 else None
+        return 3 if self.missed_at is None else 1
 
     def test_a_radio_that_first_polls_in_that_part_gets_its_fixes(self) -> None:
         self.start_radio()
-        eventually(lambda: self.first_poll)
-        # About half of the polls find a fix. Twelve of them would give three or fewer by chance in one run of 14.
-        time.sleep(48)
-        self.assertGreater(len(self.latitudes()), 12)
+        eventually(lambda: len(self.latitudes()) > 12)

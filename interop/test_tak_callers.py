@@ -22,6 +22,7 @@ class CallersTest(GatewayCase):
         self.assertEqual(self.drawn(), [39.1, 39.5])
         self.assertIn("If you move, call again", confirmation)
         self.assertIsNotNone(self.maydays()[0]["last_position_age_ms"])
+        self.await_call_done()
         self.gateway()
         first, second = self.handset(), self.handset("ENGINE")
         second.send(second.alert(at=RIDGE, uid=second.uid), second.position())
@@ -103,6 +104,7 @@ class CallersTest(GatewayCase):
             [mayday] = eventually(lambda: self.maydays(node))  # noqa: B023
             self.assertIsNone(mayday["last_position"])
             self.assertIn("Radio at 39.10000, -120.90000 [no fix yet]", mayday["text"])
+        self.await_call_done()
         self.gateway()
         caller = self.handset("SAW")
         caller.send(caller.alert(at=(0, 0), uid=caller.uid))

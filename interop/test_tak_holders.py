@@ -36,9 +36,9 @@ class HolderTest(GatewayCase):
     def test_command_gets_both_points_if_a_boot_hides_whether_the_first_handset_had_gone(self) -> None:
         old = self.alone()
         old.send(old.position())
-        file = Path(self.memory) / "memory-8087.json"
-        eventually(lambda: self.latitudes() and json.loads(file.read_text())["carrier"])
+        self.await_memory(lambda memory: self.latitudes() and memory["carrier"])
         self.stop_all()
+        file = Path(self.memory) / "memory-8087.json"
         memory = json.loads(file.read_text())
         memory["presence"]["heard_at"]["boot"] ^= 1
         file.write_text(json.dumps(memory))

@@ -104,7 +104,7 @@ class RestartTest(GatewayCase):
     def test_a_lost_fix_stays_lost(self) -> None:
         handset = self.alone()
         handset.send(handset.position())
-        eventually(self.latitudes)
+        self.await_memory(lambda memory: self.latitudes() and memory["receptions"])
         for _ in range(2):
             self.gateway()
             handset = self.handset()
@@ -116,6 +116,7 @@ class RestartTest(GatewayCase):
         handset.send(handset.alert())
         handset.expect_chat("MAYDAY saved")
         eventually(lambda: self.maydays("ic"))
+        self.await_call_done()
         self.stop(GATEWAY)
         self.stop(DEVICE)
         self.run_verb("enrol", DEVICE, "--replace")

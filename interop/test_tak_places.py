@@ -51,6 +51,7 @@ class PositionTest(GatewayCase):
         self.assertIn("no fix", self.report(phone, (0, 0)))
         self.assertIn("Place yourself again", self.report(tablet, NORTH, "h-e"))
         self.assertIn("being sent now", self.report(phone, (39.2, -120.9)))
+        eventually(lambda: 39.2 in self.latitudes())  # That chat may have been about the first fix.
         self.assertIn("no fix", self.report(phone, (0, 0)))
         self.assertIn("being sent now", self.report(tablet, (39.3, -120.9), "h-e"))
         self.assertEqual(self.latitudes(), [39.1, 39.2, 39.3])

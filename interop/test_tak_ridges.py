@@ -50,6 +50,7 @@ class RidgeTest(GatewayCase):
 
     def test_a_repeat_is_raised_however_late_an_earlier_clearing_comes(self) -> None:
         handset, first = self.first_call()
+        self.await_call_done()
         # The gateway never sees the radio in the crew that clears.
         self.stop(f"tak-{DEVICE}")
         self.move(OTHER_CREW)

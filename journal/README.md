@@ -177,6 +177,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A review of the tests that changed with nets' roll calls, safety, routes and leaders](review-of-nets-safety-and-leaders.md)
 - [Testing bridges, repeaters and strays](reach-bench.md)
 - [A review of the tests that changed with repeaters, found ways and crew-mates](review-of-reach.md)
+- [A review of the tests that changed with revocation lists, unheard radios and the shorter manual](review-of-the-proof.md)
 - [Running the checks side by side](ci.md)
 - [What departures, void records and the sources of fixes cost](cost-of-the-three-designs.md)
 - [A quicker loop from an edit to a test, and a quicker simulator](test-loop.md)

@@ -467,7 +467,7 @@ fn a_repeated_enrolment_of_an_earlier_release_gives_out_no_key_that_has_died_sin
 #[test]
 fn an_incident_of_a_release_gets_a_deputy_which_commands_it_without_ic() {
     let (mut incident, answers) = released(include_bytes!("releases/ab17874.tar.gz"));
-    let address = format!("{}:21700", std::net::Ipv4Addr::from_bits(0x7f40_0000 | std::process::id()));
+    let address = format!("{}:21700", common::host());
     UNITS.into_iter().chain([DEVICE]).for_each(|name| incident.start(name));
     incident.until(&format!("unit add ic2 --deputy --address {address}"), |added| added["unit"] == "ic2");
     incident.start_with("ic2", incident.command("node incident/nodes/ic2 --api 127.0.0.1:0"));

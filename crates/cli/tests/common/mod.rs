@@ -1,4 +1,4 @@
-//! A small incident of real processes, each on ports of its own choosing.
+//! A small incident of real processes, each on a port that nothing else is given.
 
 // Each test file uses its own part of this.
 #![allow(dead_code)]
@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use echelon_daemon::folder::{Bound, NodeFolder};
@@ -21,6 +23,17 @@ const DEVICES: [&str; 4] = [DEVICE, "d1-s1-c1-u2", "d1-s1-c2-u1", "d1-s1-c2-u2"]
 
 fn is_unit(name: &str) -> bool {
     UNITS.contains(&name) || name == "ic2"
+}
+
+/// A loopback address that no other process uses, so that fixed ports are free on it.
+pub fn host() -> Ipv4Addr {
+    Ipv4Addr::from_bits(0x7f40_0000 | std::process::id())
+}
+
+/// Its port is above those that tests name and below those that the system hands out, so it stays free while its node is down.
+fn unused_address() -> SocketAddr {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(25_000);
+    (host(), NEXT_PORT.fetch_add(1, Ordering::Relaxed)).into()
 }
 
 pub struct Ran {
@@ -113,9 +126,9 @@ impl Incident {
     /// A unit that starts again does so where its neighbours know to dial it.
     pub fn start(&mut self, name: &str) {
         let known = self.bound.get(name).filter(|_| is_unit(name));
-        let port = known.map_or(0, |bound| bound.listen.port());
-        let mut command =
-            self.command(&format!("node incident/nodes/{name} --listen 127.0.0.1:{port} --api 127.0.0.1:0"));
+        let api = unused_address();
+        let listen = known.map_or(api, |bound| bound.listen);
+        let mut command = self.command(&format!("node incident/nodes/{name} --listen {listen} --api {api}"));
         for (unit, bound) in self.bound.iter().filter(|(unit, _)| is_unit(unit)) {
             command.arg(format!("--peer={unit}={}", bound.listen));
         }

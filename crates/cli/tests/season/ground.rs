@@ -1,7 +1,6 @@
 //! An incident whose units listen where they are dialled, and whose devices report all the time.
 
 use std::fs;
-use std::net::Ipv4Addr;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,17 +8,13 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+pub use crate::common::host;
 use crate::common::{Incident, eventually};
 
 pub struct Ground {
     incident: Incident,
     /// How many reports the devices have saved.
     pub reports: Arc<AtomicU64>,
-}
-
-/// A loopback address that no other process uses, so that fixed ports are free on it.
-pub fn host() -> Ipv4Addr {
-    Ipv4Addr::from_bits(0x7f40_0000 | std::process::id())
 }
 
 /// Sorted, with spaces between. Each is an entry of the list, or its `field`.

@@ -1,0 +1,22 @@
+# A review of the tests that changed with revocation lists, unheard radios and the shorter manual
+
+The reader is a model that wrote none of these changes. It read each change to a test, a judge or a promise from `db3dfdd8` on, and the changes to the product for wrong answers. A verdict comes from reading alone, unless it names a run.
+
+## Refused
+
+| Change | Why | Outcome |
+| --- | --- | --- |
+| `3804d2d4`: the GPS's polls are counted for 48 s | Its arithmetic takes the polls for coin tosses. It failed in a run with a slower disk, and the longer run makes it easier for the bug to pass | replaced ([4200](bugs/4200-chance-in-the-real-time-tests.md)) |
+| `441ad497`: the shorter manual | `promises.md` changed by one link, and every doubt is still listed. But `security.md` excused any crew that had just started for serving a revoked radio, and no longer said what a crew does with the names in an order. Four statements had lost a condition, such as that a thief's cancellation is undone only for those who had the news. Seven facts were gone, such as that `post revoke --stale` voids what only the unheard units hold | mended in `8e0005e8` |
+
+## Accepted
+
+| Change | Verdict |
+| --- | --- |
+| `db3dfdd8`, `3eb23f53`, and the browser's part of `3804d2d4` | They add a wait, a test and other ports. No assertion changed |
+| `6e8da12b`: lists of the gone | Two expected failures became ordinary tests with the same assertions. A division now holds 1 change where it held 22, which is stricter. A list restates just the ids that its retirements take. Posts still keep every move, which moves from 3302 to 216 |
+| `15e31f71`: a rate such as `1.000` | It adds a test, and refuses more |
+| `77728cf0`: lists of revoked radios on each copy of an order | Three expected failures became ordinary tests, unchanged. **One promise is weaker:** a captured relay that is first with an order can keep it from an honest radio until another copy comes, or for a minute of contact. Before, that held only at a repeater. The manual must say so |
+| `f27b3c0c`, `4fb87e73`: `via` in pages, and unheard radios | Two expected failures became ordinary tests with the same minute. **One promise is weaker:** a radio now shares records with radios of any division, and relies on having been sent their revocations |
+
+## The reader's own changes
