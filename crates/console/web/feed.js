@@ -36,6 +36,8 @@ export class Feed {
   at = new Moment();
   /** @type {unknown} Why the last read failed, if it did. */
   error;
+  /** Whether its first read has ended. */
+  hasRead = false;
   /** @type {Moment | undefined} */
   #failingSince;
   #isWanted = false;
@@ -71,6 +73,7 @@ export class Feed {
         this.error = error;
         this.#failingSince ??= new Moment();
       }
+      this.hasRead = true;
       redraw();
       const pause = this.error ? RETRY_MS : pauseMs(this.value);
       // Browsers slow the timers of hidden tabs, so a held read goes round without one.

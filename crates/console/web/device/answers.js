@@ -4,6 +4,7 @@ import { commandPath, explain, get, Refusal } from "../api.js";
 import { Unsent } from "./unsent.js";
 
 /** @import { Status, Tallies, Tally } from "../types.js" */
+/** @import { Order } from "./cards.js" */
 /** @import { Write } from "./unsent.js" */
 
 /** @param {string} id */
@@ -31,7 +32,7 @@ async function unlessOvertaken({ path, fields, answerVersion, at }) {
 export class Answers {
   /** @type {Map<string, {why: string, answer?: string}>} By path, why the last answer was not saved. */
   #problems = new Map();
-  /** @type {Map<string, {reply?: string, at: number}>} By path, the last answer that this page has seen saved. */
+  /** @type {Map<string, Write["fields"] & {at: number}>} By path, the last answer that this page has seen saved. */
   #saved = new Map();
   /** @type {Unsent} */
   #unsent;
@@ -44,7 +45,7 @@ export class Answers {
     this.#unsent = new Unsent("answers", status, unlessOvertaken, ({ path, fields }, refusal) => {
       if (refusal && !this.#unsent.all.some((later) => later.path === path))
         this.#problems.set(path, { why: explain(refusal), answer: fields.reply });
-      if (!refusal) this.#saved.set(path, { reply: fields.reply, at: performance.now() });
+      if (!refusal) this.#saved.set(path, { ...fields, at: performance.now() });
       onSaved();
     });
   }
@@ -60,22 +61,50 @@ export class Answers {
   }
 
   /**
-   * The answer that the radio has. A read that began before the last one was saved may still show the one before.
-   * @param {import("./cards.js").Order} order
+   * A read that began before the last answer was saved may still show the one before.
+   * @param {Order} order
    */
-  standing({ id, readAt, safe, accepted, unable }) {
+  #justSaved({ id, readAt }) {
     const saved = this.#saved.get(replyPath(id));
-    if (saved && saved.at > readAt) return saved.reply;
-    return safe ? "safe" : accepted > 0 ? "accepted" : unable > 0 ? "unable" : undefined;
+    return saved && saved.at > readAt ? saved : undefined;
+  }
+
+  /**
+   * The answer that the radio has.
+   * @param {Order} order
+   */
+  standing(order) {
+    const { safe, accepted, unable } = order;
+    return (
+      this.#justSaved(order)?.reply ?? (safe ? "safe" : accepted > 0 ? "accepted" : unable > 0 ? "unable" : undefined)
+    );
+  }
+
+  /**
+   * What came with that answer.
+   * @param {Order} order
+   * @returns {Order["said"]}
+   */
+  said(order) {
+    return this.#justSaved(order) ?? order.said;
+  }
+
+  /**
+   * An answer replaces the last one's reason, so one that is given again carries it.
+   * @param {Order} order
+   * @param {string} reply
+   */
+  tap(order, reply) {
+    const last = this.#waiting(order.id)?.fields ?? { ...this.said(order), reply: this.standing(order) };
+    return this.give(order, { reply, text: last.reply === reply && this.isGiven(order) ? last.text : undefined });
   }
 
   /**
    * Whether the holder has answered, though the radio may not have that yet. An `unable` from an earlier route does not count.
-   * @param {import("./cards.js").Order} order
+   * @param {Order} order
    */
-  isGiven({ id, readAt, answer_version }) {
-    const isJustSaved = (this.#saved.get(replyPath(id))?.at ?? 0) > readAt;
-    return answer_version !== undefined || isJustSaved || this.unsaved(id) !== undefined;
+  isGiven(order) {
+    return order.answer_version !== undefined || Boolean(this.#justSaved(order) || this.unsaved(order.id));
   }
 
   /**

@@ -1,6 +1,5 @@
 // One order on a phone, with its answers.
 
-import { commandPath } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted, warning } from "../dom.js";
 import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
@@ -45,7 +44,8 @@ export const version = ({ id, state, unmoved, withdrawn }) => `${id} ${state} ${
  * @param {{status: Status, at: Moment, answers: Answers, fix: import("./own-fix.js").OwnFix, isEvacuating: boolean}} setting
  */
 export function orderCard(order, reason, { status, at, answers, fix, isEvacuating }) {
-  const { id, kind, state, target, clears, note, unmoved, said, replaces, zone, withdrawn, awaits } = order;
+  const { id, kind, state, target, clears, note, unmoved, replaces, zone, withdrawn, awaits } = order;
+  const said = answers.said(order);
   const title = clears
     ? CLEARED
     : {
@@ -138,7 +138,10 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
         said?.text && [": ", quoted(said.text)],
         said?.people ? ` · ${people(said.people)}` : null,
       ),
-    mayAnswer && given === "unable" && !answers.unsaved(id) && button("", "Say why…", () => askWhy(id), { key: "why" }),
+    mayAnswer &&
+      given === "unable" &&
+      !answers.unsaved(id) &&
+      button("", "Say why…", () => askWhy(answers, order), { key: "why" }),
     problem && warning(problem),
   );
 }
@@ -157,18 +160,21 @@ const zoneNote = (zone, fix) =>
 
 /**
  * The answer itself takes one tap, and has gone already.
- * @param {string} id
+ * @param {Answers} answers
+ * @param {Order} order
  */
-function askWhy(id) {
+function askWhy(answers, order) {
   ask({
     body: () => [heading("Why can't you?"), textField("Your reason", { required: true, autofocus: true })],
     yes: () => "Send the reason",
-    act: (writer, field) => writer.post(`${commandPath(id)}/reply`, { reply: "unable", text: field("text") }),
+    act: async (_, field) => {
+      const refusal = await answers.give(order, { reply: "unable", text: field("text") });
+      if (refusal) throw refusal;
+    },
   });
 }
 
 /**
- * An answer replaces the last one's reason, so one that is given again carries it.
  * @param {Answers} answers
  * @param {Order} order
  * @param {string} reply
@@ -176,10 +182,10 @@ function askWhy(id) {
  * @param {string | undefined} given
  */
 function answerButton(answers, order, reply, label, given) {
-  const { id, said } = order;
+  const { id } = order;
   const give = (/** @type {MouseEvent} */ click) =>
     wasAimed(click)
-      ? answers.give(order, { reply, text: reply === given ? said?.text : undefined })
+      ? answers.tap(order, reply)
       : answers.refuse(id, "The orders moved just as you tapped, so that answer was not saved. Tap again.");
   const mark = given === reply && h("span", { "aria-hidden": true }, "✓ ");
   return button("", [mark, label, answers.unsaved(id) === reply && "…"], give, {
@@ -195,7 +201,7 @@ function answerButton(answers, order, reply, label, given) {
  * @param {string | undefined} given
  */
 function safeButton(answers, order, given) {
-  const before = given === "safe" ? order.said : undefined;
+  const before = given === "safe" ? answers.said(order) : undefined;
   const count = {
     name: "people",
     type: "number",

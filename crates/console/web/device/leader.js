@@ -21,6 +21,8 @@ const ROWS_MAX = 100;
 export class Leader {
   #isOpen = false;
   #isRelayLost = false;
+  /** Whether an evacuation's question ended with no reply. Its roll call opens if the relay gives it after all. */
+  #awaitsRelay = false;
   /** @type {string | undefined} The unit, and then the evacuation, that the leader has chosen. */
   #unit;
   /** @type {string | undefined} */
@@ -83,6 +85,13 @@ export class Leader {
     return undefined;
   }
 
+  /** To be called after each read of the status. */
+  note() {
+    if (!this.#awaitsRelay || this.#isHeld()) return;
+    this.#awaitsRelay = false;
+    if (this.contact.status.requests?.[0]?.state === "given") this.#show();
+  }
+
   /** @param {string} [id] */
   #show(id) {
     [this.#order, this.#listed, this.#isOpen] = [id, undefined, true];
@@ -107,7 +116,12 @@ export class Leader {
       isRelayed: this.#isHeld,
       act: async (writer, field) => {
         const order = { kind: "evacuate", target: unit, text: field("text"), zone: zoneIn(field("zone")) };
-        this.#show(/** @type {{id: string}} */ (await writer.post("/v1/commands", order)).id);
+        /** @type {{id: string}} */
+        const { id } = await writer.post("/v1/commands", order).catch((error) => {
+          this.#awaitsRelay = this.#isHeld();
+          throw error;
+        });
+        this.#show(id);
       },
     });
   }

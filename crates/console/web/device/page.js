@@ -23,7 +23,10 @@ export function devicePage(contact) {
   const news = new News(contact.status);
   const [messages, mates] = [new MessageCards(contact), new Mates(contact.status.node)];
   const [leader, requests] = [new Leader(contact, fix), new Requests()];
-  contact.afterEachRead = () => requests.note(contact.status);
+  contact.afterEachRead = () => {
+    requests.note(contact.status);
+    leader.note();
+  };
   return () => {
     const { node, parent, revoked, off_shift, doubts } = contact.status;
     const isShiftUnsure = doubts?.some(({ code }) => code === "maybe_off_shift");

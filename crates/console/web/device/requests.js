@@ -2,6 +2,7 @@
 
 import { Alarm } from "../alarm.js";
 import { h, quoted } from "../dom.js";
+import { Moment } from "../feed.js";
 import { headline } from "../news.js";
 import { watchingMoves } from "../taps.js";
 import { ago, HOUR_MS } from "../words.js";
@@ -10,7 +11,7 @@ import { ago, HOUR_MS } from "../words.js";
 
 /** A relay that is in reach has answered by then. */
 const SLOW_MS = 10_000;
-/** After this, one that was given is told by the order itself. */
+/** This long after it was given, a request is told by the order itself. */
 const GIVEN_SHOWN_MS = 60_000;
 /** The last request stays above the orders for this long if it has failed, which is twice as long as it is tried. */
 const FAILED_LEADS_MS = 600_000;
@@ -24,9 +25,12 @@ const version = ({ id, state, trying }) => `request ${id} ${state} ${trying}`;
 
 export class Requests {
   #alarm = new Alarm();
+  /** @type {{id: string, at: Moment} | undefined} The last request, and when it was last seen not to be given. */
+  #open;
 
   /** @param {Status} status As it has just been read. */
   note({ requests = [] }) {
+    if (requests[0] && requests[0].state !== "given") this.#open = { id: requests[0].id, at: new Moment() };
     const isNews = this.#alarm.check(requests.filter(hasFailed).map(version));
     if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
   }
@@ -58,8 +62,9 @@ export class Requests {
       );
     };
     // One that was given must not pass for a later one that was not.
-    const shown = requests.filter(({ state, age_ms }, place) =>
-      state === "given" ? place === 0 && age_ms < GIVEN_SHOWN_MS : age_ms < HOUR_MS,
+    const sinceGiven = (/** @type {Request} */ it) => (it.id === this.#open?.id ? this.#open.at.elapsed : it.age_ms);
+    const shown = requests.filter((it, place) =>
+      it.state === "given" ? place === 0 && sinceGiven(it) < GIVEN_SHOWN_MS : it.age_ms < HOUR_MS,
     );
     const isUrgent = (/** @type {Request} */ it) =>
       it.state !== "given" && (it.trying || (it === requests[0] && it.age_ms < FAILED_LEADS_MS));

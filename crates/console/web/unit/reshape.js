@@ -169,7 +169,7 @@ export function stopWaitingButtons(desk, { code, names: units = [] }) {
   const retired = units.filter((unit) => desk.lacks(unit));
   return retired.flatMap((unit) => [
     " ",
-    button("small", [quoted(unit), " is off…"], () => askToStopWaiting(unit, [])),
+    button("small", [quoted(unit), " is off…"], () => askToStopWaiting(unit, []), { key: unit }),
   ]);
 }
 
