@@ -42,7 +42,7 @@ test("a post is told when the other cancels its evacuation", async () => {
   const { id } = json("order", "evacuate", "Valley", "Go north.", "--wait");
   const ic = await open("ic");
   await button(ic, /Go north/).waitFor();
-  await until(() => json("orders", "--node", "ic2").commands.length === 1);
+  await until(() => rig.run("orders", "--node", "ic2").includes(id));
   rig.run("cancel", id, "--node", "ic2");
   await see(ic.locator(".story.grave"), /Cancelled: Evacuate Valley.*Go north/);
 });

@@ -5,7 +5,8 @@ import { execFileSync } from "node:child_process";
 import { appendFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertUnsaid, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, find, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { keepAt } from "./nodes.js";
 import { assertAccessible, button, DESK, PHONE, see } from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
@@ -32,11 +33,7 @@ useIncident(ROSTER, () => {
 });
 
 /** Ortiz is in the middle of the map, and the others are 5 km to the north and south. */
-function report() {
-  for (const [node, lat] of Object.entries({ Ortiz: 39.5, Baker: 39.55, Chen: 39.45 })) {
-    rig.run("emit", "--node", node, "--position", `${lat},-120.2`);
-  }
-}
+const PLACES = { Ortiz: 39.5, Baker: 39.55, Chen: 39.45 };
 
 /**
  * How many of the map's pixels are clearly of one primary colour.
@@ -54,9 +51,8 @@ const pixelsOf = (page, channel) =>
   }, channel);
 
 for (const [name, screen] of Object.entries({ desk: DESK, phone: PHONE })) {
-  test(`an area that is drawn on a ${name} evacuates those in it, and no one else`, async () => {
-    report();
-    await until(() => json("positions").features.length === 3);
+  test(`an area that is drawn on a ${name} evacuates those in it, and no one else`, async (t) => {
+    await keepAt(t, PLACES);
     const ic = await open("ic", {}, screen);
     await button(ic, "Draw an area").click();
     const map = ic.getByRole("application");
@@ -75,7 +71,6 @@ for (const [name, screen] of Object.entries({ desk: DESK, phone: PHONE })) {
     await ic.getByText("1 last seen in it").click();
     await see(ic.getByRole("region", { name: "Area", exact: true }), "Ortiz");
     await assertAccessible(ic);
-    report();
     await button(ic, "Evacuate this area").click();
     await button(ic, "Send evacuation to the area").click();
     await see(ic, "1 of 1 device have it");
@@ -109,8 +104,8 @@ test("one order goes to a list, whose unknown name is refused", async () => {
   await see(ic, "2 of 2 devices have it");
 });
 
-test("the map has the terrain, and follows the perimeter's file", async () => {
-  report();
+test("the map has the terrain, and follows the perimeter's file", async (t) => {
+  await keepAt(t, PLACES);
   const ic = await open("ic");
   await see(ic, "© Survey");
   await see(ic, /perimeter.geojson as the map's overlay: No such file/);

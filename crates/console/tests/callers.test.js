@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { json, open, rig, until, useIncident } from "./incident.js";
+import { clearMaydays, json, open, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
 
 useIncident();
@@ -16,8 +16,7 @@ const untilOpen = (total) =>
 
 /** @param {string} device */
 async function callFromTwoPlaces(device) {
-  for (const { id } of json("maydays").maydays) rig.run("clear", id, "Next test");
-  await untilOpen(0);
+  await clearMaydays("Ortiz", "Baker");
   for (const text of [APART, "Leg broken"]) rig.run("mayday", text, "--node", device);
   rig.run("emit", "--node", device, "--position", "39.7,-121.5");
   await untilOpen(2);

@@ -49,10 +49,14 @@ test("a reason is shown on the phone, and outlasts a second tap on Unable", asyn
   await button(order, "Unable").press("Enter");
   await button(order, "Say why").click();
   await ortiz.getByLabel("Your reason").fill("Road is cut");
+  // The second tap comes before the page has read the reason back.
+  await ortiz.route("**/v1/tallies*", (route) => route.abort());
   await button(ortiz, "Send the reason").click();
   await ortiz.getByRole("dialog").waitFor({ state: "detached" });
   await Promise.all([ortiz.waitForResponse("**/reply"), button(order, "Unable").tap()]);
   assert.deepEqual(json("orders", id, "--node", "Ortiz").reasons, { Ortiz: "Road is cut" });
+  await ortiz.unroute("**/v1/tallies*");
+  await ortiz.reload();
   await see(order, "Your reason: Road is cut");
   await button(order, "Accepted").press("Enter");
   await order.getByText("Road is cut").waitFor({ state: "detached" });

@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertUnsaid, find, json, open, rig, useIncident } from "./incident.js";
+import { assertUnsaid, find, json, open, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, isUncovered, see } from "./rig.js";
 
 /** @import { Changes } from "./incident.js" */
@@ -53,7 +53,9 @@ test("empty lists are no all-clear while a unit is unheard", async () => {
 });
 
 test("no one is said to be in contact now, and what was heard grows old", async () => {
-  const ic = await open("ic");
+  // The node's bound on a quiet incident's longest silence grows to a minute as the incident goes on.
+  const recent = (/** @type {object} */ summary) => ({ ...summary, oldest_ms: 5000 });
+  const ic = await open("ic", { "/v1/summaries": ({ summaries }) => ({ summaries: summaries.map(recent) }) });
   await ic.getByRole("tab", { name: "Missing" }).click();
   await see(ic, "Everyone in the incident was heard in the last minute");
   await find(ic, "Baker");
@@ -62,7 +64,7 @@ test("no one is said to be in contact now, and what was heard grows old", async 
   await button(ic, "Evacuate everyone").click();
   await see(ic.getByRole("dialog"), /3 heard in the last minute.*Longest unheard: \d+ s/);
   await assertUnsaid(ic, /in contact/i);
-  await ic.context().setOffline(true);
+  await ic.route("**/v1/**", (route) => route.abort());
   await see(ic, "The list of maydays is not updating");
   await ic.clock.setSystemTime(Date.now() + 5 * 60_000);
   await see(ic.getByRole("dialog"), /3 heard in the last [67] min/);
@@ -167,7 +169,7 @@ test("a repeat looks like any order, and says why it is one", async () => {
 test("a roll call is an all-clear only if it is whole, and a cancelled one names who may still obey", async () => {
   const { id } = json("order", "evacuate", "ic", "Roll call", "--wait");
   /** @type {Changes} */
-  const changes = {};
+  const changes = { [ROLL_CALL]: {} };
   const [ic, alpha] = [await open("ic", changes), await open("Alpha")];
   for (const page of [ic, alpha]) {
     await button(page, /Evacuate everyone Roll call/).click();
@@ -211,7 +213,7 @@ test("no number of smaller evacuations hides that of the reader's whole unit", a
 
 test("a clash of identities and a revocation are raised, but only when there is one", async () => {
   /** @type {Changes} */
-  const changes = {};
+  const changes = { "/v1/status": {} };
   const [ic, ortiz] = [await open("ic", changes), await open("Ortiz", changes)];
   await Promise.all([see(ic, "3 of 3 present"), see(ortiz, "Path to command")]);
   for (const page of [ic, ortiz]) await assertUnsaid(page, /two radios|revoked/i);
@@ -240,7 +242,7 @@ test("a phone shows its team's maydays apart from its own, and does not guess ho
   changes["/v1/status"] = { chain: [{ unit: "ic", in_reach: false }], stranger: "Hotshots", ...UNHEARD };
   await see(ortiz, "can't tell whether command has your mayday");
   for (const part of [ortiz.getByRole("article").getByRole("heading").first(), button(ortiz, /MAYDAY/)]) {
-    assert.ok(await part.evaluate(isUncovered), `${part} is crowded out`);
+    await until(() => part.evaluate(isUncovered));
   }
   /** @type {string[]} */
   const cleared = [];

@@ -5,7 +5,9 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
-import { assertAccessible, button, isUncovered, PHONE, Rig, see } from "./rig.js";
+import { until } from "./incident.js";
+import { loaded } from "./pace.js";
+import { assertAccessible, button, explainFailure, isUncovered, PHONE, Rig, see } from "./rig.js";
 
 /** @import { Locator, Page } from "playwright-core" */
 
@@ -61,8 +63,12 @@ before(async () => {
   await see(baker, "Path to command");
   await button(field.getByRole("region", { name: "<i>Ridge" }), "Send behind a ridge").click();
   await see(field, "▲ Behind a ridge");
+  await see(baker, "Cut off from command");
 });
-afterEach(() => assert.deepEqual(rig.mishaps, []));
+afterEach(async (t) => {
+  await explainFailure(t, rig);
+  assert.deepEqual(rig.mishaps.splice(0), []);
+});
 after(() => rig.close());
 
 test("a page shows nothing without its node's token, and keeps the token out of its address", async () => {
@@ -171,6 +177,7 @@ test("a report is shown in full, with its own position and readings", async () =
 
 test("an order is sent and cancelled by keyboard alone", async () => {
   await ic.reload();
+  await loaded(ic);
   await tabTo(ic, ic.getByRole("tree"));
   for (const key of ["ArrowDown", "ArrowDown"]) await ic.keyboard.press(key);
   await tabTo(ic, button(ic, "Evacuate Valley"));
@@ -187,17 +194,18 @@ test("an order is sent and cancelled by keyboard alone", async () => {
 
 test("on a phone, a unit's roll call comes into view when its order is sent, and warnings stay in sight", async () => {
   const page = await rig.open(link("Engine 7"), PHONE);
+  await loaded(page);
   await button(page, "Other order").tap();
   await page.getByLabel("Message").fill("From a phone");
   await button(page, "Send notice").tap();
   const count = page.getByText("2 of 2 devices have it");
-  await count.waitFor();
-  assert.ok(await count.evaluate(isUncovered));
-  assert.ok(await button(page, "Ordered to evacuate").evaluate(isUncovered));
+  await until(
+    async () => (await count.evaluate(isUncovered)) && button(page, "Ordered to evacuate").evaluate(isUncovered),
+  );
   await assertAccessible(page);
   await page.context().setOffline(true);
   await button(page, "Not updating").tap();
-  assert.ok(await page.locator(".banner").getByText("This page has lost its node").evaluate(isUncovered));
+  await until(() => page.locator(".banner").getByText("This page has lost its node").evaluate(isUncovered));
   await page.close();
 });
 
@@ -288,7 +296,7 @@ test("when the team comes back it is confirmed, and its mayday arrives", async (
 
 test("a cancellation names those behind a ridge, until they are back", async () => {
   await button(field.getByRole("region", { name: "<i>Ridge" }), "Send behind a ridge").click();
-  await see(field, "▲ Behind a ridge");
+  await see(baker, "Cut off from command");
   await button(ic, "Cancel order").click();
   await button(ic, "Cancel the order").click();
   await see(ic, "2 of 4 devices may still obey it");

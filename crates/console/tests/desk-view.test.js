@@ -2,7 +2,19 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, cancelAll, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import {
+  assertUnsaid,
+  cancelAll,
+  clearMaydays,
+  find,
+  json,
+  open,
+  ROSTER,
+  rig,
+  until,
+  useIncident,
+} from "./incident.js";
+import { loaded } from "./pace.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { isInView, LAPTOP, LONG, PHONES, SMALL_LAPTOP, SMALL_PHONE, screen, seeInView } from "./screens.js";
 
@@ -12,34 +24,20 @@ import { isInView, LAPTOP, LONG, PHONES, SMALL_LAPTOP, SMALL_PHONE, screen, seeI
 useIncident(`${ROSTER}Alpha,Ridge,Dozers of the Nevada County Consolidated,Diaz\n`);
 afterEach(cancelAll);
 
-/**
- * By key, as a click that follows another at once may be taken for half of a double click.
- * @type {(page: Page, words: string) => Promise<void>}
- */
+/** @type {(page: Page, words: string) => Promise<void>} */
 const showStory = (page, words) => button(page.locator(".story", { hasText: words }), "Show").press("Enter");
-
-/** Waits until the page has taken in a reply from `path`, which it does before it asks again. */
-async function takenIn(/** @type {Page} */ page, /** @type {string} */ path) {
-  const isIt = (/** @type {{url: () => string}} */ it) => new URL(it.url()).pathname === path;
-  await page.waitForRequest(isIt);
-  await page.waitForRequest(isIt);
-  await page.evaluate(() => new Promise(requestAnimationFrame));
-}
 
 /** Marks as read all that earlier tests have left. */
 async function readAll(/** @type {Page} */ page) {
-  await see(page, /\d of \d present/);
-  await Promise.all([takenIn(page, "/v1/tallies"), takenIn(page, "/v1/events")]);
   await until(async () => {
     const [show] = await button(page.locator(".news"), "Show").all();
     await show?.press("Enter");
-    await page.evaluate(() => new Promise(requestAnimationFrame));
     return !show;
   });
 }
 
 test("three long evacuations from above leave the maydays in view, and a roll call in reach", async () => {
-  const { id } = json("mayday", "Trapped", "--node", "Chen");
+  rig.run("mayday", "Trapped", "--node", "Chen");
   for (const target of ["ic", "Alpha", "Valley"]) json("order", "evacuate", target, LONG, "--wait");
   for (const laptop of [LAPTOP, SMALL_LAPTOP]) {
     const page = await open("Valley", { "/v1/status": { unheard: ["Hotshots"] } }, laptop);
@@ -52,7 +50,7 @@ test("three long evacuations from above leave the maydays in view, and a roll ca
     await seeInView(page, /Chen/, "[role=option]");
     await assertAccessible(page);
   }
-  rig.run("clear", id, "Safe");
+  await clearMaydays("Chen", "Valley");
 });
 
 test("a banner keeps its order's line breaks", async () => {
@@ -68,9 +66,9 @@ test("a roll call shows each position's age at any width", async () => {
     const page = await open("ic", {}, screen(width, 900));
     await button(page, /Evacuate Diaz Ages/).click();
     await button(page, "No answer").press("Enter");
-    const row = page.getByRole("option", { name: /Diaz.*-39\.71234/ });
+    const row = page.getByRole("listbox", { name: "No answer" }).getByRole("option", { name: /Diaz.*-39\.71234/ });
     await row.scrollIntoViewIfNeeded();
-    assert.ok(await isInView(page, /\d+ s ago/, "[role=option]"), `the age is cut off at ${width} px`);
+    await seeInView(page, /\d+ (s|min) ago/, "[role=option]");
     const isCut = await row.getByText("-39.71234").evaluate((it) => it.scrollWidth > it.clientWidth);
     assert.ok(!isCut && (await isInView(page, /-121\.54321/, "[role=option]")), `the place is cut off at ${width} px`);
   }
@@ -88,6 +86,7 @@ test("an entrapment or a CASEVAC is named in view until it is read, whatever com
     for (const page of pages) {
       await seeInView(page, /marker/);
       await page.reload();
+      await loaded(page);
       await page.getByRole("tab", { name: /Reports ?2/ }).waitFor();
       await seeInView(page, new RegExp(kind));
       await assertAccessible(page);
@@ -155,14 +154,12 @@ test("a roll call names those who accepted, and its bar tells a receipt from an 
   await button(page, "1 Unable").waitFor();
   await button(page, "1 Accepted").click();
   await see(page.getByRole("listbox", { name: "Accepted" }), "Ortiz");
-  const pieces = await page
-    .locator(".meter > *")
-    .evaluateAll((all) => all.map((it) => [it.style.width, getComputedStyle(it).backgroundColor]));
-  assert.deepEqual(
-    pieces.map(([width]) => width),
-    ["25%", "25%", "50%"],
+  const pieces = page.locator(".meter > *");
+  await until(
+    async () => (await pieces.evaluateAll((all) => all.map((it) => it.style.width))).join() === "25%,25%,50%",
   );
-  assert.equal(new Set(pieces.map(([, colour]) => colour)).size, 3);
+  const colours = await pieces.evaluateAll((all) => all.map((it) => getComputedStyle(it).backgroundColor));
+  assert.equal(new Set(colours).size, 3);
   await assertAccessible(page);
 });
 

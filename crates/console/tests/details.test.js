@@ -4,8 +4,19 @@ import assert from "node:assert/strict";
 import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterEach, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
-import { assertUnsaid, cancelAll, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import {
+  assertUnsaid,
+  cancelAll,
+  clearMaydays,
+  find,
+  json,
+  open,
+  ROSTER,
+  rig,
+  until,
+  untilPlaced,
+  useIncident,
+} from "./incident.js";
 import { poster, signal } from "./nodes.js";
 import { assertAccessible, button, isUncovered, see } from "./rig.js";
 import { LAPTOP, SMALL_PHONE, screen, seeInView } from "./screens.js";
@@ -14,9 +25,9 @@ import { LAPTOP, SMALL_PHONE, screen, seeInView } from "./screens.js";
 
 const breakAlarm = () => appendFileSync(join(rig.dir, "incident/nodes/Diaz/node.toml"), 'alarm = "./no-such-buzzer"\n');
 useIncident(`${ROSTER}Alpha,Valley,Spare,Diaz\nAlpha,Valley,Pumps,Evans\n`, breakAlarm, true);
-afterEach(() => {
+afterEach(async () => {
   cancelAll();
-  for (const { id } of json("maydays").maydays) rig.run("clear", id);
+  await clearMaydays("Ortiz");
 });
 
 /** @type {(node: string, lat: number, readings?: object) => Promise<void>} */
@@ -57,6 +68,7 @@ test("the tab of faults names each, on the deputy too, and follows the chosen un
 
 test("a caller is located clear of the card, and a team-mate is told the way", async () => {
   await Promise.all([put("Ortiz", 39.8), put("Baker", 39.805)]);
+  await untilPlaced({ Ortiz: 39.8, Baker: 39.805 });
   rig.run("mayday", "Trapped", "--node", "Baker");
   const ic = await open("ic", {}, screen(1366, 768));
   await button(ic, "Locate").click();
@@ -110,7 +122,7 @@ test("a list may be typed with commas", async () => {
 test("a call sign that was mistyped on the deputy can be removed, and still has a record", async () => {
   const ic2 = await open("ic2", {}, LAPTOP);
   await find(ic2, "Pumps");
-  assert.ok(await button(ic2, "Enrol a device…").evaluate(isUncovered));
+  await until(() => button(ic2, "Enrol a device…").evaluate(isUncovered));
   await button(ic2, "Enrol a device…").click();
   await see(ic2, "echelon enrol NAME --replace --node ic2");
   await ic2.getByLabel("Call sign").fill("Fxo");
@@ -134,7 +146,6 @@ test("a crew-mate's warning comes above the orders that are over, and every butt
   for (const words of ["One", "Two"])
     rig.run("cancel", json("order", "evacuate", "Ortiz", words, "--wait").id, "--wait");
   await see(ortiz.locator("article.ended"), "Two");
-  await setTimeout(2500);
   rig.run("say", "Engine 7", "Spot fire below you", "--node", "Baker");
   await seeInView(ortiz, /Spot fire below you/, "main");
   await ortiz.getByText("Radio links").tap();

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertUnsaid, find, json, open, rig, useIncident } from "./incident.js";
+import { assertUnsaid, clearMaydays, find, json, open, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { LAPTOP, LONG, PHONES, seeInView } from "./screens.js";
 
@@ -50,7 +50,7 @@ test("a roll call is no all-clear while it is stale, partial or in doubt, or a r
   })) {
     changes[ROLL_CALL] = {};
     await see(ic, "✓ No one is missing this order");
-    assert.equal(await barShare(ic), 100);
+    await until(async () => (await barShare(ic)) === 100);
     changes[ROLL_CALL] = change;
     await see(ic.locator("#tab-panel"), words);
     await assertUnsaid(ic, /No one is missing|moved away never/);
@@ -72,7 +72,7 @@ test("a roll call is no all-clear while it is stale, partial or in doubt, or a r
 
 test("a doubt of any code is shown with its reply or row, on both pages", async () => {
   const order = json("order", "evacuate", "ic", "Doubted", "--wait");
-  const mayday = json("mayday", "Doubted call", "--node", "Chen");
+  rig.run("mayday", "Doubted call", "--node", "Chen");
   /** @type {Changes} */
   const changes = {
     "/v1/status": doubting("status"),
@@ -111,7 +111,7 @@ test("a doubt of any code is shown with its reply or row, on both pages", async 
   changes["/v1/tallies"] = { tallies: [] };
   rig.run("cancel", order.id);
   await see(ortiz.locator("article", { hasText: "Cancelled" }), said("entry"));
-  rig.run("clear", mayday.id, "Over");
+  await clearMaydays("Chen", "Ortiz");
 });
 
 test("a doubt of the list of orders is above the orders, and is there when the list is empty", async () => {
@@ -123,7 +123,7 @@ test("a doubt of the list of orders is above the orders, and is there when the l
   const ic = await open("ic", changes, LAPTOP);
   const [doubt, order] = [ic.getByText(`${text} (Zed)`), button(ic, /Listed/)];
   await seeInView(ic, /1 radio may still obey/);
-  const [above, below] = [await doubt.boundingBox(), await order.boundingBox()];
+  const [above, below] = await Promise.all([doubt.boundingBox(), order.boundingBox()]);
   assert.ok(above && below && above.y + above.height <= below.y);
   changes["/v1/tallies"] = { doubts, tallies: [], total: 0, standing: 0 };
   rig.run("cancel", id);
@@ -141,6 +141,7 @@ test("a doubt in the status about an evacuation is in view, and sounds, as an or
   for (const page of pages) {
     await see(page, "Leave now");
     await page.getByRole("heading", { level: 1 }).click();
+    await button(page, /Sound is off/).waitFor({ state: "detached" });
     await page.evaluate(() => {
       navigator.vibrate = () => document.body.toggleAttribute("data-buzzed", true);
     });

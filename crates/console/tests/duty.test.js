@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertUnsaid, fieldLink, find, json, open, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, find, json, open, rig, sendBehindRidge, until, useIncident } from "./incident.js";
 import { assertAccessible, button, DESK, PHONE, see } from "./rig.js";
 
 useIncident(`division,strike_team,crew,device,medic
@@ -32,9 +32,7 @@ test("a holder goes off shift, and command and the crew see it", async () => {
 });
 
 test("one who is off shift is listed apart, and is missing an order until it comes", async () => {
-  const field = await rig.open(fieldLink);
-  await button(field, "Send behind a ridge").click();
-  await see(field, "▲ Behind a ridge");
+  const field = await sendBehindRidge("Valley", "Ortiz");
   const { id } = json("order", "evacuate", "ic", "Go south");
   for (const screen of [DESK, PHONE]) {
     const ic = await open("ic", {}, screen);

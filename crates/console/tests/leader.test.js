@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertUnsaid, fieldLink, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, find, json, open, ROSTER, rig, sendBehindRidge, until, useIncident } from "./incident.js";
 import { assertAccessible, button, PHONE, see } from "./rig.js";
 import { seeInView } from "./screens.js";
 
@@ -38,6 +38,7 @@ test("a post names a leader, who evacuates, changes the route, hears of a mayday
 
   const { id } = json("mayday", "Trapped", "--node", "Diaz");
   await seeInView(ortiz, /1 in Alpha calling mayday/);
+  await see(unit.getByRole("listitem").first(), /Diaz\s+▲ Mayday/);
   rig.run("clear", id, "--node", "Diaz");
   await ortiz.getByText("calling mayday").waitFor({ state: "detached" });
   await see(unit.getByRole("listitem").first(), /Diaz\s+Unable/);
@@ -46,7 +47,7 @@ test("a post names a leader, who evacuates, changes the route, hears of a mayday
   await ortiz.getByLabel("How you know").fill("I see them");
   await button(ortiz, "Account for 4").tap();
   await see(unit, "0 of 4 not safe");
-  await until(() => json("orders", json("orders").commands[0].id).accounted[0]?.by === "Ortiz");
+  await until(() => json("orders", json("orders").commands[0].id).accounted?.[0]?.by === "Ortiz");
 
   await button(unit, "Cancel order…").tap();
   await button(ortiz, "Cancel the order").tap();
@@ -60,8 +61,7 @@ test("out of the relay's reach, what was known stays, and a request is no order 
   const unit = ortiz.getByRole("region", { name: "Your unit" });
   await unit.getByText("is not safe").tap();
   await Promise.all([see(unit, "4 of 4 not safe"), see(ortiz, "Pinned")]);
-  const field = (await rig.open(fieldLink)).getByRole("region", { name: "Valley" });
-  await button(field, "Send behind a ridge").click();
+  const field = await sendBehindRidge("Valley", "Ortiz");
   await see(unit, "This is not updating");
   await see(ortiz, "these may have been cleared");
   for (const words of ["4 of 4 not safe", "Pinned"]) await see(ortiz, words);
@@ -71,10 +71,21 @@ test("out of the relay's reach, what was known stays, and a request is no order 
   await ortiz.getByRole("dialog").waitFor({ state: "detached" });
   await seeInView(ortiz, /(NOT|MAY NOT BE) SENT: your evacuation/);
   await see(ortiz, "Give it by voice");
+  await unit.getByText("is not safe").tap();
   await assertAccessible(ortiz);
   assert.equal(await ortiz.locator("article.evacuate", { hasText: "Behind the ridge" }).count(), 0);
   await button(field, "Bring back").click();
   await see(ortiz.locator("article.evacuate"), "Behind the ridge");
   await see(ortiz.locator("article.request", { hasText: "Behind the ridge" }), "Given:");
   await assertUnsaid(ortiz, /Give it by voice/);
+  await see(unit, "Behind the ridge");
+});
+
+test("a request that was tried for minutes is said to be given when it is", async () => {
+  const request = { id: "R", unit: "Alpha", kind: "evacuate", text: "At last", age_ms: 200_000 };
+  const changes = { "/v1/status": { requests: [{ ...request, state: "unknown", trying: true }] } };
+  const ortiz = await open("Ortiz", changes);
+  await see(ortiz, "MAY NOT BE SENT: your evacuation");
+  changes["/v1/status"] = { requests: [{ ...request, state: "given", trying: false }] };
+  await see(ortiz.locator("article.request", { hasText: "At last" }), "Given:");
 });

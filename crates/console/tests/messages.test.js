@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertUnsaid, json, letSettle, open, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, json, open, rig, until, useIncident } from "./incident.js";
 import { poster, signal } from "./nodes.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { SMALL_PHONE, seeInView } from "./screens.js";
@@ -92,7 +92,6 @@ test("crews' own talk hides no message to command, even on a page that is opened
 
 test("an unread grave report outlasts a reload, however many lesser ones have followed it", async () => {
   const [ic, post] = [await open("ic"), poster("Chen")];
-  await letSettle(ic);
   await post("/v1/events", { class: "critical", kind: "injury", text: "Broken leg" });
   await see(ic, "Broken leg");
   for (let n = 0; n <= 200; n++) await post("/v1/events", { class: "critical", kind: "spot", text: `spot ${n}.` });

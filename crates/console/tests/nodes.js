@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { rig } from "./incident.js";
+import { rig, untilPlaced } from "./incident.js";
 
 /**
  * Returns a function that posts to this node's API, which is far quicker than a verb.
@@ -15,6 +15,27 @@ export function poster(node) {
     const response = await fetch(origin + path, { method: "POST", headers, body: JSON.stringify(fields) });
     assert.ok(response.ok, await response.text());
   };
+}
+
+/**
+ * Reports these positions until the test ends, as a receiver does. One that is sent once is stale after a minute.
+ * @param {import("node:test").TestContext} test
+ * @param {Record<string, number>} latitudes By device.
+ */
+export async function keepAt(test, latitudes) {
+  const radios = Object.entries(latitudes).map(([node, lat]) => ({
+    post: poster(node),
+    position: { lat, lon: -120.2 },
+  }));
+  const report = () =>
+    Promise.all(radios.map(({ post, position }) => post("/v1/events", { class: "telemetry", position })));
+  let last = report();
+  const timer = setInterval(() => (last = report()), 10_000);
+  test.after(() => {
+    clearInterval(timer);
+    return last;
+  });
+  await untilPlaced(latitudes);
 }
 
 /**

@@ -56,7 +56,7 @@ test("no list of a roll call is said to be empty for good while someone is pendi
   await button(ic, /Some lack it/).click();
   await button(ic, "0 Unable").click();
   await ic.getByRole("button", { name: "0 Unable", pressed: true }).waitFor();
-  assert.equal(await ic.locator("#tab-panel .empty").innerText(), "No answer of “unable” has reached this node.");
+  await see(ic.locator("#tab-panel .empty"), /^No answer of “unable” has reached this node\.$/);
   await button(ic, "0 Moved away").click();
   await see(ic, "No one moved away before it came");
   changes["/v1/commands/[^/]+"] = { applied: 2, pending: ["Chen"], next: "pending" };

@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, cancelAll, json, letSettle, open, ROSTER, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, see } from "./rig.js";
-import { isInView, LONG, PHONES, SMALL_PHONE, seeInView } from "./screens.js";
+import { LONG, PHONES, SMALL_PHONE, seeInView } from "./screens.js";
 
 /** @import { Changes } from "./incident.js" */
 
@@ -74,7 +74,6 @@ test("a warning that comes below other warnings is named in view", async () => {
   const changes = { "/v1/status": status };
   const page = await open("Ortiz", changes, SMALL_PHONE);
   await see(page, "Cut off from command");
-  await letSettle(page);
   changes["/v1/status"] = { ...status, maybe_capabilities: {} };
   await seeInView(page, /Check your/);
 });
@@ -106,7 +105,11 @@ test("an answer whose reply was lost is no longer called unsaved once it shows a
   await page.route("**/reply", (route) => route.abort());
   await button(card, "Unable").press("Enter");
   await see(card, "has not confirmed this answer");
-  await page.route("**/reply", (route) => route.fetch().then(() => route.abort()));
+  // The page goes on trying "unable", which must not be the one that gets through.
+  await page.route("**/reply", async (route) => {
+    if (route.request().postDataJSON().reply === "accepted") await route.fetch();
+    await route.abort();
+  });
   await button(card, "Accepted").press("Enter");
   await card.getByRole("button", { name: /^Accepted/, pressed: true }).waitFor();
   await assertUnsaid(page, /has not confirmed/);
@@ -144,7 +147,7 @@ test("a radio shows the mayday of the one that it replaced as its holder's own, 
   const page = await open("./spare", {}, SMALL_PHONE);
   await see(page, /mayday is up|team-mate/);
   await assertUnsaid(page, /team-mate/);
-  assert.ok(await isInView(page, /Your mayday is up/));
+  await seeInView(page, /Your mayday is up/);
   await button(page, "Clear my mayday").tap();
   await button(page, "I no longer need help").tap();
   await until(() => json("maydays").total === 0);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { assertUnsaid, find, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
-import { signal } from "./nodes.js";
+import { keepAt, signal } from "./nodes.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { LAPTOP, SMALL_LAPTOP, screen, seeInView } from "./screens.js";
 
@@ -18,11 +18,6 @@ const TRIANGLE = /** @type {const} */ ([
   [40, -25],
   [0, 25],
 ]);
-
-async function report() {
-  for (const [node, lat] of Object.entries(PLACES)) rig.run("emit", "--node", node, "--position", `${lat},-120.2`);
-  await until(() => json("positions").features.length === 5);
-}
 
 /**
  * @param {Page} page
@@ -82,8 +77,8 @@ test("a reassignment offers no list, and its question counts only whom it moves"
   await see(ic, "1 of 1 device have moved");
 });
 
-test("an area may be closed on its first corner, and an empty one gets a warning", async () => {
-  await report();
+test("an area may be closed on its first corner, and an empty one gets a warning", async (t) => {
+  await keepAt(t, PLACES);
   const ic = await open("ic");
   await draw(
     ic,
@@ -94,8 +89,8 @@ test("an area may be closed on its first corner, and an empty one gets a warning
   await see(ic.getByRole("dialog"), "No one would get it now");
 });
 
-test("a list is counted while an area is drawn, with few calls", async () => {
-  await report();
+test("a list is counted while an area is drawn, with few calls", async (t) => {
+  await keepAt(t, PLACES);
   const ic = await open("ic");
   await draw(ic, TRIANGLE);
   await (await askWithOthers(ic, "Valley")).fill("Bravo");
@@ -119,8 +114,8 @@ test("a question does not say that all were heard in the last minute if one was 
   await see(ic.getByRole("dialog"), /5 heard in the last 2 min.*Longest unheard: 6\d s/);
 });
 
-test("an area can be sent from a laptop while maydays are open", async () => {
-  await report();
+test("an area can be sent from a laptop while maydays are open", async (t) => {
+  await keepAt(t, PLACES);
   for (const node of ["Baker", "Chen"]) rig.run("mayday", "Trapped", "--node", node);
   for (const laptop of [screen(1366, 768), LAPTOP, SMALL_LAPTOP]) {
     const ic = await open("ic", {}, laptop);

@@ -8,6 +8,7 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
+import { atPersonsPace } from "./pace.js";
 
 /** @import { ChildProcess } from "node:child_process" */
 /** @import { Browser, BrowserContextOptions, Locator, Page } from "playwright-core" */
@@ -15,6 +16,16 @@ import { chromium } from "playwright-core";
 const ECHELON = resolve(process.env.ECHELON ?? join(import.meta.dirname, "../../../target/release/echelon"));
 /** Beyond every promise's deadline. */
 export const PATIENCE_MS = 120_000;
+
+/**
+ * For each window Chromium would load two pages of its own, which take more CPU than most tests. It heeds only one such list,
+ * so all but the first line repeat Playwright's.
+ */
+const FEATURES_OFF = [
+  "WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup,PreloadTopChromeWebUI,SpareRendererForSitePerProcess",
+  "AvoidUnnecessaryBeforeUnloadCheckSync,DestroyProfileOnBrowserClose,HttpsUpgrades,PaintHolding,LensOverlay,MediaRouter",
+  "HttpsFirstBalancedModeAutoEnable,OptimizationHints,NetworkTimeServiceQuerying,AimEnabled,PreconnectToSearch",
+];
 
 export const DESK = { viewport: { width: 1440, height: 860 } };
 export const PHONE = { viewport: { width: 360, height: 720 }, hasTouch: true };
@@ -24,12 +35,29 @@ export const button = (within, name) => within.getByRole("button", { name });
 /** @type {(within: Page | Locator, text: string | RegExp) => Promise<void>} */
 export const see = (within, text) => within.getByText(text).first().waitFor();
 
+const AXE_OPTIONS = JSON.stringify({ runOnly: ["wcag2a", "wcag2aa"] });
+
+/**
+ * Runs in the page, and lets it draw no frame meanwhile. A check that takes many turns then sees one state.
+ * @param {() => Promise<unknown>} check
+ */
+async function whileStill(check) {
+  const [real, held] = [requestAnimationFrame, /** @type {FrameRequestCallback[]} */ ([])];
+  const lastFrame = new Promise(real);
+  globalThis.requestAnimationFrame = (draw) => held.push(draw);
+  await lastFrame;
+  return check().finally(() => {
+    globalThis.requestAnimationFrame = real;
+    for (const draw of held) real(draw);
+  });
+}
+
 /** @param {Page} page */
 export async function assertAccessible(page) {
   for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
     await page.emulateMedia({ colorScheme });
     /** @type {axe.AxeResults} */
-    const { violations } = await page.evaluate(`${axe.source}; axe.run({ runOnly: ["wcag2a", "wcag2aa"] })`);
+    const { violations } = await page.evaluate(`${axe.source}; (${whileStill})(() => axe.run(${AXE_OPTIONS}))`);
     assert.deepEqual(
       violations.flatMap(({ help, nodes }) => nodes.map(({ html }) => `${help}: ${html}`)),
       [],
@@ -41,6 +69,19 @@ export async function assertAccessible(page) {
 export function isUncovered(element) {
   const { x, y, width, height } = element.getBoundingClientRect();
   return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+}
+
+/**
+ * If the test has failed, adds what each open page says to its output.
+ * @param {object} test
+ * @param {Rig} rig
+ */
+export async function explainFailure(test, { browser }) {
+  if (Reflect.get(test, "passed") !== false) return;
+  for (const page of browser.contexts().flatMap((context) => context.pages())) {
+    const text = await page.locator("body").innerText({ timeout: 5000 }).catch(String);
+    console.log(`A page of ${JSON.stringify(page.viewportSize())}: ${text.replace(/\s*\n\s*/g, " | ").slice(0, 3000)}`);
+  }
 }
 
 export class Rig {
@@ -57,7 +98,7 @@ export class Rig {
 
   static async launch() {
     const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-    return new Rig(await chromium.launch({ executablePath }));
+    return new Rig(await chromium.launch({ executablePath, args: [`--disable-features=${FEATURES_OFF.join()}`] }));
   }
 
   /** Of the programs that `start` has started. */
@@ -104,6 +145,7 @@ export class Rig {
       if (!new URL(request.url()).hostname.startsWith("127.")) this.mishaps.push(`a request for ${request.url()}`);
     });
     const page = await context.newPage();
+    await atPersonsPace(page);
     await page.goto(link);
     return page;
   }

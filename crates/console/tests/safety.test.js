@@ -2,7 +2,18 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, cancelAll, fieldLink, json, open, rig, until, useIncident } from "./incident.js";
+import {
+  assertUnsaid,
+  cancelAll,
+  clearMaydays,
+  json,
+  open,
+  rig,
+  sendBehindRidge,
+  until,
+  untilPlaced,
+  useIncident,
+} from "./incident.js";
 import { poster } from "./nodes.js";
 import { assertAccessible, button, PHONE, see } from "./rig.js";
 import { LAPTOP, SMALL_PHONE, seeInView } from "./screens.js";
@@ -15,9 +26,9 @@ Alpha,Valley,Engine 7,Ortiz
 Alpha,Valley,Engine 7,Baker
 Alpha,Valley,Hotshots,Chen
 ${RIDGE.map((name) => `Alpha,Ridge,Dozers,${name}\n`).join("")}`);
-afterEach(() => {
+afterEach(async () => {
+  await clearMaydays("Ortiz");
   cancelAll();
-  for (const { id } of json("maydays").maydays) rig.run("clear", id);
 });
 
 /** @type {(node: string, lat: number, lon?: number) => Promise<void>} */
@@ -146,6 +157,7 @@ test("a safe that waits for the radio outlasts a reload, and is dropped after a 
 
 test("a route is changed with a zone from the map, and the phone has one card throughout", async () => {
   await Promise.all([put("Ortiz", 39.8), put("Chen", 39.82)]);
+  await untilPlaced({ Ortiz: 39.8, Chen: 39.82 });
   const { id, ic } = await evacuateAndWatch("South road", "Valley");
   const ortiz = await open("Ortiz", {}, SMALL_PHONE);
   await button(ortiz.locator("article.evacuate"), "Accepted").tap();
@@ -188,8 +200,7 @@ test("with a team behind a ridge, a laptop shows who is missing, where they were
   await until(() => json("positions").features.length === 7);
   const { id, ic } = await evacuateAndWatch("Leave by the south road", "ic");
   for (const node of ["Ortiz", "Baker", "Chen"]) rig.run("reply", id, "safe", "--node", node);
-  const field = (await rig.open(fieldLink)).getByRole("region", { name: "Ridge" });
-  await button(field, "Send behind a ridge").click();
+  const field = await sendBehindRidge("Ridge", "Diaz");
 
   await seeInView(ic, /5 devices are silent, and not safe/, ".story");
   await seeInView(ic, /is cut off, with 5 not safe/);

@@ -3,56 +3,80 @@
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { cancelAll, json, rig, until, useIncident } from "./incident.js";
+import { cancelAll, clearMaydays, json, rig, until, useIncident } from "./incident.js";
+import { loaded } from "./pace.js";
 import { assertAccessible, button, see } from "./rig.js";
 import { isInView, LONG, PHONES, SMALL_PHONE, seeInView } from "./screens.js";
 
 /** @import { Page } from "playwright-core" */
 
 useIncident();
-afterEach(() => {
+afterEach(async () => {
+  await clearMaydays("Ortiz", "Baker");
   cancelAll();
-  for (const { id } of json("maydays").maydays) rig.run("clear", id);
 });
 
 const [EVACUATION_HZ, NEWS_HZ, LOST_HZ] = [1400, 880, 390];
 
-/** Runs in the page. It reports the loudest pitch ten times a second, and plays a browser that allows no sound before a tap. */
-function listen() {
+/** Reports the pitch of each 2,048 samples that have a sound. It is on the audio's own thread, so a busy page misses none. */
+const EAR = `registerProcessor("ear", class extends AudioWorkletProcessor {
+  last = 0;
+  count = 0;
+  rises = [];
+  process([[samples = new Float32Array(128)]]) {
+    for (const sample of samples) {
+      if (this.last < 0.1 && sample >= 0.1) this.rises.push(this.count);
+      this.last = sample;
+      if (++this.count < 2048) continue;
+      const { rises } = this;
+      if (rises.length > 8) this.port.postMessage((sampleRate * (rises.length - 1)) / (rises.at(-1) - rises[0]));
+      [this.count, this.rises] = [0, []];
+    }
+    return true;
+  }
+})`;
+
+/**
+ * Runs in the page. It puts the ear before the speaker, and plays a browser that allows no sound before a tap.
+ * @param {string} earsCode
+ */
+function listen(earsCode) {
   let isTapped = false;
   addEventListener("pointerup", () => (isTapped = true), { capture: true });
   globalThis.AudioContext = class extends AudioContext {
-    #ear = new AnalyserNode(this, { smoothingTimeConstant: 0 });
+    #isListening;
     constructor() {
       super();
       this.suspend();
-      this.#ear.connect(super.destination);
-      Object.defineProperty(this, "destination", { value: this.#ear });
-      const levels = new Float32Array(this.#ear.frequencyBinCount);
-      setInterval(() => {
-        this.#ear.getFloatFrequencyData(levels);
-        const loudest = Math.max(...levels);
-        const pitch = (levels.indexOf(loudest) * this.sampleRate) / this.#ear.fftSize;
-        if (this.state === "running" && loudest > -40) Reflect.get(globalThis, "hear")(pitch);
-      }, 50);
+      const [speaker, air] = [super.destination, new GainNode(this)];
+      Object.defineProperty(this, "destination", { value: air });
+      const code = URL.createObjectURL(new Blob([earsCode], { type: "text/javascript" }));
+      this.#isListening = this.audioWorklet.addModule(code).then(() => {
+        const ear = new AudioWorkletNode(this, "ear");
+        ear.port.onmessage = ({ data }) => Reflect.get(globalThis, "hear")(data);
+        air.connect(ear).connect(speaker);
+      });
     }
     /** @override */
     async resume() {
-      if (isTapped) await super.resume();
+      if (!isTapped) return;
+      await this.#isListening;
+      await super.resume();
     }
   };
 }
 
 /** @param {{isTapped?: boolean}} options */
 async function phone({ isTapped = true } = {}) {
-  const page = await rig.open("about:blank", SMALL_PHONE);
+  const page = await rig.open("about:blank", { ...SMALL_PHONE, bypassCSP: true });
   /** @type {number[]} */
   let pitches = [];
   await page.exposeFunction("hear", (/** @type {number} */ pitch) => pitches.push(pitch));
-  await page.addInitScript(listen);
+  await page.addInitScript(listen, EAR);
   await page.goto(rig.run("console", "--node", "Ortiz"));
-  await button(page, /Sound is off/).waitFor();
+  await loaded(page);
   if (isTapped) await button(page, /Sound is off/).tap();
+  await button(page, /Sound is off/).waitFor({ state: isTapped ? "detached" : "visible" });
   const hasHeard = (/** @type {number} */ hz) => pitches.some((pitch) => Math.abs(pitch - hz) < 30);
   /** @param {number} hz */
   const hears = (hz) => {

@@ -1,6 +1,5 @@
 // Incident command dies, and the deputy's page takes over, on links that lose 30% of their packets.
 
-import assert from "node:assert/strict";
 import { test } from "node:test";
 import { json, open, ROSTER, until, useIncident } from "./incident.js";
 import { signal } from "./nodes.js";
@@ -35,9 +34,7 @@ test("when ic is killed, the deputy's page cancels its order, evacuates everyone
   await button(deputy, "Clear mayday").click();
   await see(ortiz, "A mayday of yours was cleared");
 
-  await until(() => json("status", "ic2").doubts);
-  const [{ code, text }] = json("status", "ic2").doubts;
-  assert.equal(code, "post_silent");
-  await see(deputy, text.slice(0, 20));
+  await until(() => json("status", "ic2").doubts?.[0].code === "post_silent");
+  await see(deputy, json("status", "ic2").doubts[0].text.slice(0, 20));
   await see(ortiz, "Path to command");
 });

@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout } from "node:timers/promises";
-import { json, open, rig, until, useIncident } from "./incident.js";
+import { json, open, rig, useIncident } from "./incident.js";
+import { hastily } from "./pace.js";
 import { button, DESK, PHONE, see } from "./rig.js";
 
 /** @import { Locator, Page } from "playwright-core" */
@@ -22,8 +22,7 @@ async function fingerOn(target, isTouch = true) {
   const [x, y] = [left + width / 2, top + height / 2];
   const input = await page.context().newCDPSession(page);
   let timestamp = Date.now() / 1000;
-  const tap = async () => {
-    timestamp += 0.15;
+  const press = async () => {
     if (isTouch) {
       await input.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x, y }], timestamp });
       await input.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp });
@@ -32,9 +31,12 @@ async function fingerOn(target, isTouch = true) {
         await input.send("Input.dispatchMouseEvent", { type, x, y, button: "left", clickCount: 1, timestamp });
       }
     }
-    await page.evaluate(() => new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done))));
   };
-  return { tap };
+  const tapAt = (/** @type {number} */ time) => {
+    timestamp = time;
+    return hastily(page, press);
+  };
+  return { tap: () => tapAt(timestamp + 0.15), tapLater: () => tapAt(Math.max(timestamp, Date.now() / 1000) + 0.8) };
 }
 
 /**
@@ -114,11 +116,8 @@ test("a double click on a unit's dialog does not change whom the next order goes
   await finger.tap();
   assert.equal(await button(ic, /^Evacuate.*…$/).innerText(), "Evacuate everyone…");
   // A later click there is the reader's own.
-  await until(async () => {
-    await setTimeout(1000);
-    await ic.getByRole("treeitem", { name: "Valley" }).click();
-    return button(ic, "Evacuate Valley").isVisible();
-  });
+  await finger.tapLater();
+  await button(ic, "Evacuate Valley").waitFor();
 });
 
 test("a tap answers nothing once the list has jumped, or a banner has pushed it down", async () => {
@@ -145,16 +144,11 @@ test("a tap answers nothing once the list has jumped, or a banner has pushed it 
   await see(ortiz, "Check your capabilities");
   await unable(7).scrollIntoViewIfNeeded();
   const { x = 0, y = 0 } = (await unable(7).boundingBox()) ?? {};
-  for (const type of /** @type {const} */ (["mousePressed", "mouseReleased"])) {
-    await input.send("Input.dispatchMouseEvent", {
-      type,
-      x: x + 9,
-      y: y + 9,
-      button: "left",
-      clickCount: 1,
-      timestamp,
-    });
-  }
+  const click = /** @type {const} */ ({ x: x + 9, y: y + 9, button: "left", clickCount: 1, timestamp });
+  await hastily(ortiz, async () => {
+    await input.send("Input.dispatchMouseEvent", { type: "mousePressed", ...click });
+    await input.send("Input.dispatchMouseEvent", { type: "mouseReleased", ...click });
+  });
   assert.deepEqual(await answers(), []);
   await see(ortiz, "The orders moved just as you tapped");
 });
