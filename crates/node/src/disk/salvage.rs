@@ -17,9 +17,9 @@ use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology, TreeC
 
 use super::attic::{AllTracks, forget_sums};
 use super::catalogue::{Entries, check_catalogue};
-use super::criticals::mark_plain_events;
 use super::layouts::Stored;
 use super::maydays::{OpenRow, is_sound_mayday};
+use super::old::plain_events::mark_plain_events;
 use super::rebuilding::{Heard, Later, rank_own_starts, unfold};
 use super::schema::{
     CardParts, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Table, critical_key, decode, get, put,

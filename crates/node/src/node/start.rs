@@ -104,19 +104,7 @@ pub fn read_back(
         own.late = LateEntries::of_disk(&saver, &unproved);
         own.inbox_may_grow |= !unproved.is_empty();
     }
-    if matches!(format, Some(1 | 2)) && incident.tree.is_post(me) {
-        replica.mark_old_enrolments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
-    }
-    if tier == Tier::Crew && matches!(format, Some(..=5)) {
-        replica.predates_departures = true;
-        saver.mark(clock, Row::PredatesDepartures);
-    } else if tier == Tier::Crew {
-        replica.predates_departures = saver.get::<bool>(&Row::PredatesDepartures.key())?.is_some();
-    }
-    converted.iter().for_each(|&row| saver.mark(clock, row));
-    if format == Some(1) {
-        replica.list_old_reassignments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
-    }
+    old::upgrade(format, converted, &mut replica, &mut saver, me, clock)?;
     Ok(Found { clock, replica, recent, own, saver })
 }
 

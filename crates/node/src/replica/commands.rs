@@ -1,7 +1,6 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
 mod followed;
-mod old_enrolments;
 mod old_reassignments;
 mod routes;
 mod said_expired;

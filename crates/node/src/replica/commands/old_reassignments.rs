@@ -3,13 +3,13 @@
 //! So one is for those whom that release left there, and who have yet to get it. Every later move leaves a tag on the
 //! card, which tells a device that has come since from one that was there.
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, OWN_MOVE, Receipts};
+use echelon_crdt::{Action, CommandId, Entry, OWN_MOVE, Receipts};
 use echelon_incident::NodeId;
 
 use crate::replica::Replica;
 
 impl Replica {
-    pub(in crate::replica) fn names_no_one(&self, entry: &Entry) -> bool {
+    pub fn names_no_one(&self, entry: &Entry) -> bool {
         self.tree().is_unit(entry.header.target)
             && entry.body.as_ref().is_some_and(|body| matches!(body.action, Action::ReassignUnlisted { .. }))
     }
@@ -57,13 +57,5 @@ impl Replica {
             |&radio: &NodeId| self.has_receipt(id, Receipts::APPLIED, radio) && self.card(radio).crew.version > 0;
         (self.names_no_one(&self.commands[&id]) && radios.iter().any(is_done))
             || radios.iter().any(|&radio| self.was_obeyed_in_place(id, radio))
-    }
-
-    /// At the first start on a disk of that release, lists the targets of this node's own. Returns those commands.
-    pub fn list_old_reassignments(&mut self) -> Vec<CommandId> {
-        let own = self.own_commands().filter(|(_, entry)| self.names_no_one(entry) && !entry.is_dead());
-        let lists: Vec<(CommandId, IdSet)> = own.map(|(&id, entry)| (id, self.members(entry.header.target))).collect();
-        lists.iter().for_each(|(id, members)| _ = self.receipts.entry(*id).or_default().add(Receipts::LISTED, members));
-        lists.into_iter().map(|(id, _)| id).collect()
     }
 }

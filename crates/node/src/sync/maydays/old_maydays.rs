@@ -11,7 +11,7 @@ use echelon_crdt::{CommandId, EventId, Sample};
 use echelon_incident::NodeId;
 
 use crate::DiskError;
-use crate::disk::{Row, Table};
+use crate::disk::Row;
 use crate::replica::Call;
 use crate::replica::Replica;
 use crate::replica::{cleared_by, is_mayday};
@@ -31,15 +31,9 @@ impl Replicating<'_> {
 
     /// Returns false if that has been done before.
     fn read_old_maydays(&mut self) -> Result<bool, DiskError> {
-        if self.saver.get::<bool>(&Row::MaydaysAdopted.key())?.is_some() {
-            return Ok(false);
-        }
-        let mut places = 0..self.saver.meta.ledger.counts.criticals;
-        while let Some(id) = places.next().map(|place| self.saver.get(&Table::CriticalOrder.nth(place))).transpose()? {
-            let Some(id) = id.filter(|id: &EventId| id.fits(&self.incident.tree)) else { break };
-            if let Some(event) = self.saver.critical(id)? {
-                self.adopt_old_event(id, &event)?;
-            }
+        let Some(mut places) = self.saver.unsearched_events()? else { return Ok(false) };
+        while let Some((id, event)) = self.saver.next_event(&mut places, &self.incident.tree)? {
+            self.adopt_old_event(id, &event)?;
         }
         Ok(true)
     }

@@ -7,8 +7,8 @@ use crate::replica::Replica;
 
 impl Replica {
     /// At `ic`'s first start on a disk of such a release. Returns the commands whose receipts have changed.
-    pub fn mark_old_enrolments(&mut self) -> Vec<CommandId> {
-        let expired = self.commands.iter().filter(|(_, entry)| entry.expired && entry.body.is_some());
+    pub(super) fn mark_old_enrolments(&mut self) -> Vec<CommandId> {
+        let expired = self.commands().iter().filter(|(_, entry)| entry.expired && entry.body.is_some());
         let lists = expired.map(|(&id, entry)| (id, self.undated_enrolments(id, entry)));
         let lists = Vec::from_iter(lists.filter(|(_, radios)| !radios.is_empty()));
         lists.iter().for_each(|(id, radios)| _ = self.receipts.entry(*id).or_default().add(Receipts::UNDATED, radios));
