@@ -1,4 +1,4 @@
-//! Word from one node to a unit above it. It is not an order.
+//! A text from one node to a unit above it. It is not an order.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

@@ -21,7 +21,7 @@ impl RollLog {
 
     pub fn change(&mut self, node: &str, sent_us: Micros, roll: &RollCall) -> RollCallChange {
         let kept = self.0.entry((node.to_owned(), roll.command.id.clone())).or_default();
-        // A released radio's last word that it is outside is judged like any other's.
+        // A released radio's last claim that it is outside is judged like any other's.
         let (outsiders, targets): (Vec<_>, Vec<_>) = roll.released.iter().partition(|row| row.was_outside);
         let released = |is_wanted: fn(&Released) -> bool| -> Vec<String> {
             targets.iter().filter(|row| is_wanted(row)).map(|row| row.device.clone()).collect()

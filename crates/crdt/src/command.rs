@@ -423,7 +423,7 @@ impl Join for Entry {
     }
 }
 
-/// The issuer's word that these numbers of one stream ended long ago. It takes their place, in one run or a few.
+/// The issuer's statement that these numbers of one stream ended long ago. It takes their place, in one run or a few.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
     pub numbers: IdSet,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{EventId, Fix, Incarnation, Proof, Seal, SourceId};
 
-/// A crew's word that a device has raised or cleared a mayday. A device is believed only about itself, so this lets its
+/// A crew's statement that a device has raised or cleared a mayday. A device is believed only about itself, so this lets its
 /// team-mates hand the record back if they hold the last copies. It costs the way up nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {

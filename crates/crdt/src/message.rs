@@ -1,4 +1,4 @@
-//! What clients call a message: a few words from one node to a unit above it.
+//! What clients call a message: a short text from one node to a unit above it.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -21,7 +21,7 @@ impl MessageId {
     }
 }
 
-/// Its words never change, and its receipts only grow.
+/// Its text never changes, and its receipts only grow.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Message {
     pub id: MessageId,

@@ -45,7 +45,7 @@ impl Receipts {
     pub const MOVED: u8 = 35;
     /// Those who are proved to have joined the target, or been enrolled, after the expiry. The issuer or `ic` adds to this.
     pub const LATE: u8 = 36;
-    /// Those who have shown the command while their disk failed. That confirms nothing, but they are owed word of a cancellation.
+    /// Those who have shown the command while their disk failed. That confirms nothing, but they are owed news of a cancellation.
     pub const SHOWN: u8 = 37;
     /// Those who could not tell whether an earlier release's reassignment moves them. They owe an outcome, though it asks for none.
     pub const DOUBTED: u8 = 38;
@@ -113,7 +113,7 @@ impl Receipts {
         }
     }
 
-    /// Where a crew answers the last word on a command.
+    /// Where a crew gives its final answer to a command.
     pub fn crews_rung(entry: &Entry) -> u8 {
         if entry.cancel.is_some() { Self::CREWS_ENDED } else { Self::CREWS }
     }

@@ -1,7 +1,7 @@
 //! A change to the roster of a running incident, signed by a post. A [`Ban`] travels as one too, but is signed by its own node.
 //!
 //! An id has one key for good. A replacement is a new id that takes over the name, so nothing that the lost radio
-//! said can pass for the new one's word, and amendments form a set that only grows: no later one revives a key.
+//! said can pass for the new one's, and amendments form a set that only grows: no later one revives a key.
 
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};

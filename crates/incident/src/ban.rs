@@ -1,4 +1,4 @@
-//! A node's word that a certificate of its own TAK gateway is revoked. It is kept and spread as an [`Amendment`].
+//! A node's statement that a certificate of its own TAK gateway is revoked. It is kept and spread as an [`Amendment`].
 
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ pub struct Ban {
     pub by: NodeId,
     /// Of the certificate that is banned.
     pub fingerprint: [u8; 16],
-    /// No directory has a device's key, so each ban brings its signer's, with the word that it is that node's.
+    /// No directory has a device's key, so each ban brings its signer's, with the certificate that it is that node's.
     pub key: [u8; 32],
     pub key_certificate: Signature,
 }

@@ -24,7 +24,7 @@ impl Tree {
 }
 
 impl Topology {
-    /// It goes by the id alone, as word of a deputy can overtake the change that adds it.
+    /// It goes by the id alone, as news of a deputy can overtake the change that adds it.
     pub fn is_deputy(&self, node: NodeId) -> bool {
         self.deputy_id() == node
     }

@@ -64,7 +64,7 @@ fn certified(node: NodeId, link_key: &[u8; 32]) -> Vec<u8> {
     [b"echelon 1 certificate".as_slice(), &node.0.to_le_bytes(), link_key].concat()
 }
 
-/// One node's secret, and the word of the authority, or for a later node of a post, that it is that node's.
+/// One node's secret, and the certificate of the authority, or for a later node of a post, that it is that node's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials {
     pub node: NodeId,

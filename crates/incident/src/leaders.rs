@@ -16,7 +16,7 @@ impl Topology {
 }
 
 impl Settings {
-    /// A post's word comes first, and then the roster's. Some may have been revoked or retired since.
+    /// A post's choice comes first, and then the roster's. Some may have been revoked or retired since.
     pub fn leaders_of(&self, tree: &Topology, unit: NodeId) -> Vec<NodeId> {
         let listed = || {
             let names = (!self.leaders.is_empty() && !tree.is_added(unit)).then(|| self.leaders.get(&tree.name(unit)));

@@ -23,7 +23,7 @@ pub struct FirstRepeater {
 }
 
 impl Topology {
-    /// It goes by the id alone, as word of a repeater can overtake the change that adds it.
+    /// It goes by the id alone, as news of a repeater can overtake the change that adds it.
     pub fn is_repeater(&self, node: NodeId) -> bool {
         self.repeater_ids().contains(&node.0)
     }

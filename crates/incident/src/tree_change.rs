@@ -46,7 +46,7 @@ pub enum Act {
         kept: Vec<[u8; 12]>,
         part: Part,
     },
-    /// A new relay's own word that it is the one that was started, and not the rivals that the change has seen.
+    /// A new relay's own statement that it is the one that was started, and not the rivals that the change has seen.
     Claim {
         key: [u8; 32],
     },

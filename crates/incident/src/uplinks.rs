@@ -41,7 +41,7 @@ impl Topology {
 }
 
 impl Settings {
-    /// A post's word comes first, then the roster's, and then the tier's rate.
+    /// A post's choice comes first, then the roster's, and then the tier's rate.
     pub fn kbps_of(&self, tree: &Topology, node: NodeId) -> Option<f64> {
         let listed = || {
             let may_be_listed = !self.unit_kbps.is_empty() && tree.is_unit(node) && !tree.is_added(node);

@@ -1,7 +1,7 @@
 //! Which relay of a unit to answer, if two that have valid keys are both running.
 //!
 //! People start a second relay only because the first is out of their hands. So the one that has run for the shorter time is served.
-//! That is each relay's own word. A lie can only decide between two running relays whose keys a post has made.
+//! That is each relay's own claim. A lie can only decide between two running relays whose keys a post has made.
 
 use std::collections::BTreeMap;
 

@@ -5,21 +5,21 @@
 //!
 //! - `views`: clients' reads.
 //! - `writer`: clients' writes, and a device's inbox and card.
+//! - `leading`: a leader's calls on a relay.
 //! - `client`: the names and errors that those two share.
-//! - `frames`: when each link sends, and what goes in a frame.
+//! - `frames`: what goes in a frame, and its sending.
 //! - `sync`: the replicator, which merges records and works out what each neighbour is owed.
 //! - `presence`: which devices have lately had a path to this node.
 //! - `recovery`: what this start has caught up with, and whom it has heard.
 //! - `router`: neighbours, and the way up.
-//! - `peer`: the table of neighbours, and what waits to go to each.
+//! - `peer`: the table of neighbours, and each link's state: what waits, when it sends, and how far it has compared.
 //! - `disk`: what is saved, and where.
 //! - `change`: what one part tells the others.
 //! - `wire`: what crosses a link.
 //! - `telemetry`: the compact, newest-first way in which readings cross a link.
 //! - `replica`: what the node knows, and what follows from it.
 //! - `signing` and `coding`: what is signed, and how numbers and text are coded.
-//! - `counters` and `io`: what the node counts, and what passes between it and its driver.
-//! - `repack`: gives back a B-tree's spare room.
+//! - `counters`, `period` and `io`: what the node counts, how its timers stretch on a net, and what passes between it and its driver.
 
 mod change;
 mod client;
@@ -55,8 +55,8 @@ pub use views::page_bytes;
 #[doc(hidden)]
 pub mod resync {
     pub use crate::peer::Key;
+    pub use crate::peer::comparison::probe::{PROBES_MAX, Probe, within};
     pub use crate::replica::{Interest, Replica};
-    pub use crate::sync::probe::{PROBES_MAX, Probe, within};
     pub use crate::sync::shared::{Record, shared};
 }
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 /// From the top down.
 const LAYERS: [&str; 22] = [
+    "lib",
     "node",
     "views",
     "writer",
@@ -26,10 +27,7 @@ const LAYERS: [&str; 22] = [
     "counters",
     "period",
     "io",
-    "lib",
 ];
-/// The table of neighbours, whose columns belong to the parts above it.
-const EXCEPTION: &str = "peer/mod.rs";
 
 fn files_in(path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
@@ -52,9 +50,7 @@ fn no_module_uses_one_above_it() {
         let own = layer_of(name).unwrap_or_else(|| panic!("{name} is in no layer"));
         let text = fs::read_to_string(&file).unwrap();
         let used = text.split("crate::").skip(1).filter_map(layer_of);
-        let is_exempt = [EXCEPTION, "lib.rs"].contains(&name);
-        upward
-            .extend(used.filter(|&used| used < own && !is_exempt).map(|used| format!("{name} uses {}", LAYERS[used])));
+        upward.extend(used.filter(|&used| used < own).map(|used| format!("{name} uses {}", LAYERS[used])));
         assert!(LAYERS[own] == "node" || !text.contains("impl Node"), "{name} adds to Node; give it to a part");
     }
     assert!(upward.is_empty(), "{upward:#?}");

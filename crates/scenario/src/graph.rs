@@ -41,7 +41,7 @@ pub struct LinkGraph {
     share: Share,
     /// True for the share's own devices.
     whereabouts: Whereabouts,
-    /// Where devices would be if every move succeeded. All hosts agree on that without a word. One host needs none.
+    /// Where devices would be if every move succeeded. All hosts agree on that unasked. One host needs none.
     planned: Option<Whereabouts>,
     /// The hosts that can't be reached.
     silent: BTreeSet<HostId>,

@@ -42,7 +42,7 @@ pub(crate) const REST: Time = 15 * SECOND;
 /// A stray's turn takes the air of five, as it is sent twice over each of two hops.
 pub(crate) const CARRIED_ROUTINE: Time = 7 * SECOND;
 /// A station is overdue, and has a turn even in a roll call, once it has waited so many of its net's shortest routines, and half as
-/// long again as the present one. Its positions and its word on who is present have a minute to cross two nets.
+/// long again as the present one. Its positions and its report on who is present have a minute to cross two nets.
 const OVERDUE_ROUTINES: Time = 6;
 /// The most turns for old telemetry in one round of a crowded net.
 const SPARE_TURNS_MAX: usize = 2;

@@ -18,7 +18,7 @@ const PARTS_SENT_MAX: usize = 200;
 /// The chance that the first parts leave some listener short, and that later ones do. A part costs about a quarter of a round.
 const FIRST_RISK: f64 = 0.6;
 const LATER_RISK: f64 = 0.3;
-/// A listener that says nothing of a transfer has missed all of it, or had no room to say so. It is sent this many, to draw a word.
+/// A listener that says nothing of a transfer has missed all of it, or had no room to say so. It is sent this many, to draw an answer.
 const PARTS_FOR_SILENT: usize = 2;
 /// One that stays silent has it all, and can't read it.
 const SILENCES_MAX: u8 = 3;

@@ -124,7 +124,7 @@ pub struct Detail {
     pub label: Option<String>,
     pub kind: Option<String>,
     pub text: Option<String>,
-    /// It clears a mayday, so the node words it.
+    /// It clears a mayday, so the node writes its text.
     pub is_clearing: bool,
 }
 

@@ -1,4 +1,4 @@
-//! That a leader's request becomes an order. Whose name the order bears is judged where a node's words are matched to a call.
+//! That a leader's request becomes an order. Whose name the order bears is judged where a node's texts are matched to a call.
 
 use crate::facts::Fate;
 use crate::findings::{Breach, Findings};

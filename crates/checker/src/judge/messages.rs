@@ -105,7 +105,7 @@ impl<'a> Case<'a> {
         let may_be_mate = truth.tree.is_device(node) && self.goes_to_devices();
         if read.is_final {
             let is_owed = is_above || node == self.to || (may_be_mate && truth.placements.ends_in(node, self.to));
-            // A message is not signed, so no one takes a mate's word for it.
+            // A message is not signed, so no one believes a mate about it.
             let can_pass_it_on = |holder| holder == call.node || truth.tree.is_unit(holder);
             let survives = holders.iter().any(|&(holder, _, until)| until == NEVER && can_pass_it_on(holder));
             findings.check_settled(Promise::Critical, !(is_owed && survives), || self.what(read, "ended without"));

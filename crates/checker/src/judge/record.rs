@@ -63,7 +63,7 @@ pub fn judge(facts: &Facts, findings: &mut Findings) {
         let what = if value.is_removal { Recorded::AccountRemoved } else { Recorded::Accounted };
         value.devices.iter().map(move |&device| ((commands.name(value.id), device, what), call.sent))
     });
-    // A call with no answer has no id, so a node's words name the orders.
+    // A call with no answer has no id, so their texts name the orders.
     let orders = crate::truth::orders::Orders::new(facts);
     let firsts =
         orders.iter().filter_map(|it| Some((commands.name(it.id), commands.name(*it.issue.replaces.first()?))));
@@ -180,7 +180,7 @@ impl<'a> Judge<'a> {
         };
         let from = match line.what {
             Recorded::Order | Recorded::Targeted => {
-                // The node words the notice of a clearing, and a call with no answer has no id.
+                // The node writes the notice of a clearing, and a call with no answer has no id.
                 let Some(Write { call, value }) = issue.filter(|issue| !issue.value.is_clearing) else { return };
                 let is_of_kind = format!("{:?}", value.command.kind).eq_ignore_ascii_case(&line.kind);
                 (is_of_kind && value.command.text == *line.text).then_some(call.sent)

@@ -120,7 +120,7 @@ fn may_have_lost_a_move(truth: &Truth, unit: NodeId, list: &UnitList) -> bool {
     })
 }
 
-/// Whether its last move and a rival change both stand, and neither post can have had word of the other's.
+/// Whether its last move and a rival change both stand, and neither post can have had news of the other's.
 fn has_surely_lost_a_move(truth: &Truth, unit: NodeId) -> bool {
     let Some((last, earlier)) = truth.chains().transfers(unit).split_last() else { return false };
     let is_kept = |call: Call| call.fate == Fate::Saved && truth.facts.faults.of(call.node).keeps(call.done);

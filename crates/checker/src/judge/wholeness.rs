@@ -19,14 +19,14 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
     }
 }
 
-/// A caller that moves may have told the crew which it left that more maydays were to come. That word stands for as long as the
+/// A caller that moves may have told the crew which it left that more maydays were to come. That mark stands for as long as the
 /// caller may show as present by it.
 fn have_callers_settled(truth: &Truth, read: Read) -> bool {
     let has_moved = |caller| truth.placements.of(caller).has_moved(read.sent.saturating_sub(NOTICED_WITHIN), read.at);
     !truth.facts.maydays.all.iter().any(|mayday| has_moved(mayday.device))
 }
 
-/// At the check, a reply may wait only for a unit that can have gone home without a word.
+/// At the check, a reply may wait only for a unit that can have gone home unheard.
 pub fn judge_awaited(truth: &Truth, units: &[NodeId], what: impl Fn() -> String, findings: &mut Findings) {
     let needless = units.iter().copied().find(|&unit| !may_have_left_unheard(truth, unit));
     findings.check_settled(Promise::Converged, needless.is_none(), || {

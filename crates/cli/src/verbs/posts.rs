@@ -42,7 +42,7 @@ pub enum PostVerb {
     },
 }
 
-/// A person's word on which deeds are the thief's.
+/// A person's ruling on which deeds are the thief's.
 #[derive(clap::Args)]
 pub struct Ruling {
     /// Its last valid deed, as `post deeds` lists it, or `none`
@@ -69,7 +69,7 @@ enum Fate {
 }
 
 impl Ruling {
-    /// One for each deed. None is guessed, as a wrong guess takes someone off the roster or keeps a thief's word.
+    /// One for each deed. None is guessed, as a wrong guess takes someone off the roster or keeps a thief's deed.
     fn fates(&self, deeds: &[Deed]) -> Result<Vec<Fate>> {
         let place = |id: &str| {
             let place = deeds.iter().position(|deed| deed.id.eq_ignore_ascii_case(id.trim()));

@@ -193,7 +193,7 @@ impl Topology {
     }
 
     /// The crews that seem to have come into a division with their team, though its move says that they had left it.
-    /// Their own move, or word that they have saved it, has yet to come.
+    /// Their own move, or news that they have saved it, has yet to come.
     pub fn crews_not_brought_into(&self, division: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let has_come = move |&team: &NodeId| self.has_moved(team) && !self.may_name_void_changes();
         let had_left = move |team, crew| {

@@ -119,7 +119,7 @@ impl Lookup<'_> {
         Ok(nodes.into_iter().flatten().map(|node| node.0).collect())
     }
 
-    /// Whether a client's words name the audience of an order that this node has given, wherever those have gone since.
+    /// Whether a client's terms name the audience of an order that this node has given, wherever those have gone since.
     pub fn is_same_audience(&self, command: &NewCommand, target: NodeId, action: &Action) -> bool {
         if parse_zone(command).ok() != Some(action.zone()) {
             return false;

@@ -1,4 +1,4 @@
-//! The words of events and commands. Each letter is predicted from what followed the same few letters in a page of
+//! The text of events and commands. Each letter is predicted from what followed the same few letters in a page of
 //! radio traffic, and earlier in the text itself. Text that is not made of words takes seven or eight bits a byte.
 
 use std::sync::LazyLock;

@@ -14,7 +14,7 @@ use super::schema::{Logged, Meta, Questions, Row, Table, decode, get, put};
 use crate::replica::Replica;
 use crate::{Disk, DiskError, StartError, Write};
 
-/// Each entry as words, which have all that gives a value its meaning. The capabilities, and then the readings.
+/// Each entry as text, which has all that gives a value its meaning. The capabilities, and then the readings.
 pub(super) type Entries = (Vec<String>, Vec<String>);
 
 /// What is known to be the incident's own. A link comes up only between nodes that have the same catalogue, so a path to `ic` shows it.

@@ -113,7 +113,7 @@ pub struct Recorder {
     drafted: Range<u64>,
     /// Those of the batch that has just been saved, which the writes are about to note again.
     echoes: Vec<Noted>,
-    /// For each order, those whom this start has given a line with its words.
+    /// For each order, those whom this start has given a line with its text.
     targeted: BTreeMap<CommandId, IdSet>,
     unproved: Vec<accounts::Unproved>,
     /// The radios that have been enrolled since the last tick.

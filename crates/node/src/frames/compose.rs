@@ -1,17 +1,17 @@
 //! Chooses what goes in one frame.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
-use echelon_crdt::{CommandId, IdSet, Time, TrackId};
+use echelon_crdt::CommandId;
 use echelon_incident::NodeId;
 use echelon_link::Ask;
 
-use super::overtaking::{evacuating_issuers, is_new_evacuation};
 use super::records::Records;
-use super::turn::Turn;
 use crate::peer::Exchange;
-use crate::peer::{Class, Key, Outbox, Part};
+use crate::peer::schedule::overtaking::{evacuating_issuers, is_new_evacuation};
+use crate::peer::schedule::turn::Turn;
+use crate::peer::schedule::{Sent, has_urgent_cards, is_for_roll_call};
+use crate::peer::{Class, Key, Part};
 use crate::telemetry::encode_samples;
 use crate::wire::Report;
 use crate::wire::{Item, LastItem};
@@ -44,23 +44,6 @@ const REPEATED_VERDICTS_MAX: usize = 8;
 /// The devices' and the crews'. The rest of the frame is left to what they pass.
 const NEW_RECEIPTS_MAX: usize = 2;
 
-/// What a frame carried, to be settled when its fate is known.
-#[derive(Debug, Clone, PartialEq)]
-pub enum Sent {
-    Key(Class, Key),
-    Receipts(Class, CommandId, u8, IdSet),
-    Readings(Vec<NodeId>),
-    Backfill(TrackId, Range<u32>),
-    /// Boxed, as it would make every entry half as large again.
-    Presence(Time, Box<Report>),
-}
-
-impl Sent {
-    pub fn class(&self) -> Option<Class> {
-        if let Self::Key(class, _) | Self::Receipts(class, ..) = self { Some(*class) } else { None }
-    }
-}
-
 #[derive(PartialEq, Eq)]
 enum Placed {
     InFrame,
@@ -87,15 +70,6 @@ pub struct Composer<'a> {
 /// The room for items in a frame of this size, or in the largest that the radio takes.
 fn capacity_within(records: &Records, frame_bytes: usize) -> usize {
     frame_bytes.min(records.room_bytes)
-}
-
-/// Among the urgent keys.
-pub(super) fn is_for_roll_call(key: Key) -> bool {
-    matches!(key, Key::Receipts(..) | Key::Card(_))
-}
-
-pub(super) fn has_urgent_cards(outbox: &Outbox) -> bool {
-    outbox.has_any(Class::Urgent, |key| matches!(key, Key::Card(_)))
 }
 
 fn command(key: Key) -> Option<(CommandId, Part)> {

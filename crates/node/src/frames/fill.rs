@@ -7,10 +7,11 @@ use echelon_incident::NodeId;
 use echelon_link::{Ask, Grant};
 
 use super::Framing;
-use super::compose::{Composer, Sent};
-use super::overtaking::evacuating_issuers;
+use super::Sent;
+use super::compose::Composer;
 use super::records::Records;
-use super::turn::{Carries, Role, Turn};
+use crate::peer::schedule::overtaking::evacuating_issuers;
+use crate::peer::schedule::turn::{Carries, Role, Turn};
 use crate::peer::{Class, Exchange, Key, Part, Peer, digest_of_open_maydays};
 use crate::presence::Audience;
 use crate::replica::Replica;

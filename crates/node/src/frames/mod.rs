@@ -1,26 +1,18 @@
-//! Frames: what goes in each, when it is sent, and the items in those that come.
+//! Frames: what goes in each, their sending, and the items in those that come.
 
-mod behind_cards;
 mod compose;
-mod copies;
-mod deadlines;
 mod fill;
 mod gifts;
 mod introductions;
 mod nets;
-mod overtaking;
 mod receive;
 mod records;
 mod repeaters;
 mod send;
 mod sessions;
-mod shares;
 mod summons;
-mod turn;
 
-pub use compose::Sent;
 pub use receive::Items;
-pub use turn::Scheduler;
 
 use std::collections::VecDeque;
 
@@ -30,6 +22,7 @@ use echelon_incident::Incident;
 use crate::Output;
 use crate::counters::Counters;
 use crate::disk::Saver;
+use crate::peer::schedule::Sent;
 use crate::peer::{Peers, Sessions};
 use crate::presence::Presence;
 use crate::replica::Replica;

@@ -5,10 +5,10 @@ use std::cmp::Reverse;
 use echelon_crdt::{Card, CommandId, EventId, IdSet, IssuedAt, Receipts, Sample, Time};
 use echelon_incident::NodeId;
 
-use super::behind_cards::crews_of_owed_cards;
 use crate::DiskError;
 use crate::disk::Saver;
 use crate::peer::Exchange;
+use crate::peer::schedule::behind_cards::crews_of_owed_cards;
 use crate::peer::{Class, Key, Outbox, Part};
 use crate::replica::{Call, Replica};
 use crate::sync::{Custody, Hearsay, bare, dates_item, mayday_ages_item};

@@ -5,7 +5,7 @@ use echelon_incident::NodeId;
 use echelon_link::{Fate, Transmit};
 
 use super::Framing;
-use super::compose::Sent;
+use super::Sent;
 use super::fill::Filled;
 use crate::Output;
 use crate::peer::Peer;

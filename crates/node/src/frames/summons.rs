@@ -107,7 +107,7 @@ impl Framing<'_> {
             let Some((session, with)) = self.endpoint.session(radio).zip(self.peers.exchange_mut(radio)) else {
                 continue;
             };
-            // The first word may have overtaken the radio's card, and gone to the wrong crew.
+            // The first report may have overtaken the radio's card, and gone to the wrong crew.
             let is_new = self.now - self.replica.last_move(radio).by < TOLD_OFTEN_FOR;
             let period = if is_new { SUMMONS_PERIOD.at(Period::NONE) } else { TOLD_AGAIN_EVERY };
             let has_turn = (self.now / SECOND + Time::from(radio.0)) % (period / SECOND) == 0

@@ -1,19 +1,24 @@
 //! The table of neighbours, and what waits to go to each.
 //!
-//! Several parts each keep a column in it, whose fields only that part can see. So this module alone names types of the
-//! parts above it.
+//! All that lasts as long as a session is in its [`Exchange`]. The parts above keep their rules, and come here for a link's state.
 
 mod backlog;
+pub mod comparison;
 mod cue;
 mod faults;
+pub mod fence;
 mod held_back;
 mod huddle;
 mod key;
 mod nets;
 mod outbox;
 mod pieces;
+pub mod presence;
 mod revocations;
 mod roll_call;
+pub mod schedule;
+mod starts;
+mod streams;
 mod told;
 mod unplaced;
 mod vias;
@@ -31,18 +36,20 @@ use std::collections::{BTreeMap, VecDeque};
 use echelon_crdt::{CommandId, EventId, IdSet, Incarnation, MILLISECOND, Numbers, SECOND, Time};
 use echelon_incident::{NodeId, Topology};
 
-use crate::frames::Scheduler;
-use crate::frames::Sent;
 use crate::period::{Period, Timer};
-use crate::presence::PresenceOnLink;
-use crate::recovery::Fence;
 use crate::replica::Interest;
-use crate::sync::{GapsOwed, OwedStarts, Resync, Strays};
 use crate::telemetry::{Receiver, Sender};
 use crate::wire::{Advert, Remark};
+use comparison::machine::Resync;
 use echelon_link::Endpoint;
+use fence::Fence;
+use presence::PresenceOnLink;
+use schedule::Sent;
+use schedule::turn::Scheduler;
+use starts::OwedStarts;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
+use streams::{GapsOwed, Strays};
 
 /// A link is dead once nothing sent in this time has been acknowledged. By then over a dozen probes have failed.
 pub const DEAD_AFTER: Timer = Timer::new(10 * SECOND, 8);

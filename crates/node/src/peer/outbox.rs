@@ -42,7 +42,7 @@ pub struct Outbox {
     cut: Vec<(Class, Key, Range<u32>)>,
     /// What the disk failed to give, until the next tick.
     unread: Vec<(Class, Key)>,
-    /// Words of crews that wait for those crews' cards.
+    /// Answers of crews that wait for those crews' cards.
     held: Vec<(Class, Key)>,
     /// With when each was queued.
     remarks: BTreeMap<u32, (Box<Remark>, Time)>,

@@ -1,6 +1,6 @@
 //! A net's roll call: which of its caller's rounds ask who has an order, and whom they ask.
 //!
-//! The caller says at each burst which stations it still awaits. So this keeps no word of any station's, and decides only when to ask.
+//! The caller says at each burst which stations it still awaits. So this keeps no answer of any station's, and decides only when to ask.
 //! What a station has acknowledged is kept by its session, and its receipts are records like any other.
 
 #[cfg(test)]

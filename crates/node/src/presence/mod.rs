@@ -2,27 +2,19 @@
 //! acknowledges a frame. It is passed on with its age, so no run of faults on the way can make it last longer.
 //! No proof overtakes news of a move, so one that is present is where its card says, or has only just left.
 
-mod dating;
-mod link;
-mod report;
-mod sightings;
-
 use crate::period::Timer;
 use crate::wire::Report;
 use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
-use link::PERIODS_DOWN;
-pub use link::PresenceOnLink;
-use sightings::Sightings;
 
 use crate::change::{Change, Changes};
+pub use crate::peer::presence::PRESENT_FOR;
+use crate::peer::presence::{PERIODS_DOWN, Sightings};
 use crate::peer::{Exchange, Peer};
 use crate::peer::{Peers, Sessions};
 use crate::replica::Replica;
 use echelon_incident::Incident;
 
-/// The promise allows 60 s. The rest is for the wait until the next tick, and for clocks that drift.
-pub const PRESENT_FOR: Time = 58 * SECOND;
 /// A device is no one's ancestor, and its news of others has come the longest way.
 const PRESENT_ON_DEVICE_FOR: Time = 75 * SECOND;
 /// A neighbour's list vouches for its devices for this long after each report.

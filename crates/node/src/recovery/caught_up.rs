@@ -1,7 +1,7 @@
 //! Which units' records have all come through since the last outage on the way.
 //!
 //! A unit is back in reach with the first frame, but what the outage held back can take minutes. So each neighbour passes
-//! on whom it has caught up with, behind the [`Fence`](super::Fence). Its word from before an outage must not count after
+//! on whom it has caught up with, behind the [`Fence`](crate::peer::fence::Fence). Its word from before an outage must not count after
 //! it, and it may not have noticed one, so it also repeats our count of the link's returns.
 //!
 //! A store that can't be read holds records back as an outage does, so its unit leaves itself out of what it says.
@@ -12,13 +12,6 @@ use echelon_incident::NodeId;
 use super::Recovering;
 use crate::peer::Peer;
 use crate::wire::{CaughtUp, Word};
-
-/// How often a link has come back to life since it took its present role.
-#[derive(Default)]
-pub(super) struct Returns {
-    pub count: u8,
-    was_alive: Option<bool>,
-}
 
 impl Peer {
     pub(super) fn caught_up(&self) -> Option<&IdSet> {

@@ -29,7 +29,7 @@ pub struct LateCopies {
     pub for_deputy: bool,
     /// Since when a backlog of those has been waiting here.
     backlog_since: Option<Time>,
-    /// On the deputy: whether it has compared them with its upstream, and word of any backlog has had time to come.
+    /// On the deputy: whether it has compared them with its upstream, and news of any backlog has had time to come.
     pub has_compared: bool,
     compared_since: Option<Time>,
 }

@@ -6,7 +6,6 @@
 //! waits for less: see `muster.rs`.
 
 mod caught_up;
-mod fence;
 mod heard;
 mod late_copies;
 mod muster;
@@ -22,7 +21,6 @@ use std::collections::BTreeMap;
 use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::NodeId;
 
-pub use fence::Fence;
 use heard::Heard;
 use late_copies::LateCopies;
 use muster::Mustering;

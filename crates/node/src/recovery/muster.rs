@@ -9,9 +9,7 @@
 
 mod moves;
 
-use std::ops::RangeInclusive;
-
-use echelon_crdt::{CommandId, IdSet, Incarnation, Join, Time, fingerprint};
+use echelon_crdt::{CommandId, IdSet, Incarnation, Join, fingerprint};
 use echelon_incident::NodeId;
 
 use self::moves::{moved, radios_shared};
@@ -19,6 +17,7 @@ use super::heard::Heard;
 use super::{Progress, Recovering};
 use crate::change::Change;
 use crate::peer::Peer;
+use crate::peer::fence::Proof;
 use crate::replica::{Interest, Nearness, Replica};
 use crate::wire::{Advert, CaughtUp, EarlyWord, Muster, Word};
 
@@ -33,21 +32,6 @@ pub struct Mustering {
     caught_up: IdSet,
     /// Since the last tick.
     tries: u8,
-}
-
-#[derive(Default)]
-pub(super) struct MusterOnLink {
-    proof: Option<Box<Proof>>,
-    /// The times of the earliest and the latest move that have been sent ahead of the comparison.
-    moves_offered: Option<Box<RangeInclusive<Time>>>,
-}
-
-/// What has come of a neighbour's early word.
-#[derive(Clone, Default)]
-struct Proof {
-    /// As much as a digest has proved.
-    caught_up: CaughtUp,
-    differs: bool,
 }
 
 /// Of what the two ends of a link share, the records that bear on the roll call of a new order of `issuer`.

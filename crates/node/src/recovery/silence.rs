@@ -9,7 +9,7 @@ use super::Recovering;
 use crate::peer::DEAD_AFTER;
 use crate::period::Timer;
 
-/// From giving its uplink up until word of its detour has spread. Most take 5 s.
+/// From giving its uplink up until news of its detour has spread. Most take 5 s.
 const DETOUR_TAKES: Timer = Timer::new(12 * SECOND, 6);
 
 #[derive(Default)]

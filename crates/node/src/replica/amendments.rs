@@ -158,7 +158,7 @@ impl Amendments {
         void.chain(self.with_replaced(node))
     }
 
-    /// The node, and the radios that it has replaced. What those have said counts as its own word.
+    /// The node, and the radios that it has replaced. What those have said counts as said by it.
     pub fn with_replaced(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let earlier = self.newcomer(node).into_iter().flat_map(|newcomer| newcomer.replaces.iter().copied());
         earlier.chain([node]).filter(move |&other| self.current_radio(other) == node)

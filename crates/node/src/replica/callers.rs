@@ -25,7 +25,7 @@ impl Replica {
         self.maydays.open_of(device).next().is_some() && self.tree().parent(device).is_some_and(is_moved)
     }
 
-    /// No word will come of such a caller, whether or not its crew ever saves a move.
+    /// No news will come of such a caller, whether or not its crew ever saves a move.
     fn has_gone_home(&self, caller: NodeId) -> bool {
         self.tree().is_retired(caller) && !self.leaving().contains(caller.0)
     }
@@ -39,7 +39,7 @@ impl Replica {
         }
     }
 
-    /// The units that a caller's crew has left without word of that caller.
+    /// The units that a caller's crew has left without news of that caller.
     pub fn may_have_stayed_in(&self, caller: NodeId) -> impl Iterator<Item = NodeId> {
         let is_unheard = move |held: &&Held| {
             let (joined, moved_at) = (self.last_move(caller), self.tree_changed_at.get(&held.change.id()));

@@ -100,7 +100,7 @@ impl Replica {
         !self.amendments.heritage(heir).is_some_and(is_named) && !self.standing().any(is_due)
     }
 
-    /// What an earlier radio last said that it can do, if `ic` passed on something else and no one has given a later word.
+    /// What an earlier radio last said that it can do, if `ic` passed on something else and no one has made a later choice.
     pub fn unheard_capabilities_of_predecessor(&self, device: NodeId) -> Option<Values> {
         let mut heir = device;
         for &last in self.amendments.newcomer(device)?.replaces.iter().rev() {
@@ -140,12 +140,12 @@ impl Replica {
         }
     }
 
-    /// For a replacement whose capabilities are given. They are a later word than any earlier radio's.
+    /// For a replacement whose capabilities are given. They are a later choice than any earlier radio's.
     pub fn overrule_capabilities(heritage: &mut Heritage, heir: NodeId) {
         heritage.overruled.push(capabilities_mark(heir));
     }
 
-    /// What `heir` takes over from these radios, with its `moves`. If its crew is named, that is a later word than all that
+    /// What `heir` takes over from these radios, with its `moves`. If its crew is named, that is a later choice than all that
     /// this node holds.
     pub fn bequeath(&self, radios: &[NodeId], heir: NodeId, is_crew_named: bool, now: Time) -> (Vec<u32>, Heritage) {
         let Some(&last) = radios.last() else { return Default::default() };

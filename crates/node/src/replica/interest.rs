@@ -205,7 +205,7 @@ impl Interest {
     }
 
     /// The units of a device's home keep what a higher one has ordered it, as all other copies may be lost. So they need
-    /// word of its end. That issuer's sweep still comes here.
+    /// news of its end. That issuer's sweep still comes here.
     pub fn is_home_for(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let (tree, target) = (replica.tree(), entry.header.target);
         tree.is_device(target) && self.has_over(tree, target) && self.is_under(tree, id.issuer())

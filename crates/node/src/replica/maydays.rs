@@ -203,7 +203,7 @@ impl Maydays {
                 proof: None,
             },
         );
-        // A source is at the point of its call until any other word of it comes.
+        // A source is at the point of its call until any other news of it comes.
         if let Some(fix) = source.and(point).map(|point| Fix { point, at }) {
             let (start, events) = (id.track.incarnation, u64::from(id.number.saturating_sub(1)));
             self.locate(Time::MAX, self.caller(id), Sighting { start, rank: 0, events, fix });

@@ -1,7 +1,7 @@
-//! Whose word that it is outside an order's area can still be taken.
+//! Whose claim that it is outside an order's area can still be taken.
 //!
-//! A device says that once, and confirms the order as soon as it is bound. So its word holds only while such a receipt could
-//! have come: not while it is silent, nor just after it returns, as word of its presence can overtake the receipt.
+//! A device says that once, and confirms the order as soon as it is bound. So its claim holds only while such a receipt could
+//! have come: not while it is silent, nor just after it returns, as news of its presence can overtake the receipt.
 
 use std::collections::BTreeSet;
 
@@ -62,7 +62,7 @@ impl Replica {
         IdSet::union(self.outsiders.returned.iter().map(|(_, devices)| devices).chain([&absent]))
     }
 
-    /// Whether it stands, or has expired so lately that the devices' last words may be on their way.
+    /// Whether it stands, or has expired so lately that the devices' last receipts may be on their way.
     pub fn takes_first_word(&self, entry: &Entry) -> bool {
         !entry.expired || entry.expires_at().is_some_and(|at| self.reviewed_at < at + RECEIPT_TAKES)
     }
@@ -73,7 +73,7 @@ impl Replica {
         IdSet::union(retirements.map(|held| held.saved_by.intersection(radios)))
     }
 
-    /// Those of `said` whose word holds. No receipt of an expired order will follow a return, so then only the word of those who
+    /// Those of `said` whose claim holds. No receipt of an expired order will follow a return, so then only the claim of those who
     /// `stayed` outside to its end counts.
     pub fn still_outside(&self, entry: &Entry, said: &IdSet, stayed: &IdSet) -> IdSet {
         let doubted = if self.takes_first_word(entry) { self.doubted_outsiders() } else { said.clone() };

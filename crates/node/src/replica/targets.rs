@@ -39,7 +39,7 @@ impl Replica {
     }
 
     /// A radio that has saved its retirement takes only the orders that had been waiting for it, that follow it, or that go by its
-    /// word that it is outside their areas.
+    /// claim that it is outside their areas.
     pub fn still_takes(&self, id: CommandId) -> bool {
         !self.tree().is_retired(self.me)
             || [Receipts::LISTED, Receipts::OUTSIDE].iter().any(|&rung| self.has_receipt(id, rung, self.me))

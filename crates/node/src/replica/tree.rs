@@ -249,7 +249,7 @@ impl Replica {
             .collect()
     }
 
-    /// How many such radios there are by a post's last word, which has those that this node has never heard of.
+    /// How many such radios there are by a post's last report, which has those that this node has never heard of.
     pub fn counted_in_void_units(&self) -> u32 {
         self.summary_from_post().filter(|_| self.tree().may_name_void_changes()).map_or(0, |summary| summary.members)
     }

@@ -66,7 +66,7 @@ impl Watermarks {
         all.filter(|watermark| watermark.units.contains(unit.0)).map(|watermark| watermark.at).max()
     }
 
-    /// The same by a neighbour's own word.
+    /// The same by a neighbour's own report.
     pub fn own_of(&self, peer: NodeId) -> Option<Time> {
         self.by_peer.get(&peer).map(|watermark| watermark.at)
     }

@@ -18,7 +18,7 @@ impl Routing<'_> {
         }
     }
 
-    /// The sums from this node up to the top, and down to its slowest device. A device's word on this counts for nothing.
+    /// The sums from this node up to the top, and down to its slowest device. What a device says of this counts for nothing.
     pub(super) fn periods_above_and_below(&self) -> [Period; 2] {
         [|peer: &Peer| peer.is_upstream, |peer: &Peer| peer.is_alive && peer.is_attached()].map(|is_on_path| {
             let sums = self.peers.iter().filter(|(_, peer)| is_on_path(peer)).map(|(&id, peer)| {

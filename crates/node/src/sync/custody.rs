@@ -341,7 +341,7 @@ impl Replicating<'_> {
         let way = |key, held| custody.way_of(now, key).or(second.filter(|_| is_silent || is_late(key, held)));
         let due = Vec::from_iter(custody.held.iter().filter_map(|(&key, held)| Some((key, way(key, held)?))));
         let is_spare = |peer: &&mut Peer| !peer.is_upstream && !peer.is_attached();
-        // The ring is not watched, as divisions that told each other who is present would each repeat the other's word.
+        // The ring is not watched, as divisions that told each other who is present would each repeat the other's report.
         if let Some(peer) = standby.filter(|_| is_silent).and_then(|id| self.peers.get_mut(&id)).filter(is_spare) {
             peer.watch(now);
             self.changes.push_back(Change::Watched);

@@ -330,7 +330,7 @@ impl View<'_> {
         ))
     }
 
-    /// For a call of an earlier release: where its caller was, if the newest word of its alert is that the radio has left.
+    /// For a call of an earlier release: where its caller was, if the newest news of its alert is that the radio has left.
     fn parting(&self, id: EventId, text: &str) -> Option<(Apart, Option<Time>)> {
         let (tag, maydays) = (alert_tag(text)?, &self.replica.maydays);
         let is_own = |other: &&EventId| other.device() == id.device();

@@ -97,7 +97,7 @@ pub(super) fn doubt_of_shift(duty: Duty) -> Option<api::Doubt> {
 }
 
 impl View<'_> {
-    /// The word of one of two radios with one id or name must not pass for the other's. Nor may the last word of one that has
+    /// The report of one of two radios with one id or name must not pass for the other's. Nor may the last report of one that has
     /// left the division, as its next won't come here.
     pub(super) fn is_off_shift(&self, device: NodeId) -> bool {
         self.replica.off_shift().contains(device.0)

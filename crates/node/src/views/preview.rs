@@ -38,7 +38,7 @@ impl View<'_> {
     /// Like an order, it does not wait for the node to be ready.
     pub(super) fn preview(&self, command: &NewCommand) -> Outcome<Read> {
         if !self.units_led().is_empty() {
-            // The command line tells names from words by this refusal.
+            // The command line tells names from text by this refusal.
             Some(&command.target).filter(|name| !name.is_empty()).map(|name| self.find_target(name)).transpose()?;
             let message = "a leader's radio has no preview, as it lacks the unit's positions; ask the relay";
             return Err(echelon_api::ApiError::new(echelon_api::ErrorCode::Forbidden, message));

@@ -105,7 +105,7 @@ impl View<'_> {
         let (lost, mut absent) = (self.hiding_radios_on(&ground), self.replica.absent_in(scope));
         let leaving = self.replica.leaving_in(scope);
         absent.insert_all(&leaving.iter().filter(|&radio| !self.replica.is_present(NodeId(radio))).collect());
-        // A neighbour's word on its devices lapses now and then, so it is not asked for where there is a path.
+        // A neighbour's report on its devices lapses now and then, so it is not asked for where there is a path.
         let own_crew = self.incident.tree.is_crew(self.me).then_some(&self.me);
         for &unit in lost.iter().chain(own_crew).filter(|_| !self.is_device) {
             absent.insert_all(&self.replica.members(unit).minus(self.presence.vouched()));

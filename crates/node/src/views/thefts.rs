@@ -24,7 +24,7 @@ impl View<'_> {
         self.replicator.roster.forgeries.all().filter(is_lacking).filter_map(|evidence| self.doubt_of(evidence))
     }
 
-    /// On a post, an order's alarm. On a node that took the thief's word before it had the news, a warning.
+    /// On a post, an order's alarm. On a node that believed the thief before it had the news, a warning.
     pub(super) fn doubt_of_theft(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
         if let Some(evidence) = self.replicator.roster.forgeries.of(id).filter(|_| !entry.is_dead()) {
             return self.doubt_of(evidence);

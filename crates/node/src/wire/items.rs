@@ -83,7 +83,7 @@ pub struct Attachment {
     pub has_given_all: bool,
 }
 
-/// How far those below a node can take its word.
+/// How far those below a node can rely on its answers.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "u8", into = "u8")]
 pub struct Readiness {
@@ -313,7 +313,7 @@ pub enum Signed {
     Hearsay(#[serde(with = "packed_body")] Arc<Body>),
     /// A cancelled command's body, for its roll call. It never goes alone, as it would stand.
     Ended(Arc<Cancel>, #[serde(with = "packed_body")] Arc<Body>),
-    /// A body that has expired by a device's word alone.
+    /// A body that has expired by a device's claim alone.
     SaidExpired(#[serde(with = "packed_body")] Arc<Body>),
     /// One of the others, with revoked radios that are not to have it.
     KeptFrom(#[serde(with = "packed_body")] Arc<Body>, Box<(super::Unlisted, super::RadioList)>),

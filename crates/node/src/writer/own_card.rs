@@ -321,8 +321,8 @@ impl Writing<'_> {
         self.rewrite_own_card(card, self.sync.replica.last_move(self.sync.me));
     }
 
-    /// After a write, and at every tick. Another disk may hold more words than this one that never left it, and be put back. So the
-    /// word that its holder is on shift is raised above those, once it has left. If the link is idle that is done at once, to save a second card.
+    /// After a write, and at every tick. Another disk may hold more choices than this one that never left it, and be put back. So the
+    /// choice that its holder is on shift is raised above those, once it has left. If the link is idle that is done at once, to save a second card.
     pub(super) fn outrun_unheard_shifts(&mut self, has_last_left: bool) {
         let own = &mut self.own.card;
         let (peers, key) = (&self.sync.peers, Key::Card(self.sync.me));

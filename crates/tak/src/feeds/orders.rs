@@ -74,7 +74,7 @@ impl<'a> States<'a> {
         self.listed.iter().any(|listed| listed.id == order.id)
     }
 
-    /// On a device. An order that an alert has overtaken must not pass for its issuer's last word.
+    /// On a device. An order that an alert has overtaken must not pass for its issuer's latest.
     fn take_in_turn(&self, book: &mut Book, order: Order) {
         let Command { id, issuer, .. } = &order.command;
         let later = self.listed.iter().skip_while(|other| other.id != *id).skip(1);

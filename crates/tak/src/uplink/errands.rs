@@ -343,7 +343,7 @@ impl Errands {
     fn settle(&self, gateway: &Gateway, tried: &Waiting, outcome: Result<(), CallError>, kept: u64) {
         self.0.send_modify(|Queue { waiting: queue, .. }| match outcome {
             Err(error) if may_pass(&error) => {
-                // A node that gives no answer would give none to the others, and a holder's word waits behind an earlier one.
+                // A node that gives no answer would give none to the others, and a holder's choice waits behind an earlier one.
                 let is_held_too = |waiting: &Waiting| {
                     code(&error).is_none()
                         || (tried.errand.is_holders_word() && waiting.errand.is_related(&tried.errand))

@@ -23,7 +23,7 @@ const REMEMBERED_MAX: usize = 256;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedReport {
     uid: String,
-    /// Of its text, without any word of a wait.
+    /// Of its text, without any mention of a wait.
     fingerprint: String,
     /// Its idempotency key, and the id of its event, which is empty if the node's reply was lost.
     key: String,

@@ -1,5 +1,5 @@
 //! A caller's part in reaching a *stray*, which hears none of its frames. The stray is a station like any other, and each of its turns
-//! becomes an [`Escort`] by the crew-mate that last brought word of it.
+//! becomes an [`Escort`] by the crew-mate that last brought news of it.
 //!
 //! The mate repeats the letters of the stray's own session. So it can withhold them, as a jammer could, and do nothing more.
 

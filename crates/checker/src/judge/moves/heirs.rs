@@ -10,10 +10,10 @@ use crate::truth::Truth;
 use crate::truth::orders::Order;
 use crate::truth::placement::Cause;
 
-/// A word is surely the later by this much, though its age has come by way of an enrolment.
+/// A choice is surely the later by this much, though its age has come by way of an enrolment.
 const LATER_BY: Micros = 15 * SECOND;
 
-/// The crew of a reassignment, or of an enrolment that names one, that is surely the last word on a replaced call sign. There is
+/// The crew of a reassignment, or of an enrolment that names one, that is surely the last choice for a replaced call sign. There is
 /// none if a unit has restarted, as that loses ages, or if the present radio has moved itself.
 pub fn last_word(truth: &Truth, device: NodeId) -> Option<NodeId> {
     let (faults, placement) = (&truth.facts.faults, truth.placements.of(device));

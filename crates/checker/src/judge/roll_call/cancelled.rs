@@ -61,7 +61,7 @@ impl Replay<'_> {
             && (until < order.sent || !truth.may_take(order, device).touches(order.sent, until))
     }
 
-    /// Whether the device can have saved the cancellation, and word of that can have come back.
+    /// Whether the device can have saved the cancellation, and news of that can have come back.
     fn may_have_saved(&self, roll: &Roll, device: NodeId) -> bool {
         let (truth, order) = (self.truth, self.order);
         let spoke = truth.news(device, roll.read.node, roll.read.at);

@@ -1,4 +1,4 @@
-//! That a device is shown as outside an area only by its own word, and only while that can still be true.
+//! That a device is shown as outside an area only by its own claim, and only while that can still be true.
 
 use echelon_api::CommandState;
 use echelon_incident::NodeId;
@@ -29,7 +29,7 @@ impl Replay<'_> {
     fn judge_outside(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
         let (truth, read) = (self.truth, roll.read);
         if roll.state == CommandState::Standing {
-            // No more is heard of a retired radio, so its word holds if it did then. One that can't know is still on the ground.
+            // No more is heard of a retired radio, so its claim holds if it did then. One that can't know is still on the ground.
             let retirement = truth.chains().retirement(device).filter(|_| truth.may_know_retired(device) <= read.at);
             let retired = retirement.map_or(NEVER, |call| call.sent);
             // So does a revoked radio's, if the reply says that it is released.

@@ -42,7 +42,7 @@ impl Replay<'_> {
         }
     }
 
-    /// A retired radio is awaited until word can have come that it has the evacuation, or has saved its retirement.
+    /// A retired radio is awaited until news can have come that it has the evacuation, or has saved its retirement.
     pub(super) fn may_be_released(&self, roll: &Roll, device: NodeId) -> bool {
         let (truth, read) = (self.truth, roll.read);
         let retirements = || truth.chains().retirements(device).filter(|call| call.sent <= read.at);
@@ -57,7 +57,7 @@ impl Replay<'_> {
     }
 
     /// A radio that is switched off for good may have applied a command just before, which no client saw. It can't have
-    /// done so long before, or with no word of it.
+    /// done so long before, or with no news of it.
     pub(super) fn may_have_applied_unseen(&self, roll: &Roll, device: NodeId) -> bool {
         let faults = self.truth.facts.faults.of(device);
         let Some(gone) = faults.gone.filter(|_| faults.losses.len() == 1) else { return true };

@@ -69,7 +69,7 @@ impl Replay<'_> {
         }
     }
 
-    /// It counts everyone whom a crew of the target had heard join by `as_of`, so it needs word of each from then.
+    /// It counts everyone whom a crew of the target had heard join by `as_of`, so it needs news of each from then.
     fn judge_age(&self, roll: &Roll, ground: &Ground, as_of: Micros, findings: &mut Findings) {
         let (truth, read) = (self.truth, roll.read);
         let what = |fault, node: Option<NodeId>| {

@@ -11,8 +11,8 @@ use echelon_link::{ANSWER_OVERHEAD_BYTES, Ask};
 use echelon_turns::{Letter, Slot};
 
 use super::Sending;
-use crate::frames::behind_cards::crews_of_owed_cards;
 use crate::frames::{Framing, Sent};
+use crate::peer::schedule::behind_cards::crews_of_owed_cards;
 use crate::peer::{Exchange, Key, Net, Outbox};
 use crate::wire::{Answer, Item, Question};
 

@@ -18,7 +18,7 @@ use super::Sending;
 use super::bulletin::Bulletin;
 use super::letters::AWAITED_MAX;
 use crate::frames::Framing;
-use crate::frames::turn::{Carries, Turn};
+use crate::peer::schedule::turn::{Carries, Turn};
 use crate::peer::{Class, Exchange, Key, Outbox, Part};
 
 /// The share of stations that may miss a broadcast of evacuations. Any other may be missed by so many stations, on average.

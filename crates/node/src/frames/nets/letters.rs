@@ -8,8 +8,8 @@ use echelon_turns::{Letter, Reply, Slot};
 use super::Sending;
 use super::broadcasts::{is_news, owes_many_cards};
 use crate::frames::fill::Filled;
-use crate::frames::turn::{Carries, Turn};
 use crate::frames::{Framing, Sent};
+use crate::peer::schedule::turn::{Carries, Turn};
 use crate::peer::{Class, Exchange, Key, Net};
 use crate::wire::{Remark, Verdict};
 

@@ -14,7 +14,7 @@ use super::Sending;
 use super::bulletin::Bulletin;
 use super::letters::Takes;
 use crate::frames::Framing;
-use crate::frames::turn::{Carries, Turn};
+use crate::peer::schedule::turn::{Carries, Turn};
 use crate::peer::{Awaited, Class, Exchange, Key, Net, Order, Round};
 
 /// The share of stations that may miss a fresh order, and one that goes again.

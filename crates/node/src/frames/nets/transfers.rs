@@ -9,7 +9,7 @@ use super::Sending;
 use super::bulletin::Bulletin;
 use crate::frames::Framing;
 use crate::frames::fill::Filled;
-use crate::frames::turn::{Carries, Turn};
+use crate::peer::schedule::turn::{Carries, Turn};
 use crate::peer::{Class, Key, Net};
 use crate::wire::Remark;
 

@@ -162,7 +162,7 @@ impl Replica {
 }
 
 impl Interest {
-    /// Those on its roll calls whose word that they are outside an area holds only while they are present.
+    /// Those on its roll calls whose claim that they are outside an area holds only while they are present.
     pub fn followed_outsiders(&self, replica: &Replica) -> IdSet {
         let held =
             replica.orders_to_areas().filter(|&(id, entry, _)| !entry.is_dead() && self.holds_roll_call(replica, id));

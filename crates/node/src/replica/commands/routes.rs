@@ -49,7 +49,7 @@ impl Replica {
         Vec::from_iter(held.map(|(&id, _)| id)).into_iter().for_each(|id| self.weigh_replacement(id));
     }
 
-    /// Neither a thief nor a radio's word of an expiry can end an order by way of its replacement.
+    /// Neither a thief nor a radio's claim of an expiry can end an order by way of its replacement.
     fn weigh_replacement(&mut self, id: CommandId) {
         let entry = self.commands.get(&id).filter(|entry| !entry.replaces().is_empty());
         let Some(entry @ Entry { header, body: Some(body), .. }) = entry else { return };

@@ -55,7 +55,7 @@ impl Interest {
     }
 
     /// Whether it is cancelled, and a device on that side has shown it or has yet to confirm that it will not. A start may have
-    /// lost the entry, and the device then needs the words to tell its holder.
+    /// lost the entry, and the device then needs the text to tell its holder.
     pub fn may_have_lost_entry(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung));
         let is_on = |number, devices: &IdSet| rung(number).is_some_and(|all| all.meets(devices));
@@ -70,7 +70,7 @@ impl Interest {
         entry.cancel.is_some() && self.served().any(may_have_shown)
     }
 
-    /// Whether a cancellation takes its order's words along. It does only after a device that has left, as all other sides have
+    /// Whether a cancellation takes its order's text along. It does only after a device that has left, as all other sides have
     /// had the order, or get it in the comparison that follows a start.
     pub fn wants_words_with_cancel(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let has_had_it = match self.members().iter().next().filter(|_| self.is_device()) {

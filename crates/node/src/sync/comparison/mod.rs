@@ -1,6 +1,5 @@
 //! Finds what two neighbours hold differently, and queues what each lacks.
 
-pub mod probe;
 mod refusals;
 mod repair;
 mod resync;
@@ -9,8 +8,6 @@ pub mod shared;
 use echelon_incident::NodeId;
 
 use crate::peer::Key;
-
-pub use resync::Resync;
 
 #[derive(Default)]
 pub struct Comparisons {

@@ -102,7 +102,7 @@ impl Replicating<'_> {
                 if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) =>
             {
                 // Until it has expired, a signed part goes in its place. An issuer that has lost its disk takes no unsigned
-                // word of a command, yet must name it and sweep it. So an expired body goes back too.
+                // copy of a command, yet must name it and sweep it. So an expired body goes back too.
                 let entry = &self.replica.commands()[&id];
                 if entry.expired && entry.cancel.is_none() && entry.body.is_some() {
                     exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));

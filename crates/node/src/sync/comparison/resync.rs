@@ -2,7 +2,7 @@
 //!
 //! The lower node sends digests of ranges of the shared records, and splits those that differ. Every step is a
 //! short remark that stands alone, so five seconds of contact makes five seconds of progress. On a net, where a round trip takes
-//! seconds, it lists its records instead (`probe/list.rs`).
+//! seconds, it lists its records instead (`peer/comparison/probe/list.rs`).
 //!
 //! [`Resync`] decides when to ask what. This file joins it to the node: it lends it the records and the link, and acts on
 //! what it finds.
@@ -10,22 +10,18 @@
 mod answering;
 mod early;
 mod gifts;
-mod machine;
 mod refill;
-mod sections;
-mod stall;
 
 use std::ops::Range;
 
 use echelon_crdt::{StreamId, Time};
 use echelon_incident::NodeId;
-pub use machine::Resync;
-use machine::{Cards, Conditions, Difference, Lack, Step, Upstream};
-use sections::rules;
 
-use super::probe::Probe;
 use super::shared::{Record, shared};
 use crate::change::Change;
+use crate::peer::comparison::machine::{Cards, Conditions, Difference, Lack, Resync, Step, Upstream};
+use crate::peer::comparison::probe::Probe;
+use crate::peer::comparison::sections::rules;
 use crate::peer::{Class, Cue, Exchange, Key, Part, Peer};
 use crate::replica::{Interest, Replica};
 use crate::sync::Replicating;

@@ -7,6 +7,7 @@ use std::ops::Range;
 use echelon_crdt::{CommandId, Entry, EventId, IdSet, MessageId, Receipts, StreamId, fingerprint};
 use echelon_incident::{AmendmentId, NodeId, Topology};
 
+pub use crate::peer::comparison::Record;
 use crate::peer::{Key, Part};
 use crate::replica::{Filed, Interest, Nearness, Replica, hash_of_latest};
 use crate::sync::maydays::ages::block_of;
@@ -14,14 +15,6 @@ use crate::sync::orders::dates::lacks_date;
 use crate::sync::roll_calls::key_of_answer;
 use crate::telemetry::Carriage;
 use crate::wire::Section;
-
-#[derive(Debug, Clone, Copy)]
-pub struct Record {
-    /// Related records lie together. Two may share a place.
-    pub place: u64,
-    pub hash: u64,
-    pub key: Key,
-}
 
 /// Room for a device's card, and for the ages that it lacks.
 const OTHER_RECORDS: usize = 4;

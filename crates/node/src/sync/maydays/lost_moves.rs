@@ -1,7 +1,7 @@
 //! A device drops a card that its crew lacks. If that card had brought a caller into its strike team, it may be the last
-//! word of where the caller is, so the device goes on listing the mayday, and calls its list stale.
+//! news of where the caller is, so the device goes on listing the mayday, and calls its list stale.
 //!
-//! No unit can take a device's word for another's move, but the caller can tell its own by the tag. So the card goes to the
+//! No unit can believe a device about another's move, but the caller can tell its own by the tag. So the card goes to the
 //! caller, which takes the move back. A newer card or a clearing also ends the doubt.
 
 use echelon_crdt::Card;

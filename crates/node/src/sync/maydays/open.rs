@@ -89,7 +89,7 @@ impl Replicating<'_> {
     }
 
     pub(super) fn is_witnessed(&mut self, statement: &Statement, witness: Option<&Witness>) -> bool {
-        // A relay's word that a mayday was raised outlasts its theft. No post knows of it, and a radio's copy may be the last.
+        // A relay's claim that a mayday was raised outlasts its theft. No post knows of it, and a radio's copy may be the last.
         let outlasts = |by: &Witness| {
             matches!(statement, Statement::Raised(..)) && statement.is_by_thief(self.incident, by.unit, &by.signature)
         };

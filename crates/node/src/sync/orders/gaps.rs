@@ -6,7 +6,7 @@
 //! No link carries a gap whose targets concern the other side, as that would spoil those joined to it. A side that asks
 //! a third time for numbers that a gap has covered is sent the commands themselves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use echelon_crdt::{CommandId, Gap, IdSet, Join, SECOND, StreamId, Time};
 use echelon_incident::NodeId;
@@ -24,14 +24,6 @@ use crate::wire::Item;
 const UNNAMED_STREAMS_MAX: usize = 256;
 /// Longer than a side takes to ask again.
 const TOLD_KEPT_FOR: Timer = Timer::new(10 * SECOND, 6);
-
-#[derive(Default)]
-pub struct GapsOwed {
-    /// What each `Key::Gap` of one link stands for.
-    owed: BTreeMap<StreamId, Gap>,
-    /// The numbers for which the peer's questions have been answered with a gap once and twice, and when it last asked.
-    told: BTreeMap<StreamId, ([IdSet; 2], Time)>,
-}
 
 impl Exchange {
     /// A gap whose targets concern the peer's side is of no use there, and would spoil all that it was joined with. So it

@@ -14,12 +14,12 @@ use echelon_incident::NodeId;
 use super::Orders;
 use crate::change::Change;
 use crate::disk::Row;
+use crate::peer::comparison::probe::ANSWERS_MAX;
 use crate::peer::{Class, Key, Outbox, Part};
 use crate::period::{Period, Timer};
 use crate::replica::Replica;
 use crate::replica::signed_part;
 use crate::sync::Replicating;
-use crate::sync::comparison::probe::ANSWERS_MAX;
 use crate::sync::spread::FRESH_FOR;
 use crate::wire::{Backing, Item, Remark, Section, Signed};
 
@@ -321,7 +321,7 @@ impl Replicating<'_> {
         }
     }
 
-    /// A device is not left behind by others that are acting on a command. Its own copy then counts as their word.
+    /// A device is not left behind by others that are acting on a command. Its own copy then counts as theirs.
     fn follow_mates(&mut self, stream: StreamId, numbers: &IdSet) {
         let awaited = self.state.orders.hearsay.among(stream, numbers, |doubt| doubt.is_awaited);
         awaited.iter().for_each(|number| self.take_mates_word(stream.command(number), false));

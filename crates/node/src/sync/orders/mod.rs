@@ -22,9 +22,7 @@ use crate::period::Period;
 use crate::replica::Replica;
 
 pub use dates::dates_item;
-pub use gaps::GapsOwed;
 pub use hearsay::Hearsay;
-pub use strays::Strays;
 
 pub struct Orders {
     recent_commands: reopening::RecentCommands,

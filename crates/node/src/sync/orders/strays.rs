@@ -8,11 +8,11 @@ use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, StreamId, TrackId};
 use echelon_incident::NodeId;
 
 use crate::change::Change;
+use crate::peer::comparison::probe::ANSWERS_MAX;
 use crate::peer::{Class, Key, Part, Peer};
 use crate::replica::{Interest, Replica};
 use crate::router::Route;
 use crate::sync::Replicating;
-use crate::sync::comparison::probe::ANSWERS_MAX;
 use crate::wire::{Item, Remark, Section, Stock};
 
 /// With more streams than this, asking about them before the link is level would hold up the comparison.
@@ -20,35 +20,6 @@ const EARLY_STREAMS_MAX: usize = 32;
 
 /// The most questions under way at once. Each takes a few bytes, and each batch a round trip.
 const ASKED_MAX: usize = 48;
-
-/// On a link to an upstream, the streams that have strays.
-#[derive(Default)]
-pub struct Strays {
-    unasked: BTreeSet<StreamId>,
-    asked: BTreeSet<StreamId>,
-    /// Whether we have looked for them since we have had the upstream's commands and roster. Until then, more may appear.
-    is_surveyed: bool,
-    /// The side for which we last looked before that.
-    previewed_for: Vec<NodeId>,
-    pub has_offered_criticals: bool,
-    /// Whether maydays have been looked for since the last comparison of our present side, whose cards say who has left.
-    pub has_offered_maydays: bool,
-}
-
-impl Strays {
-    pub fn add(&mut self, stream: StreamId) {
-        self.unasked.insert(stream);
-    }
-
-    /// Whether each that the upstream lacks has been queued for it.
-    pub fn are_offered(&self, is_level: bool) -> bool {
-        (self.is_surveyed || !is_level) && self.unasked.is_empty() && self.asked.is_empty()
-    }
-
-    pub fn awaits(&self, stream: StreamId) -> bool {
-        self.unasked.contains(&stream) || self.asked.contains(&stream)
-    }
-}
 
 /// A unit's word does not wait for the comparison of those that it has only just begun to carry, so their commands are strays until then.
 fn compared_side<'a>(replica: &Replica, route: &'a Route, me: NodeId, is_compared: bool) -> Cow<'a, Interest> {

@@ -1,7 +1,7 @@
 //! A crew may have a newcomer of which only it knows, and a lost path takes a while to notice. So each crew in a command's
 //! target adds its own id to the receipts, and the roll call is partial until all have. It does so again for a cancellation.
 //!
-//! That id stands for the cards that the crew held. No link lets it overtake them (`frames/behind_cards.rs`), and they take
+//! That id stands for the cards that the crew held. No link lets it overtake them (`peer/schedule/behind_cards.rs`), and they take
 //! no spare link, so there it needs a proof (`sync/custody/crew_proofs.rs`). The crew first waits for the cards of the radios that it has heard (`peer/unplaced.rs`).
 
 use echelon_crdt::{CommandId, IdSet, Receipts, Time};

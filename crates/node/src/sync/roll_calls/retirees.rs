@@ -1,5 +1,5 @@
-//! A radio's word that it has saved its retirement ends every wait for it. So it holds that word back until it has answered the
-//! evacuations that were waiting for it, and each issuer lists it meanwhile, so that the word takes its name off no roll call.
+//! A radio's report that it has saved its retirement ends every wait for it. So it holds that report back until it has answered the
+//! evacuations that were waiting for it, and each issuer lists it meanwhile, so that the report takes its name off no roll call.
 
 use echelon_crdt::{CommandId, Entry, IdSet, Receipts};
 use echelon_incident::NodeId;

@@ -17,7 +17,6 @@ mod thefts;
 pub(super) mod tree;
 
 pub use heard_at::last_heard_at;
-pub use other_teams::OwedCards;
 
 #[derive(Default)]
 pub struct Roster {

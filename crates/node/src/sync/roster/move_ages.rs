@@ -1,5 +1,5 @@
 //! A new radio, or one that has restarted, can't know how long it has been in its crew. The units above it may, and that can
-//! prove a reassignment to be the later word.
+//! prove a reassignment to be the later choice.
 
 use echelon_incident::NodeId;
 

@@ -9,7 +9,6 @@ use echelon_incident::NodeId;
 use crate::change::Change;
 use crate::peer::{Class, Exchange, Key, Peer};
 use crate::sync::Replicating;
-use crate::wire::Section;
 
 /// So few share a broadcast with other news, and need not wait.
 const FEW_CARDS: usize = 30;
@@ -21,34 +20,6 @@ const BATCHES_QUEUED_MAX: usize = 3;
 const NEWCOMER_AWAITED_FOR: Time = 30 * SECOND;
 /// However busy the net is, batches are no further apart than this.
 const BATCH_WITHIN: Time = 15 * SECOND;
-
-/// The cards that a child has yet to be sent.
-#[derive(Default)]
-pub struct OwedCards {
-    devices: IdSet,
-    /// Whether its first probe showed an empty disk. It then needs every card, and no search for them.
-    is_peer_empty: bool,
-    has_listed_all: bool,
-}
-
-impl OwedCards {
-    /// Whether a verdict on this section may vouch for a card that has yet to be queued.
-    pub fn holds_up(&self, section: Section) -> bool {
-        section == Section::OtherTeams && !self.is_empty()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.devices.is_empty() && self.has_listed_all == self.is_peer_empty
-    }
-
-    pub fn note_empty_peer(&mut self) {
-        self.is_peer_empty = true;
-    }
-
-    pub fn is_peer_empty(&self) -> bool {
-        self.is_peer_empty
-    }
-}
 
 /// Since when the next batch has been due.
 pub(super) struct Batches {
@@ -123,7 +94,7 @@ impl Replicating<'_> {
     fn list_cards_for_empty_children(&mut self) {
         let children = self.peers.values_mut().filter(|peer| peer.is_attached()).flat_map(|peer| &mut peer.exchange);
         for with in
-            children.filter(|with| with.resync.owed_cards.is_peer_empty && !with.resync.owed_cards.has_listed_all)
+            children.filter(|with| with.resync.owed_cards.is_peer_empty() && !with.resync.owed_cards.has_listed_all)
         {
             let crews = with.interest.crews_of_other_teams(self.replica);
             let cards = self.replica.cards().iter();

@@ -22,7 +22,7 @@ use echelon_incident::NodeId;
 use crate::telemetry::Recent;
 
 pub use mates::mates_item;
-pub use starts::{OwedStarts, bare};
+pub use starts::bare;
 
 pub struct Telemetry {
     recent: Recent,

@@ -2,13 +2,12 @@
 //!
 //! Readings take one of them across a link in each round trip. Where more wait, they are sent straight from the disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use echelon_crdt::{IdSet, Track, TrackId};
 use echelon_incident::NodeId;
 
-use crate::DiskError;
-use crate::disk::{Row, Saver};
+use crate::disk::Row;
 use crate::peer::{Class, Key};
 use crate::replica::FEW_STARTS;
 use crate::sync::Replicating;
@@ -21,72 +20,10 @@ const HELD_MAX: usize = 256;
 const AS_READINGS_MAX: usize = 2;
 /// How many of those on disk a link has under way.
 const QUEUED_MAX: usize = 64;
-/// Past this, gaps in what is owed are filled, which only sends some starts twice.
-const RUNS_MAX: usize = 256;
 
 /// The devices that have too many starts in memory.
 #[derive(Default)]
 pub struct Crowded(BTreeSet<NodeId>);
-
-/// The starts on disk that a link has yet to send: for each device, their tracks or with `true` their holdings.
-#[derive(Default)]
-pub struct OwedStarts(BTreeMap<(NodeId, bool), IdSet>);
-
-/// Where a start lies among its device's on disk. A set can't hold the highest number, so two share each place.
-fn place(id: TrackId) -> u32 {
-    u32::from_be_bytes(id.incarnation) / 2
-}
-
-impl OwedStarts {
-    /// Whether a pass through all of them is under way.
-    pub fn owes_all(&self, device: NodeId, is_holdings: bool) -> bool {
-        self.0.get(&(device, is_holdings)).is_some_and(|places| places.contains(u32::MAX - 1))
-    }
-
-    /// Whether any start's track is owed, which has its tally.
-    pub fn owes_tracks(&self) -> bool {
-        self.0.keys().any(|&(_, is_holdings)| !is_holdings)
-    }
-
-    pub fn owe_all(&mut self, device: NodeId, is_holdings: bool) {
-        self.0.insert((device, is_holdings), (0..u32::MAX).into());
-    }
-
-    pub fn owe(&mut self, id: TrackId) {
-        let places = self.0.entry((id.device, false)).or_default();
-        places.insert(place(id));
-        places.fill_gaps_beyond(RUNS_MAX);
-    }
-
-    /// The keys of the next few, which may be none.
-    fn take(&mut self, saver: &Saver) -> Result<Vec<Key>, DiskError> {
-        let Some(mut entry) = self.0.first_entry() else { return Ok(Vec::new()) };
-        let (device, is_holdings) = *entry.key();
-        let run = entry.get().runs().next().expect("no set here is empty");
-        let first = TrackId { device, incarnation: run.start.saturating_mul(2).to_be_bytes() };
-        let (mut keys, mut end, mut last) = (Vec::new(), run.end, run.start);
-        saver.scan_tracks(first, |id, track| {
-            if id.device != device || place(id) >= run.end {
-                return false;
-            }
-            if keys.len() >= FEW_STARTS && place(id) > last {
-                end = place(id);
-                return false;
-            }
-            last = place(id);
-            match is_holdings {
-                true => keys.extend((!track.criticals.is_empty()).then_some(Key::Holdings(id, false))),
-                false => keys.push(Key::Start(id)),
-            }
-            true
-        })?;
-        entry.get_mut().remove_run(0..end);
-        if entry.get().is_empty() {
-            entry.remove();
-        }
-        Ok(keys)
-    }
-}
 
 impl Replicating<'_> {
     /// Brings back as many of a device's tracks as its newest values need. Returns false if the disk can't be read.
@@ -183,10 +120,10 @@ impl Replicating<'_> {
     }
 
     pub(in crate::sync) fn queue_owed_starts(&mut self, peer: NodeId) {
-        let Some(exchange) = self.peers.exchange_mut(peer).filter(|to| !to.starts.0.is_empty()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(peer).filter(|to| !to.starts.is_empty()) else { return };
         let queued = [Class::Roster, Class::Archive].into_iter().flat_map(|class| exchange.outbox.queued(class));
         let mut count = queued.filter(|key| matches!(key, Key::Start(_) | Key::Holdings(..))).count();
-        while count < QUEUED_MAX && !exchange.starts.0.is_empty() {
+        while count < QUEUED_MAX && !exchange.starts.is_empty() {
             let Ok(keys) = exchange.starts.take(self.saver) else { return self.counters.disk_errors += 1 };
             count += keys.len();
             keys.into_iter().for_each(|key| exchange.outbox.mark(key.classes()[0], key));

@@ -17,8 +17,8 @@ impl Replicating<'_> {
         let before = self.state.telemetry.summaries_told.insert(unit, (from, hash));
         // Another neighbour's copy may only have stopped a little sooner than ours.
         let has_changed = before.is_some_and(|(peer, told)| peer == from && told != hash);
-        // One that is given in a unit's place is dated by that unit's last word, however its rows have changed since. A backlog can hold
-        // that word up for minutes.
+        // One that is given in a unit's place is dated by that unit's last summary, however its rows have changed since. A backlog can hold
+        // that up for minutes.
         let is_dated_alike = |known: &Published| {
             summary.at.is_some_and(|at| known.at <= Some(at + BLUR) && known.at < Some(self.now - BLUR))
         };

@@ -50,7 +50,7 @@ enum Bug {
 
 #[derive(Clone)]
 enum Record {
-    /// A move, or a team's word that it has saved one.
+    /// A move, or a team's report that it has saved one.
     Move(Held),
     Departure(Arc<Departure>),
 }

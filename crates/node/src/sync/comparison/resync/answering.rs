@@ -4,10 +4,10 @@ use echelon_incident::NodeId;
 
 use super::early::may_have_ended;
 use super::refill::{MANY_CARDS, pass_queued_roster};
+use crate::peer::comparison::probe::{ANSWERS_MAX, Probe, mark_of};
 use crate::peer::{Class, Exchange, Key, Part};
 use crate::sync::Replicating;
 use crate::sync::comparison::repair::MANY_STARTS;
-use crate::sync::probe::{ANSWERS_MAX, Probe, mark_of};
 use crate::sync::shared::{Record, shared};
 use crate::wire::{Asker, Remark, Section};
 
@@ -26,7 +26,7 @@ impl Replicating<'_> {
         self.answer_probes(id);
     }
 
-    /// A device's history has the words of its cancelled orders. Those wait for the cancellations, which standing orders follow.
+    /// A device's history has the texts of its cancelled orders. Those wait for the cancellations, which standing orders follow.
     pub(super) fn answer_probes(&mut self, id: NodeId) {
         self.withdraw_answers_for_leavers(id);
         let is_cancel = |key| matches!(key, Key::Command(_, Part::Cancel));
@@ -67,7 +67,7 @@ impl Replicating<'_> {
                 .iter()
                 .filter(|it| matches!(it.key, Key::Command(_, Part::Body) | Key::Mayday(_)))
             {
-                // A list's word is in doubt until its sender has checked the verdict.
+                // A list's match is in doubt until its sender has checked the verdict.
                 match (probe.is_list(), record.key.event()) {
                     (false, _) => exchange.note_held(self.now, record.key),
                     (true, Some(mayday)) => _ = exchange.outbox.withdraw_mayday(mayday),

@@ -7,6 +7,7 @@
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 
+pub(super) use crate::peer::comparison::MANY_CARDS;
 use crate::peer::{Class, Key, Outbox, Source};
 use crate::period::Timer;
 use crate::replica::Replica;
@@ -14,8 +15,6 @@ use crate::sync::Replicating;
 use crate::sync::spread::Way;
 use crate::wire::Section;
 
-/// Fewer cost less to send than to search for.
-pub(super) const MANY_CARDS: usize = 48;
 /// A shorter roster comes from above in the time that the children take to attach.
 const SLICED_ROSTER_MIN: u64 = 300;
 /// Time for the children to hear of our way up, and turn to us.

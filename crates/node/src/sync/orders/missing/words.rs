@@ -1,4 +1,4 @@
-//! A cancellation goes ahead without its order's words. A device that may have shown the order can't confirm it without them, and a
+//! A cancellation goes ahead without its order's text. A device that may have shown the order can't confirm it without that, and a
 //! comparison brings them last of all, or minutes later on a busy link. So the device asks, and the question travels towards the issuer.
 
 use std::collections::BTreeSet;
@@ -11,7 +11,7 @@ use crate::period::Timer;
 use crate::sync::Replicating;
 use crate::wire::Remark;
 
-/// Also how long the words have to come unasked.
+/// Also how long the text has to come unasked.
 const ASK_PERIOD: Timer = Timer::new(4 * SECOND, 3);
 /// The most that a node asks for in one period, so that a backlog of them can't hold up its roster.
 const ASKED_MAX: usize = 8;

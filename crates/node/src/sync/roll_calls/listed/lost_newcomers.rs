@@ -1,4 +1,4 @@
-//! A radio may name a crew as its own, and fall silent before its card has come. The crew's word does not wait for it for long
+//! A radio may name a crew as its own, and fall silent before its card has come. The crew's answer does not wait for it for long
 //! (`peer/unplaced.rs`), so the crew lists it as one that may be a target.
 
 use echelon_crdt::{CommandId, IdSet, Receipts};
@@ -7,7 +7,7 @@ use crate::replica::PRESENCE_LAG;
 use crate::sync::Replicating;
 
 impl Replicating<'_> {
-    /// At every tick, and before each word.
+    /// At every tick, and before each answer.
     pub(in crate::sync) fn list_lost_newcomers(&mut self) {
         let (replica, me, lost) = (&*self.replica, self.me, &mut self.state.roll_calls.lost_newcomers);
         let version = |radio| replica.card(radio).crew.version;

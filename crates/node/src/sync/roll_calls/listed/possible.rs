@@ -6,7 +6,7 @@ use echelon_crdt::{IdSet, Receipts, SECOND, Time};
 
 use crate::sync::Replicating;
 
-/// Word that a device is present can overtake its card.
+/// News that a device is present can overtake its card.
 const CARD_TAKES: Time = 10 * SECOND;
 
 impl Replicating<'_> {

@@ -1,6 +1,6 @@
 //! A target that is revoked or retired stays on the roll call. Nothing else says whether a revocation came before a command or after it,
 //! so the issuer lists the radio as it leaves the roster, even for a command that otherwise needs no list. It also notes which of its
-//! commands came first, as word of a retired radio's last stay may come much later.
+//! commands came first, as news of a retired radio's last stay may come much later.
 
 use echelon_crdt::{CommandId, IdSet, Receipts, Time};
 use echelon_incident::NodeId;
@@ -54,7 +54,7 @@ impl Replicating<'_> {
         }
     }
 
-    /// On the post that is releasing these radios, of which no more will be heard. Their word that they are outside an area holds for
+    /// On the post that is releasing these radios, of which no more will be heard. Their claim that they are outside an area holds for
     /// good, if it holds now.
     pub(in crate::sync) fn list_released_outsiders(&mut self, radios: &IdSet) {
         let replica = &*self.replica;

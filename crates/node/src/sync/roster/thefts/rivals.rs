@@ -12,7 +12,7 @@ use crate::wire::{Forgery, Signed};
 
 /// For how long its neighbours must have served a relay, and not its rival.
 const CLAIM_AFTER: Timer = Timer::new(20 * SECOND, 16);
-/// A replacement can overtake its word of a theft by this much.
+/// A replacement can overtake its news of a theft by this much.
 const RELEASE_AFTER: Timer = Timer::new(20 * SECOND, 16);
 const WITHHELD_MAX: usize = 1_024;
 
@@ -50,7 +50,7 @@ impl Replicating<'_> {
     }
 
     /// At every tick and change, so that no list is whole without them or their alarms. A claim ends the doubt at once, and so does
-    /// word of a theft. A further replacement does so too, and then no claim will come.
+    /// news of a theft. A further replacement does so too, and then no claim will come.
     pub(super) fn release_withheld(&mut self, claimed: Option<NodeId>) {
         for (key @ (id, _), (at, entry)) in std::mem::take(&mut self.state.roster.forgeries.withheld) {
             let signers = || entry.cancel.iter().map(|cancel| cancel.by).chain([id.issuer()]);

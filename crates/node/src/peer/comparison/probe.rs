@@ -7,7 +7,7 @@ use std::ops::Range;
 use echelon_crdt::{MILLISECOND, Time};
 
 use self::list::{List, PLACES_MAX, by_place};
-use super::shared::Record;
+use super::Record;
 use crate::peer::Key;
 use crate::wire::{Asker, Form, Remark, Section, Verdict};
 

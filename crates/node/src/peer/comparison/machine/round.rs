@@ -7,11 +7,11 @@ use echelon_crdt::{CommandId, StreamId, Time};
 
 use super::marks::Proof;
 use super::{Conditions, Difference, Lack, Upstream};
+use crate::peer::comparison::MANY_CARDS;
+use crate::peer::comparison::Record;
+use crate::peer::comparison::probe::{Probe, mark_of, probes_max, within};
+use crate::peer::comparison::sections::sections_where;
 use crate::peer::{Key, Part};
-use crate::sync::comparison::resync::refill::MANY_CARDS;
-use crate::sync::comparison::resync::sections::sections_where;
-use crate::sync::probe::{Probe, mark_of, probes_max, within};
-use crate::sync::shared::Record;
 use crate::wire::{Section, Signed, Verdict};
 
 const EVERYTHING: Range<u64> = 0..u64::MAX;

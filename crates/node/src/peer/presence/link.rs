@@ -10,7 +10,7 @@ use crate::wire::Report;
 const PERIODS_UP: (Time, Time) = (SECOND, 3 * SECOND);
 /// A proof ages by over a second at each hop at that pace, and would not outlast a detour round a whole division.
 const PERIODS_UP_A_CHAIN: (Time, Time) = (200 * MILLISECOND, 400 * MILLISECOND);
-pub(super) const PERIODS_DOWN: (Time, Time) = (SECOND, 2 * SECOND);
+pub const PERIODS_DOWN: (Time, Time) = (SECOND, 2 * SECOND);
 const PERIODS_TO_DEVICE: (Time, Time) = (4 * SECOND, 7 * SECOND);
 
 /// This keeps reports to about a tenth of a link, while every team of a division is returning at once.
@@ -18,17 +18,17 @@ const REST_PER_RUN: Time = 12 * MILLISECOND;
 
 #[derive(Default)]
 pub struct PresenceOnLink {
-    pub(super) teller: Teller,
-    pub(super) listener: Listener,
-    pub(super) rides_at: Time,
+    pub teller: Teller,
+    pub listener: Listener,
+    pub rides_at: Time,
     /// However much news there is, the next report waits until then.
     rested_at: Time,
     pub due_at: Time,
-    pub(super) last_heard_at: Time,
+    pub last_heard_at: Time,
     /// Whether this node is a hop of a long detour.
-    pub(super) is_in_chain: bool,
+    pub is_in_chain: bool,
     /// Whether the last report left out a device for the sake of its card.
-    pub(super) holds_back: bool,
+    pub holds_back: bool,
     /// Whether the peer has said who is present on its side.
     pub has_reported: bool,
 }
@@ -63,7 +63,7 @@ impl PresenceOnLink {
         is_device || report.has_news()
     }
 
-    pub(super) fn hurry(&mut self, by: Time) {
+    pub fn hurry(&mut self, by: Time) {
         (self.rides_at, self.due_at) = (self.rested_at, self.due_at.min(by.max(self.rested_at)));
     }
 }

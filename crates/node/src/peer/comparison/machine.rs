@@ -26,13 +26,13 @@ use other_teams::OtherTeams;
 use rand::Rng;
 use round::Round;
 
+use super::owed_cards::OwedCards;
 use super::sections::{rules, sections_where};
 use super::stall::Stall;
+use crate::peer::comparison::Record;
+use crate::peer::comparison::probe::Probe;
 use crate::peer::{Cue, Key};
 use crate::period::{Period, Timer};
-use crate::sync::probe::Probe;
-use crate::sync::roster::OwedCards;
-use crate::sync::shared::Record;
 use crate::wire::{Asker, Item, Readiness, Remark, Section, Verdict};
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;

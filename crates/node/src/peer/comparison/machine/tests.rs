@@ -5,7 +5,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::sync::probe::mark_of;
+use crate::peer::comparison::probe::mark_of;
 use crate::wire::Form;
 
 /// One end's records: in each section, the places that it holds.

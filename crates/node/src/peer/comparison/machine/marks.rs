@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use crate::peer::Key;
-use crate::sync::probe::is_marked;
+use crate::peer::comparison::probe::is_marked;
 use crate::wire::{Readiness, Section};
 
 /// So few records are likely to arrive with the mark, which then need not wait for their acknowledgment.

@@ -83,17 +83,17 @@ fn is_evacuation(entry: &Entry) -> bool {
     entry.standing().is_some_and(|body| body.action.is_evacuation())
 }
 
-pub(super) fn is_new_evacuation(entry: &Entry, now: Time) -> bool {
+pub fn is_new_evacuation(entry: &Entry, now: Time) -> bool {
     entry.issued.earliest().is_some_and(|at| now - at < NEW_FOR) && is_evacuation(entry)
 }
 
-pub(super) fn evacuating_issuers(replica: &Replica, outbox: &Outbox) -> BTreeSet<NodeId> {
+pub fn evacuating_issuers(replica: &Replica, outbox: &Outbox) -> BTreeSet<NodeId> {
     queued_bodies(replica, outbox).filter(|(_, entry)| is_evacuation(entry)).map(|(id, _)| id.issuer()).collect()
 }
 
 impl Exchange {
     /// What is to go next, out of its turn. A new evacuation goes again until it is acknowledged.
-    pub(super) fn passing(&self, replica: &Replica, now: Time) -> Vec<(CommandId, Part)> {
+    pub fn passing(&self, replica: &Replica, now: Time) -> Vec<(CommandId, Part)> {
         let (mut queued_bytes, mut passing) = ([0; Rank::Rest as usize + 1], Vec::new());
         for key in self.outbox.queued(Class::Orders).take_while(|_| self.on_net.is_none()) {
             let (rank, bytes) = rank_and_bytes(replica, now, key);
@@ -113,7 +113,7 @@ impl Exchange {
     }
 
     /// The earlier commands of an evacuation's stream that have yet to cross, and have ended or don't bind all its targets.
-    pub(super) fn gap_passed_by(&self, replica: &Replica, evacuation: CommandId) -> Option<Item> {
+    pub fn gap_passed_by(&self, replica: &Replica, evacuation: CommandId) -> Option<Item> {
         let (stream, target, mut gap) =
             (evacuation.stream, replica.commands()[&evacuation].header.target, Gap::default());
         for key in self.outbox.owed(Class::Orders) {
@@ -134,7 +134,7 @@ impl Exchange {
     }
 
     /// Before each frame of orders.
-    pub(super) fn send_headers_ahead(&mut self, replica: &Replica) {
+    pub fn send_headers_ahead(&mut self, replica: &Replica) {
         let evacuations = Vec::from_iter(queued_bodies(replica, &self.outbox).filter(|(_, it)| is_evacuation(it)));
         if evacuations.is_empty() || self.interest.is_device() {
             // An evacuation that has passed them all still waits for their headers.
@@ -163,7 +163,7 @@ impl Exchange {
         self.scheduler.overtaken = passed;
     }
 
-    pub(super) fn is_overtaken(&self, key: Key) -> bool {
+    pub fn is_overtaken(&self, key: Key) -> bool {
         matches!(key, Key::Command(id, Part::Body) if self.scheduler.overtaken.contains(&id))
     }
 }

@@ -1,22 +1,20 @@
 //! Holds back our word on one link, until the records that it vouches for have crossed.
 
+use std::ops::RangeInclusive;
+
 use echelon_crdt::{Receipts, Time};
 
-use super::caught_up::Returns;
-use super::muster::MusterOnLink;
+use super::{Class, Exchange, Key};
 use crate::wire::{CaughtUp, Word};
-
-use crate::peer::Exchange;
-use crate::peer::{Class, Key};
 
 #[derive(Default)]
 pub struct Fence {
     word: Held<Word>,
     /// This changes at every return, and must not hold up the rest.
     caught_up: Held<CaughtUp>,
-    pub(super) challenged: Option<Received>,
-    pub(super) returns: Returns,
-    pub(super) muster: MusterOnLink,
+    pub challenged: Option<Received>,
+    pub returns: Returns,
+    pub muster: MusterOnLink,
 }
 
 #[derive(Default)]
@@ -59,7 +57,7 @@ fn is_of_picture(key: &Key) -> bool {
 }
 
 impl Exchange {
-    pub(super) fn note_challenge(&mut self, now: Time) {
+    pub fn note_challenge(&mut self, now: Time) {
         let since = self.advert().and_then(|advert| Some(advert.word.challenge.as_ref()?.since));
         if since > self.fence.challenged.map(|known| known.since) {
             self.fence.challenged = since.map(|since| Received { since, at: now });
@@ -120,7 +118,29 @@ impl Exchange {
 
 /// The latest challenge on one link: its `since`, and when it came by our own clock.
 #[derive(Clone, Copy)]
-pub(super) struct Received {
+pub struct Received {
     pub since: Time,
     pub at: Time,
+}
+
+/// How often a link has come back to life since it took its present role.
+#[derive(Default)]
+pub struct Returns {
+    pub count: u8,
+    pub was_alive: Option<bool>,
+}
+
+#[derive(Default)]
+pub struct MusterOnLink {
+    pub proof: Option<Box<Proof>>,
+    /// The times of the earliest and the latest move that have been sent ahead of the comparison.
+    pub moves_offered: Option<Box<RangeInclusive<Time>>>,
+}
+
+/// What has come of a neighbour's early word.
+#[derive(Clone, Default)]
+pub struct Proof {
+    /// As much as a digest has proved.
+    pub caught_up: CaughtUp,
+    pub differs: bool,
 }

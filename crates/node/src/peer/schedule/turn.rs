@@ -7,11 +7,11 @@ use echelon_link::{Ask, Grant};
 
 use super::Sent;
 use super::behind_cards::BehindCards;
-use super::compose::{has_urgent_cards, is_for_roll_call};
 use super::copies::is_question_or_answer;
 use super::deadlines::{Deadlines, Due};
 use super::overtaking::Overtaken;
 use super::shares::Shares;
+use super::{has_urgent_cards, is_for_roll_call};
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Part};
 
@@ -86,15 +86,15 @@ pub struct Scheduler {
     /// When the roster class goes next, or again, without waiting for a ride or a timeout.
     pub repeat_at: Option<Time>,
     /// While the peer needs the air to catch up, the highest class that sends few copies for its sake.
-    pub(super) yields_from: Option<Class>,
+    pub yields_from: Option<Class>,
     /// Whether readings and the classes below them ride on no higher one's frames, and no range is filled in.
     pub spares_telemetry: bool,
     /// When a frame last said that maydays are held back.
-    pub(super) marked_at: Time,
+    pub marked_at: Time,
     pub shares: Shares,
     pub deadlines: Deadlines,
-    pub(super) behind_cards: BehindCards,
-    pub(super) overtaken: Overtaken,
+    pub behind_cards: BehindCards,
+    pub overtaken: Overtaken,
 }
 
 impl Default for Scheduler {
@@ -415,7 +415,7 @@ impl Exchange {
         })
     }
 
-    pub(super) fn is_behind_on_criticals(&self) -> bool {
+    pub fn is_behind_on_criticals(&self) -> bool {
         [Class::Urgent, Class::Repair]
             .into_iter()
             .flat_map(|class| self.outbox.backlog(class))

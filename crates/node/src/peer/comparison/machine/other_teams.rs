@@ -8,9 +8,9 @@ use echelon_crdt::Time;
 
 use super::round::Round;
 use super::{Conditions, Difference, Upstream};
+use crate::peer::comparison::Record;
+use crate::peer::comparison::stall::Stall;
 use crate::period::Period;
-use crate::sync::comparison::resync::stall::Stall;
-use crate::sync::comparison::shared::Record;
 use crate::wire::{Item, Section, Verdict};
 
 /// What the upstream says of those cards.

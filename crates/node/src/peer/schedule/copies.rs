@@ -6,12 +6,12 @@
 use crate::peer::{Class, Exchange, Key};
 
 /// A comparison, or an order that lacks its age, stands still until each of these has crossed.
-pub(super) fn is_question_or_answer(key: Key) -> bool {
+pub fn is_question_or_answer(key: Key) -> bool {
     matches!(key, Key::Advert | Key::Remark(_) | Key::Dates(..))
 }
 
 impl Exchange {
-    pub(super) fn is_worth_a_copy(&self, class: Class, key: Key) -> bool {
+    pub fn is_worth_a_copy(&self, class: Class, key: Key) -> bool {
         let most = match key {
             // The next one follows in a few seconds.
             Key::MaydayFix(_) => 1,
@@ -24,12 +24,12 @@ impl Exchange {
     }
 
     /// That answer carries the acknowledgment of its question. If it is lost the question comes again, so it needs no prompt one itself.
-    pub(super) fn owes_only_mates(&self) -> bool {
+    pub fn owes_only_mates(&self) -> bool {
         self.outbox.waiting(Class::Roster).filter(|key| !key.is_periodic()).eq([Key::Mates])
     }
 
     /// Whether such a record of the roster class has gone only once.
-    pub(super) fn owes_second_copy(&self, that: impl Fn(Key) -> bool) -> bool {
+    pub fn owes_second_copy(&self, that: impl Fn(Key) -> bool) -> bool {
         self.outbox.has_any(Class::Roster, |key| that(key) && self.outbox.copies(Class::Roster, key) == 1)
     }
 }

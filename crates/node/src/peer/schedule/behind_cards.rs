@@ -1,8 +1,8 @@
-//! A crew's word says that the cards of its people have come: its own receipt of an order or a message, and its word that it has saved
-//! its move. So on each link such a word waits until the peer has acknowledged the card of everyone who is in that crew, or has been.
+//! A crew's answer says that the cards of its people have come: its own receipt of an order or a message, and its report that it has saved
+//! its move. So on each link such an answer waits until the peer has acknowledged the card of everyone who is in that crew, or has been.
 //! Watermarks and presence are made afresh for each link, and go by [`Outbox::owed_cards`] too. No order or mayday waits.
 //!
-//! A radio's word that it has saved its retirement waits likewise for its receipts of evacuations.
+//! A radio's report that it has saved its retirement waits likewise for its receipts of evacuations.
 
 use std::collections::BTreeMap;
 
@@ -24,7 +24,7 @@ pub fn crews_of_owed_cards(replica: &Replica, outbox: &Outbox) -> IdSet {
     crews
 }
 
-/// Those whose word a record gives, unless it is a command's receipts.
+/// Those whose answer a record gives, unless it is a command's receipts.
 fn speakers(replica: &Replica, key: Key) -> Option<IdSet> {
     match key {
         Key::Departure((id, _)) => Some(IdSet::of(id.crew.0)),
