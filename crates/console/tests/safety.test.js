@@ -119,9 +119,13 @@ test("no one is said to be safe by a roll call that is stale, partial, in doubt,
 });
 
 test("no one with a mayday open can be accounted for, and a notice takes no answer of safe", async () => {
-  const { ic } = await evacuateAndWatch("Go east", "Valley");
+  const { id, ic } = await evacuateAndWatch("Go east", "Valley");
+  rig.run("reply", id, "safe", "Zone 3", "--node", "Ortiz");
   rig.run("mayday", "Trapped", "--node", "Ortiz");
   await see(rows(ic, "Not safe").first(), "▲ Mayday");
+  const ortiz = await open("Ortiz");
+  await ortiz.getByRole("button", { name: "Accepted", pressed: true }).waitFor();
+  await assertUnsaid(ortiz, /you are safe|Your reason/);
   await button(ic, "Account for…").click();
   await see(ic, "1 device with a mayday open can't be accounted for");
   await ic.getByLabel("How you know").fill("Counted at the trucks");

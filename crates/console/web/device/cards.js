@@ -65,6 +65,8 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
   const mark = end || (unmoved && "In doubt") || (former && "Your former unit's");
   const lead = mark ? `${mark}: ` : "";
   const given = answers.isGiven(order) ? answers.standing(order) : undefined;
+  // While its holder has a mayday open, a `safe` counts only as an acceptance, and its place is no reason.
+  const why = given !== "safe" && given !== "accepted" && said?.text;
   const mayAnswer = isStanding && !awaits && !status.revoked;
   const problem = isStanding && answers.problem(id, given);
   const repeat = isStanding && !unmoved && !former && reason && REPEATS[reason];
@@ -128,7 +130,7 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
         answerButton(answers, order, "unable", "Unable", given),
         kind === "evacuate" && safeButton(answers, order, given),
       ),
-    isStanding && given !== "safe" && said?.text && h("p", { key: "reason" }, "Your reason: ", quoted(said.text)),
+    isStanding && why && h("p", { key: "reason" }, "Your reason: ", quoted(why)),
     isStanding &&
       given === "safe" &&
       h(
