@@ -171,9 +171,11 @@ impl Lookup<'_> {
         roll.applied.join(&inherited);
         roll.targets = IdSet::union([&own_targets, &inherited]);
         // A retirement on paper takes no one off the ground.
-        // Only some nodes know that one has joined a serving crew, so that counts only where it is awaited.
+        // Only some nodes know that one has joined a serving crew, so that counts only where an evacuation or a cancellation awaits it.
         let confirming = if entry.cancel.is_some() { &rung(Receipts::ENDED) } else { &roll.applied };
-        let elsewhere = replica.staying_on().minus(&bound.minus(confirming)).minus(tree.leaving());
+        let waits_for_retirees = entry.is_evacuation() || entry.cancel.is_some();
+        let unconfirmed = if waits_for_retirees { bound.minus(confirming) } else { IdSet::default() };
+        let elsewhere = replica.staying_on().minus(&unconfirmed).minus(tree.leaving());
         let taken_on = taken_retirees.intersection(&bound).minus(confirming);
         let released = released.minus(&replica.leaving().minus(&elsewhere)).minus(&taken_on);
         // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.

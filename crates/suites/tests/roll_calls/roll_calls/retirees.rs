@@ -1,5 +1,6 @@
 //! A retired radio stays on an evacuation's roll call, and is awaited while the order may still be on its way to it.
 
+use echelon_api::{Area, CommandKind, NewCommand};
 use echelon_scenario::{Promise, Scenario};
 use echelon_sim::{Cluster, Options, SECOND, StartDisk, run};
 
@@ -161,4 +162,28 @@ fn a_division_releases_a_radio_that_left_with_a_serving_crew_and_went_home_with_
             assert!(roll.pending.is_empty() && is_released, "on {node}, seed {seed}: {roll:?}");
         }
     }
+}
+
+/// Bug 3248. Its word that it is outside an area puts it on the roll call of a notice, and lapses when it falls silent.
+#[test]
+fn only_an_evacuation_awaits_a_retired_radio_that_has_joined_a_serving_crew() {
+    let mut cluster = Cluster::changing("1x1x2x1", false, &[], 1);
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.walk(DEVICE, "d1-s1-c2");
+    cluster.at(DEVICE).call(place("d1-s1-c2")).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.at(DEVICE).emit(fix(35.0));
+    let ring = vec![[-112.1, 33.9], [-111.9, 33.9], [-111.9, 34.1], [-112.1, 34.1], [-112.1, 33.9]];
+    let area = NewCommand { area: Some(Area { coordinates: vec![ring] }), ..notice("ic") };
+    let ids = [CommandKind::Notice, CommandKind::Evacuate].map(|kind| {
+        let id = cluster.at("ic").issue(NewCommand { kind, ..area.clone() });
+        cluster.expect("it is outside", |cluster| cluster.at("ic").roll_call(&id).outside == Some(1));
+        id
+    });
+    cluster.kill(DEVICE);
+    cluster.run_for(2 * MINUTE);
+    let [of_notice, of_evacuation] = ids.map(|id| cluster.at("ic").roll_call(&id));
+    assert_eq!((of_notice.pending.len(), of_notice.released.len()), (0, 1));
+    assert_eq!(of_evacuation.pending, [DEVICE]);
 }
