@@ -33,14 +33,23 @@ static void fill(void) {
     close(filler);
 }
 
-int fsync(int fd) {
-    if (getenv("FILLS") && __atomic_add_fetch(&syncs, 1, __ATOMIC_SEQ_CST) >= atol(getenv("FILLS_FROM"))) fill();
+static void list_sync(int fd) {
     FILE *list = getenv("SYNCED") ? fopen(getenv("SYNCED"), "a") : NULL;
     if (list) {
         fprintf(list, "%s\n", path_of(fd));
         fclose(list);
     }
+}
+
+int fsync(int fd) {
+    if (getenv("FILLS") && __atomic_add_fetch(&syncs, 1, __ATOMIC_SEQ_CST) >= atol(getenv("FILLS_FROM"))) fill();
+    list_sync(fd);
     return syscall(SYS_fsync, fd);
+}
+
+int fdatasync(int fd) {
+    list_sync(fd);
+    return syscall(SYS_fdatasync, fd);
 }
 
 static int fails(int fd, off64_t offset, size_t length) {

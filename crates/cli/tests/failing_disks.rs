@@ -473,6 +473,23 @@ fn init_and_enrol_sync_every_key_and_each_folder_above_it() {
     }
 }
 
+/// Bug 3570. Any other commit may wait a second for that sync, and share it.
+#[test]
+fn a_clients_write_is_confirmed_only_once_the_record_of_its_commit_is_synced() {
+    let mut incident = Incident::lone_device();
+    incident.stop(DEVICE, Signal::KILL);
+    let mut command = with_shim(&incident, "node incident/nodes/d1-s1-c1-u1 --listen 127.0.0.1:0 --api 127.0.0.1:0");
+    let list = incident.path("synced");
+    command.env("SYNCED", &list).env("FAULT", incident.path("none"));
+    incident.start_with(DEVICE, command);
+    let syncs = || fs::read_to_string(&list).unwrap_or_default().matches("/last-commit").count();
+    for number in 0..20 {
+        let before = syncs();
+        assert_eq!(report(&incident), 201);
+        assert!(syncs() > before, "write {number}");
+    }
+}
+
 /// The rest of bug 705.
 #[test]
 fn a_read_that_never_returns_does_not_keep_a_node_from_starting() {

@@ -165,12 +165,12 @@ impl Scenario {
         }
     }
 
-    /// Each unit's, from the steps that have `by`.
+    /// Each unit's, from the steps that a leader makes.
     fn leaders(&self) -> BTreeMap<String, Vec<String>> {
         let mut all = BTreeMap::<String, Vec<String>>::new();
         for step in &self.steps {
-            if let crate::Deed::Command(crate::CommandStep { issuer, by: Some(leader), .. }) = &step.deed {
-                let leaders = all.entry(issuer.clone()).or_default();
+            if let Some((unit, leader)) = step.deed.leader() {
+                let leaders = all.entry(unit.clone()).or_default();
                 leaders.extend((!leaders.contains(leader)).then(|| leader.clone()));
             }
         }

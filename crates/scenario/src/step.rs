@@ -69,6 +69,17 @@ pub enum Deed {
     Tree(TreeStep),
 }
 
+impl Deed {
+    /// If it is made on a leader's radio: the unit, and that radio.
+    pub(crate) fn leader(&self) -> Option<(&String, &String)> {
+        match self {
+            Self::Command(step) => Some((&step.issuer, step.by.as_ref()?)),
+            Self::Account(step) => step.by.as_ref().zip(step.leader.as_ref()),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Fault {
@@ -257,6 +268,8 @@ pub struct AnswerStep {
 pub struct AccountStep {
     /// By default `ic`.
     pub by: Option<String>,
+    /// A device that leads that unit, and gives the account from its own radio.
+    pub leader: Option<String>,
     #[serde(default)]
     pub remove: bool,
 }
@@ -406,9 +419,13 @@ impl Step {
                 None => Ok(()),
             },
             Deed::Answer(answer) => within("over_s", answer.over_s, SECONDS),
-            Deed::Account(AccountStep { by, .. }) => match by {
-                Some(by) if names.refuse_repeater("by", by).and(names.tier("by", by))? == Tier::Device => {
+            Deed::Account(AccountStep { by, leader, .. }) => match (by, leader) {
+                (Some(by), _) if names.refuse_repeater("by", by).and(names.tier("by", by))? == Tier::Device => {
                     Err(format!("by {by} is a device; give a unit"))
+                }
+                (None, Some(leader)) => Err(format!("give `by`, the unit that {leader} leads")),
+                (_, Some(leader)) if names.tier("leader", leader)? != Tier::Device => {
+                    Err(format!("leader {leader} is a unit; name the leader's radio"))
                 }
                 _ => Ok(()),
             },

@@ -113,6 +113,8 @@ pub struct Account {
     pub id: Id,
     pub devices: Vec<NodeId>,
     pub is_removal: bool,
+    /// On whose radio it was made.
+    pub leader: Option<NodeId>,
 }
 
 #[derive(Default)]

@@ -128,7 +128,8 @@ impl Facts {
             }
             Request::Account { id, account, .. } => {
                 let devices = account.names.iter().filter_map(|name| self.setup.device(name)).collect();
-                let account = Account { id: commands.id(id), devices, is_removal: account.remove };
+                let leader = by.and_then(|name| self.setup.device(name));
+                let account = Account { id: commands.id(id), devices, is_removal: account.remove, leader };
                 Some((Kind::Account, append(&mut commands.accounts, call, account)))
             }
             Request::ClearMayday { id, clearing: Clearing { text }, .. } => self.maydays.find(id).map(|mayday| {

@@ -9,7 +9,7 @@ use echelon_incident::NodeId;
 use super::delivery::POOLED_LABEL;
 use super::{Passage, passage};
 use crate::chart::TOP;
-use crate::facts::commands::{Id, Roll};
+use crate::facts::commands::{Account, Id, Roll};
 use crate::facts::{Call, Fate};
 use crate::findings::{Breach, Findings};
 use crate::history::{Micros, RollList};
@@ -24,8 +24,7 @@ use crate::waits::Waits;
 #[derive(Default)]
 struct Calls<'a> {
     answers: Vec<(Call, &'a NewAnswer)>,
-    /// Each with whether it is a removal.
-    accounts: Vec<(Call, bool)>,
+    accounts: Vec<(Call, &'a Account)>,
 }
 
 /// How often a device is in each list.
@@ -70,7 +69,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     }
     for write in commands.accounts.iter().filter(|write| write.call.fate != Fate::Refused) {
         for &device in &write.value.devices {
-            calls.entry((write.value.id, device)).or_default().accounts.push((write.call, write.value.is_removal));
+            calls.entry((write.value.id, device)).or_default().accounts.push((write.call, &write.value));
         }
     }
     let (callers, no_calls) = (callers(truth), Calls::default());
@@ -208,7 +207,7 @@ impl Case<'_> {
                 });
             }
             if shown.has(RollList::Accounted) {
-                let has_cause = self.calls.accounts.iter().any(|&(call, is_removal)| !is_removal && call.sent <= at);
+                let has_cause = self.calls.accounts.iter().any(|(call, it)| !it.is_removal && call.sent <= at);
                 findings
                     .check(Promise::TrueAcknowledgments, has_cause, || self.what(roll, "as accounted for by no one"));
             }
@@ -270,15 +269,24 @@ impl Case<'_> {
         }
     }
 
+    /// Whether an account can have been given in the knowledge of an `unable` or a removal. A leader knows only what that radio has read.
+    fn may_override(&self, (call, account): &(Call, &Account), setback: Call) -> bool {
+        let has_read = |leader| {
+            let mut reads = self.truth.facts.commands.rolls.get(&(self.order.id, leader)).into_iter().flatten();
+            reads.any(|roll| roll.read.at >= setback.sent && roll.read.sent <= call.sent)
+        };
+        !account.is_removal && call.done >= setback.sent && account.leader.is_none_or(has_read)
+    }
+
     fn judge_accounts(&self, findings: &mut Findings) {
         let Calls { answers, accounts } = self.calls;
         let is_accounted = |shown: Shown| shown.has(RollList::Accounted);
         let first_unable = sent_of(answers.iter().find(|(_, answer)| answer.reply == Answer::Unable));
-        let first_removal = sent_of(accounts.iter().find(|(_, is_removal)| *is_removal));
+        let first_removal = sent_of(accounts.iter().find(|(_, account)| account.is_removal));
         for place in (0..accounts.len()).filter(|&place| is_sure(accounts, place)) {
-            let (call, is_removal) = accounts[place];
-            if is_removal {
-                let next = accounts[place..].iter().find(|(_, is_removal)| !is_removal);
+            let (call, account) = accounts[place];
+            if account.is_removal {
+                let next = accounts[place..].iter().find(|later| self.may_override(later, call));
                 self.expect((call, sent_of(next)), is_accounted, "as accounted for despite the removal", findings);
             } else if !self.has_called_mayday {
                 let (until, lacks_it) = (first_unable.min(first_removal), |shown: Shown| shown.has(RollList::NotSafe));
@@ -286,7 +294,7 @@ impl Case<'_> {
             }
         }
         for &(call, _) in answers.iter().filter(|(call, it)| it.reply == Answer::Unable && call.fate == Fate::Saved) {
-            let next = accounts.iter().find(|&&(account, is_removal)| !is_removal && account.done >= call.sent);
+            let next = accounts.iter().find(|account| self.may_override(account, call));
             self.expect((call, sent_of(next)), is_accounted, "as accounted for despite the `unable`", findings);
         }
     }

@@ -7,7 +7,7 @@ use echelon_api::{Answer, CommandKind, EntryType, Inbox, NewAccount, NewAnswer, 
 use echelon_incident::{NodeId, Tier};
 use rand::Rng;
 
-use super::writes::Write;
+use super::writes::{Desk, Write};
 use super::{Conductor, Task};
 use crate::{AnswerStep, Generator, Micros, SECOND, micros};
 
@@ -97,7 +97,7 @@ impl Conductor {
     }
 
     /// Each device is named in the newest evacuation in its inbox, or else in the last that was given.
-    pub(super) fn account(&mut self, due: Micros, by: NodeId, remove: bool, nodes: impl Iterator<Item = NodeId>) {
+    pub(super) fn account(&mut self, due: Micros, by: Desk, remove: bool, nodes: impl Iterator<Item = NodeId>) {
         let mut by_order = BTreeMap::<String, Vec<String>>::new();
         for device in self.devices_below(nodes) {
             let newest = self.people.evacuations.get(&device).and_then(|held| held.last());

@@ -30,6 +30,9 @@ impl Scenario {
             Deed::Command(command) if command.by.is_some() => Some(
                 "by needs one host, as nothing carries a command's id from its leader's host to its issuer's".into(),
             ),
+            Deed::Account(account) if account.leader.is_some() => {
+                Some("leader needs one host, as each host makes only its own units' calls".into())
+            }
             Deed::Command(command) if command.watched_on.is_some() => Some(
                 "watched_on needs one host, as nothing carries a command's id from its issuer's host to another".into(),
             ),

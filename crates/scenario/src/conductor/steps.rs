@@ -178,8 +178,9 @@ impl Conductor {
             }),
             Deed::Answer(step) => this.begin_answers(due, step, nodes, rng),
             Deed::Account(step) => {
-                let by = step.by.as_ref().map_or(TOP, |unit| find(this.tree(), unit));
-                this.account(due, by, step.remove, nodes);
+                let unit = step.by.as_ref().map_or(TOP, |unit| find(this.tree(), unit));
+                let by = step.leader.as_ref().map(|leader| find(this.tree(), leader));
+                this.account(due, Desk { by, ..unit.into() }, step.remove, nodes);
             }
             Deed::Duty(duty) => nodes.for_each(|device| this.grant(due, device, Wish::SetDuty(*duty), None)),
             Deed::Burst(step) => {

@@ -15,6 +15,21 @@ fn every_way_in_and_out_of_safety_keeps_the_promises_on_links_and_nets() {
     }
 }
 
+/// The account arrives after the `unable`, which its leader has not read. The checker fails a relay that lets it override that.
+#[test]
+fn a_leaders_late_account_amid_a_move_keeps_the_promises() {
+    let scenario = "shape = '1x1x2x2'\nduration_s = 150\nstep = [
+        { at_s = 1, do = 'command', nodes = 'ic' },
+        { at_s = 10, do = 'account', nodes = 'd1-s1-c2-u2', by = 'd1', leader = 'd1-s1-c1-u1' },
+        { at_s = 15, do = 'cut', nodes = 'd1-s1-c1-u1', for_s = 25 },
+        { at_s = 16, do = 'account', nodes = 'd1-s1-c2-u1', by = 'd1', leader = 'd1-s1-c1-u1' },
+        { at_s = 17, do = 'move', nodes = 'd1-s1-c2-u1', to = 'd1-s1-c1' },
+        { at_s = 18, do = 'answer', nodes = 'd1-s1-c2-u1', reply = 'unable', over_s = 0 },
+    ]";
+    let report = run(&scenario.parse().unwrap(), &Options::default()).unwrap();
+    assert!(report.ok, "{report}");
+}
+
 #[track_caller]
 fn assert_no_fault(seeds: std::ops::RangeInclusive<u64>, draw: impl Fn(u64) -> String + Sync) {
     let tally = try_seeds(seeds, draw, None, |seed, failure| {
