@@ -30,4 +30,8 @@ The checker allows for that only if the carrier has shown the order, and in 9100
 
 We tried that: a radio and its units also asked for the age of a cancelled order that had none, and the radio waited 5 s. Both seeds then had the same doubt, 5.7 s later. The question goes up the crew's uplink, which was down in both.
 It only delayed a cancellation, so it was taken out. The doubt is right for that radio: an order that is older than its start would have come in the same packets, and a carrier that could make an order look younger could hide its cancellation.
-The checker still calls both seeds wrong.
+
+In [91004466](1741-91004466.toml) the radio's own link was down, so another crew of its team served it, and it was that crew's uplink that the order was carried round. The checker looked only at the radio's own crew. It now looks at each crew
+of the team while the radio's own link is down, and the seed passes. `another_crews_broken_uplink_leaves_an_order_unseen_only_by_a_radio_that_has_turned_to_that_crew` has the cases that stay wrong.
+
+[93000840](1741-93000840.toml) is still wrong, and the checker is right to say so. The crew that serves the radio has a working ring link to the issuer, and so could have had the age.

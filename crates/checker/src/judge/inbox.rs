@@ -85,10 +85,18 @@ fn may_lack_age(truth: &Truth, order: &Order, device: NodeId, at: Micros) -> boo
         || truth.facts.faults.degraded_among(is_on_the_way).touches(order.sent, at)
         || !truth.path(device, order.issuer).covers(order.sent, at)
         || units.any(|&unit| truth.facts.faults.of(unit).started_within(order.sent, at))
-        || placement
-            .crews_at(at)
-            .iter()
-            .any(|&crew| was_carried_to(truth, order, crew, at) || was_carried_round(truth, order, crew, at))
+        || placement.crews_at(at).iter().any(|&crew| {
+            was_carried_to(truth, order, crew, at)
+                || hosts(truth, order, device, crew, at).into_iter().any(|it| was_carried_round(truth, order, it, at))
+        })
+}
+
+/// The crews that may have served a device since the issue. One whose own link has been down turns to the others of its team.
+fn hosts(truth: &Truth, order: &Order, device: NodeId, crew: NodeId, at: Micros) -> Vec<NodeId> {
+    let tree = truth.tree_at(at);
+    let has_turned = !truth.facts.faults.two_way(device, crew).covers(order.sent, at);
+    let team = tree.parent(crew).filter(|_| has_turned).map(|team| tree.children(team));
+    team.into_iter().flatten().chain([crew]).collect()
 }
 
 /// Whether a crew's uplink has been down since the issue, and a device of its team that had the command could be heard by it.

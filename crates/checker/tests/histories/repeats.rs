@@ -191,3 +191,19 @@ fn an_order_may_be_unseen_if_a_radio_that_had_it_has_carried_it_round_a_crews_br
         assert_eq!(examples.iter().any(|it| it.contains("no restart to cause it")), is_wrong);
     }
 }
+
+#[test]
+fn another_crews_broken_uplink_leaves_an_order_unseen_only_by_a_radio_that_has_turned_to_that_crew() {
+    for (has_turned, is_broken, is_wrong) in [(true, true, false), (false, true, true), (true, false, true)] {
+        let mut history = doubting("o3", "maybe_unseen");
+        if has_turned {
+            history.cut_both_ways(&[WITNESS], &["d2-s1-c1"], s(49)..s(56));
+        }
+        if is_broken {
+            history.cut_both_ways(&["d2-s1-c2"], &["d2-s1"], s(49)..s(56));
+        }
+        let examples = &history.report().promises[&OnceInOrder].examples;
+        let is_flagged = examples.iter().any(|it| it.contains("no restart to cause it"));
+        assert_eq!(is_flagged, is_wrong, "{has_turned} {is_broken}");
+    }
+}
