@@ -1,6 +1,7 @@
 //! A radio of another division is a target only while it visits, whatever old cards turn up.
 
-use echelon_api::NewDevice;
+use echelon_api::{NewCommand, NewDevice};
+use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::last_word_roll_calls::move_to;
@@ -188,4 +189,28 @@ fn a_name_stays_when_its_radio_is_replaced_out_of_a_crew_that_the_issuer_has_not
     cluster.heal();
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at("d1-s2").roll_call(&order).targets, 2);
+}
+
+/// The issuer dies before it hears of the stay. The only copy that `ic` gets has expired, and has crossed a long link.
+#[test]
+#[should_panic(expected = "bug 3731")]
+fn open_an_expired_copy_makes_no_leaver_of_a_visitor_who_left_just_before_the_order() {
+    for before_ms in [100, 300, 500, 700, 900] {
+        let mut cluster = Cluster::ready("2x1x1x1", 1);
+        cluster.change_uplink(STRIKE, LinkOverride { delay_ms: Some(1_000.0), ..LinkOverride::default() });
+        cluster.run_for(20 * SECOND);
+        let (ridge, divisions_ridge) = (cluster.cut(VISITOR), cluster.cut("d1"));
+        cluster.at(VISITOR).call(place(CREW)).unwrap();
+        cluster.run_for(3 * SECOND);
+        cluster.at(VISITOR).call(place("d2-s1-c1")).unwrap();
+        cluster.run_for(before_ms * SECOND / 1_000);
+        let id = cluster.at("d1").issue(NewCommand { expires_s: Some(10), ..evacuation("d1") });
+        cluster.mend(ridge);
+        cluster.run_for(40 * SECOND);
+        cluster.kill("d1");
+        cluster.run_for(20 * SECOND);
+        cluster.mend(divisions_ridge);
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at("ic").roll_call(&id).left, [""; 0], "bug 3731, {before_ms} ms before");
+    }
 }
