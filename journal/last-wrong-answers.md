@@ -57,7 +57,7 @@ A radio that is released so, and then joins yet another serving crew, is awaited
 
 ## A move that lost to a retirement
 
-The first fix left the scenario failing, on another division. The tie-break had fallen the other way, and showed what remains: a unit stays under the retired parent. [The bug](bugs/3541-maydays-stay-stale-after-moves-and-a-retirement.md#what-is-left) has the proof.
+The first fix left the scenario failing, on another division. The tie-break had fallen the other way, and showed what remains: a unit stays under the retired parent. A crew now [gives such a move up](lost-moves.md).
 
 ## When a crew has departed
 

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 3541: Lists of maydays stay behind after moves and a retirement
 
@@ -15,12 +15,11 @@ So its first team and division went on listing its callers in doubt, and their e
 ## Fix
 A unit that has saved the winner prefers it to every earlier move, so it has left those parents (`Overlay::place`).
 
-## What is left
-It stays under the retired team, whose division lists its callers as `stale`, until a post moves it again. The posts have the alarm `change_lost` meanwhile.
-Take a crew that saves both moves and is then cut off. In one history it has heard of the retirement, and in the other it has not and takes itself to be in that team. It signs nothing in either, so the division holds the same records.
+That left it under the retired team, whose division listed its callers as `stale` until a post moved it again. A crew that had heard of the retirement signed nothing, so it looked the same as one that was cut off and took itself to be in that team.
+A crew now signs a departure that [gives the move up](../lost-moves.md), and a team is out once each of its crews has. The posts keep the alarm `change_lost` until someone moves the unit again.
 
-A third departure, named after the retirement, would end that for crews. It was not built: every rule that orders a crew's departures goes by their moves, and it would not cover teams.
-The checker was made to allow such a list, and a second reader refused that: the argument needs a crew that is cut off, and the list stays `stale` with every link whole. So the checker allows none.
+## What failed
+The checker was once made to allow such a list, and a second reader refused that: the list stayed `stale` with every link whole.
 
 ## Test
-`topology::tests::a_crew_that_has_saved_one_move_has_left_though_a_rival_move_has_lost_to_a_retirement` covers the fix. `open_lists_of_maydays_settle_after_moves_and_a_retirement` is expected to fail.
+Three tests in `units::conflicts` play a crew and a team, with and without a rival move. `topology::tests` has the rules, and `lists_of_maydays_settle_after_moves_and_a_retirement` plays the seed.

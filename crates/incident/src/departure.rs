@@ -8,11 +8,18 @@ use serde::{Deserialize, Serialize};
 use crate::layout::{self, Decode, Encode, layouts};
 use crate::{IdSet, NodeId, PublicKeys, Tier, Topology, TreeChangeId, is_signed};
 
-/// How an order, a message or an enrolment names a departure. All that one crew writes for one move share an id.
+/// How an order, a message or an enrolment names a departure. All that one crew writes as it saves one move share an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DepartureId {
     pub crew: NodeId,
     pub tag: [u8; 4],
+}
+
+impl DepartureId {
+    /// Whoever knew that a crew had saved a move need not have known that it has given that up, so this has a tag of its own.
+    pub fn of_lost(crew: NodeId, moved: TreeChangeId) -> Self {
+        Self { crew, tag: moved.tag.map(|byte| !byte) }
+    }
 }
 
 /// Tells apart the departures that share an id, by the start of their signatures.
@@ -26,6 +33,8 @@ pub enum Cause {
     Undone,
     /// The crew saved the move under a release that had no departures.
     Converted,
+    /// The crew has heard that the move has lost to the retirement of its new parent.
+    Lost,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +60,7 @@ enum Signed {}
 
 layouts! { Signed:
     struct TreeChangeId { unit: NodeId, tag: [u8; 4] }
-    enum Cause { 0 = Saved, 1 = Undone, 2 = Converted }
+    enum Cause { 0 = Saved, 1 = Undone, 2 = Converted, 3 = Lost }
 }
 
 impl<F> Encode<F> for DepartureId {
@@ -81,7 +90,10 @@ impl<F> Decode<F> for Departure {
 
 impl Departure {
     pub fn id(&self) -> DepartureId {
-        DepartureId { crew: self.crew, tag: self.moved.tag }
+        match self.cause {
+            Cause::Lost => DepartureId::of_lost(self.crew, self.moved),
+            _ => DepartureId { crew: self.crew, tag: self.moved.tag },
+        }
     }
 
     pub fn key(&self) -> DepartureKey {

@@ -14,6 +14,8 @@ pub struct Reshaping {
     pub change: TreeChange<NodeId>,
     /// Those whom a retirement's reply listed.
     pub listed: Vec<NodeId>,
+    /// Whether no post asked for this move, and a retirement has sent the unit back.
+    pub is_return: bool,
 }
 
 pub struct TreeLog {
@@ -57,7 +59,10 @@ impl TreeLog {
     fn sent_back_by(&self, unit: NodeId, parent: NodeId) -> Option<Call> {
         let &(saved, _, to) = self.saved_moves.iter().rfind(|saved| saved.1 == unit)?;
         let retirement = self.changes().find(|write| write.value.listed.contains(&to))?;
-        (self.at(saved.saturating_sub(1)).parent(unit) == Some(parent)).then_some(retirement.call)
+        // It can send the unit back only once that is there.
+        let call =
+            Call { sent: retirement.call.sent.max(saved), done: retirement.call.done.max(saved), ..retirement.call };
+        (self.at(saved.saturating_sub(1)).parent(unit) == Some(parent)).then_some(call)
     }
 
     /// The theft of the very relay that took this call.
@@ -95,7 +100,7 @@ impl Facts {
         if self.tree.pending.insert(id, self.tree.calls.len()).is_some() {
             return Err(HistoryError(format!("two calls in flight have the id {id}")));
         }
-        self.tree.calls.push(Write { call, value: Reshaping { change, listed: Vec::new() } });
+        self.tree.calls.push(Write { call, value: Reshaping { change, listed: Vec::new(), is_return: false } });
         self.last_write = self.last_write.max(self.now);
         Ok(())
     }
@@ -127,7 +132,9 @@ impl Facts {
                 let is_asked = self.tree.changes().any(|write| write.value.change == change);
                 if let Some(call) = self.tree.sent_back_by(unit, parent).filter(|_| !is_asked) {
                     // The retirement of its new parent has beaten its move, and so moves it back.
-                    self.tree.calls.push(Write { call, value: Reshaping { change, listed: Vec::new() } });
+                    self.tree
+                        .calls
+                        .push(Write { call, value: Reshaping { change, listed: Vec::new(), is_return: true } });
                 } else if !is_asked {
                     return Err(HistoryError(format!("{name} has moved where no post was asked to move it")));
                 }

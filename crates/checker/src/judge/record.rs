@@ -272,14 +272,7 @@ impl<'a> Judge<'a> {
             let what = match value.change {
                 TreeChange::AddUnit { .. } => Recorded::UnitAdded,
                 // A retirement sends back a unit that had moved there unknown to its post, by no change of its own.
-                TreeChange::MoveUnit { .. }
-                    if tree.calls.iter().any(|it| {
-                        (it.call.node, it.call.sent) == (call.node, call.sent)
-                            && matches!(it.value.change, TreeChange::Retire { .. })
-                    }) =>
-                {
-                    continue;
-                }
+                TreeChange::MoveUnit { .. } if value.is_return => continue,
                 TreeChange::MoveUnit { .. } => Recorded::UnitMoved,
                 TreeChange::ReplaceRelay { .. } => Recorded::RelayReplaced,
                 TreeChange::Retire { .. } => Recorded::UnitRetired,

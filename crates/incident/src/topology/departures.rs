@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::overlay::has_departed;
+use super::overlay::{has_departed, has_given_up};
 use super::{Held, Topology};
 use crate::{Cause, Departure, DepartureId, DepartureKey, IdSet, NodeId, Tier, TreeChange, TreeChangeId};
 
@@ -55,6 +55,18 @@ impl Topology {
             true => has_departed(self.departures(), unit, moved),
             false => self.change(moved).is_some_and(|held| held.saved_by.contains(unit.0)),
         }
+    }
+
+    /// Whether a move has lost to the retirement of its new parent.
+    pub fn has_lost(&self, moved: TreeChangeId) -> bool {
+        self.overlay.lost.contains(&moved)
+    }
+
+    /// Such moves of a crew or its team that it has yet to give up.
+    pub fn moves_to_give_up(&self, crew: NodeId) -> impl Iterator<Item = TreeChangeId> + '_ {
+        self.overlay.lost.iter().copied().filter(move |&moved| {
+            self.is_crew(crew) && self.may_contain(moved.unit, crew) && !has_given_up(self.departures(), crew, moved)
+        })
     }
 
     /// Whether a team's move awaits a crew's departure. Its post names the crews that it knows, and those who know others add them.

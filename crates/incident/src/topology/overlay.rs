@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::Topology;
 use crate::tree_change::Bound;
-use crate::{Act, Departure, DepartureId, IdSet, NodeId, Retirees, TreeChange, TreeChangeId, Version};
+use crate::{Act, Departure, DepartureId, IdSet, NodeId, Retirees, Tier, TreeChange, TreeChangeId, Version};
 
 /// A change, with those who are known to have saved it, of the nodes that it [awaits](TreeChange::awaited).
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,6 +43,8 @@ pub(super) struct Overlay {
     pub also_under: Vec<(NodeId, NodeId)>,
     /// Each unit that has yet to save its move, with the parent that it last knew of.
     pub in_transit: Vec<(NodeId, NodeId)>,
+    /// The moves in force that have lost to the retirement of their new parents.
+    pub lost: Vec<TreeChangeId>,
     /// Units and devices.
     pub retired: IdSet,
     /// Those of them that may not know it yet.
@@ -66,6 +68,10 @@ pub(super) fn of_unit(held: &[Held], unit: NodeId) -> Range<usize> {
 
 pub(super) fn has_departed(departures: &[Arc<Departure>], crew: NodeId, moved: TreeChangeId) -> bool {
     departures.binary_search_by_key(&DepartureId { crew, tag: moved.tag }, |it| it.id()).is_ok()
+}
+
+pub(super) fn has_given_up(departures: &[Arc<Departure>], crew: NodeId, moved: TreeChangeId) -> bool {
+    departures.binary_search_by_key(&DepartureId::of_lost(crew, moved), |it| it.id()).is_ok()
 }
 
 pub(super) fn join(held: &mut Vec<Held>, superseded: &mut Vec<Held>, Held { change, saved_by }: Held) {
@@ -135,14 +141,16 @@ impl Overlay {
         overlay.adds_deputy = held[of_unit(&held, deputy)].iter().any(|it| it.change.name().is_some());
         let has_place = |unit| unit != deputy && !ids.is_repeater(unit) && !may_be_void(&held, deputy, unit);
         let units = held.chunk_by(|one, next| one.change.unit == next.change.unit);
+        let mut believed = Vec::new();
         for of_unit in units.filter(|of_unit| has_place(of_unit[0].change.unit)) {
             let unit = of_unit[0].change.unit.0;
             let is_unaware = |it: &&Retirees| !it.units.contains(unit) && !it.left.contains(unit);
-            overlay.place(of_unit, |parent| {
+            overlay.place(of_unit, &mut believed, |parent| {
                 of_parents.get(&parent.0).is_some_and(|retirements| retirements.iter().any(is_unaware))
                     || !(retired.contains(unit) || is_known(&held, deputy, parent))
             });
         }
+        overlay.hold_back_believers(&believed, &told, ids);
         held.iter().for_each(|it| overlay.hold_back_crews(it, &held, &told, ids));
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
         // The deputy's berth is no one's child either. No device can be in that, so nothing waits for it when the deputy is dead.
@@ -181,8 +189,9 @@ impl Overlay {
     }
 
     /// Takes all the changes of one unit. A parent `is_closed` to it if that was retired by a post which had never known it there,
-    /// or if the move has overtaken its addition.
-    fn place(&mut self, held: &[Held], is_closed: impl Fn(NodeId) -> bool) {
+    /// or if the move has overtaken its addition. A move to such a parent goes in `believed`, with each parent that the unit may still
+    /// take for its own.
+    fn place(&mut self, held: &[Held], believed: &mut Vec<(TreeChangeId, NodeId)>, is_closed: impl Fn(NodeId) -> bool) {
         let placings = || held.iter().filter(|it| it.change.parents().next().is_some());
         let stands = |it: &Held| !(it.change.is_move() && it.change.parents().take(1).any(&is_closed));
         let Some(winner) = placings().max_by_key(|it| (it.change.is_move(), stands(it), it.change.version())) else {
@@ -196,21 +205,46 @@ impl Overlay {
         let is_settled = self.is_saved(winner) && stands(winner);
         for it in placings() {
             let Act::Move { bound: Bound { formers: bound, .. }, .. } = it.change.act else { continue };
+            let (id, closed) = (it.change.id(), it.change.parents().next().filter(|_| !stands(it)));
+            self.lost.extend(closed.filter(|closed| self.retired.contains(closed.0)).map(|_| id));
             // A unit that has saved the winner prefers it to every move before this one. It may not know that this one has lost.
             if is_settled && it.change.version().generation <= winner.change.version().generation {
-                let closed = it.change.parents().next().filter(|_| !stands(it));
-                self.also_under.extend(closed.map(|closed| (unit, closed)));
+                believed.extend(closed.map(|closed| (id, closed)));
                 continue;
             }
-            // No one is told whether a unit has heard that its move has lost, so it may believe in any earlier parent.
+            // Until a unit has heard that its move has lost, it may believe in any earlier parent.
             let may_have_lost = it.change.parents().take(1 + bound as usize).any(&is_closed);
             let others = it.change.parents().take(if may_have_lost { usize::MAX } else { 1 + bound as usize });
             let binds = |&other: &NodeId| other != parent && (may_have_lost || !self.had_left(unit, other, &it.change));
-            self.also_under.extend(Vec::from_iter(others.filter(binds).map(|other| (unit, other))));
+            let others = Vec::from_iter(others.filter(binds));
+            match closed {
+                Some(_) => believed.extend(others.into_iter().map(|other| (id, other))),
+                None => self.also_under.extend(others.into_iter().map(|other| (unit, other))),
+            }
             if it == winner && stands(it) && !self.is_saved(it) {
                 self.in_transit.extend(it.change.parents().nth(bound as usize).map(|from| (unit, from)));
             }
         }
+    }
+
+    /// A unit stays under those parents until each crew that may be in it has given the move up, or is known to have `gone`.
+    fn hold_back_believers(&mut self, believed: &[(TreeChangeId, NodeId)], gone: &IdSet, ids: &Topology) {
+        let pairs = || believed.iter().map(|&(moved, parent)| (moved.unit, parent));
+        let crews_in = |unit: NodeId| {
+            let founding = ids.founding.is_unit(unit).then(|| ids.founding.ids_below(unit, Tier::Crew));
+            let stayed = IdSet::from(founding.unwrap_or_default()).minus(&self.placed);
+            let come = self.parents.iter().chain(&self.also_under).copied().chain(pairs());
+            let come = come.filter(|&(_, parent)| parent == unit).map(|(crew, _)| crew.0);
+            if ids.is_crew(unit) { IdSet::of(unit.0) } else { IdSet::union([stayed, come.collect()]) }
+        };
+        let is_given_up = |moved: TreeChangeId| {
+            let crews = crews_in(moved.unit);
+            let silent =
+                IdSet::from_iter(crews.iter().filter(|&it| !has_given_up(&self.departures, NodeId(it), moved)));
+            silent != crews && silent.minus(gone).is_empty()
+        };
+        let open = believed.iter().filter(|&&(moved, _)| !is_given_up(moved));
+        self.also_under.extend(Vec::from_iter(open.map(|&(moved, parent)| (moved.unit, parent))));
     }
 
     /// A crew may be cut off as its team is moved. While it may be in that team, it stays in each division that it may believe

@@ -173,6 +173,25 @@ fn a_crew_that_has_saved_one_move_has_left_though_a_rival_move_has_lost_to_a_ret
     }
 }
 
+#[test]
+fn a_unit_leaves_a_retired_parent_once_each_of_its_crews_has_given_the_move_up() {
+    let tree = Topology::from(Arc::new(Tree::from_shape("2x1x2x1".parse().unwrap())));
+    for (unit, closed, crews) in [("d1-s1-c1", "d2-s1", &["d1-s1-c1"][..]), ("d1-s1", "d2", &["d1-s1-c1", "d1-s1-c2"])]
+    {
+        let [unit, closed] = [unit, closed].map(|name| tree.find(name).unwrap());
+        let retirement = signed(&tree, closed, tree.act_to_retire(tree.units_in(closed), IdSet::default(), true));
+        let mut tree = moved(&tree, unit, closed).unwrap().with_changes([retirement]);
+        let lost = tree.changes_of(unit).next().unwrap().clone();
+        for crew in Vec::from_iter(crews.iter().map(|name| tree.find(name).unwrap())) {
+            assert!(tree.may_contain(closed, crew) && tree.moves_to_give_up(crew).eq([lost.id()]));
+            let departure = tree.departure_by(crew, &lost, Cause::Lost);
+            assert!(departure.left.contains(closed.0) && tree.departures().iter().all(|it| it.id() != departure.id()));
+            tree = tree.with_departures([departure.into()]);
+        }
+        assert_eq!(tree.unsaved_moves().count(), 0, "bug 3541");
+    }
+}
+
 #[derive(Clone)]
 enum Record {
     Change(Held),

@@ -243,6 +243,9 @@ impl Replicating<'_> {
         if self.is_device && movers.contains(self.me.0) {
             self.doubt_after_move(&bound_before);
         }
+        if self.replica.tree().moves_to_give_up(self.me).any(|moved| !before.has_lost(moved)) {
+            self.state.maydays.note_move(self.now);
+        }
         let is_fresh = made_since >= Some(self.started_at);
         self.changes.push_back(Change::Tree(Box::new(Reshaping { before, change, is_fresh })));
         self.changes.extend(movers.iter().map(NodeId).map(Change::Placed));
@@ -272,7 +275,8 @@ impl Replicating<'_> {
 
     /// After a batch, and at every tick. Says that this node has saved its retirement, or a move of its own, its team's or a new child's.
     ///
-    /// A unit's word ends its old chain's evacuations, so it follows that of the new parent, whose evacuations take their place.
+    /// A unit's word ends its old chain's evacuations, so it follows that of the new parent, whose evacuations take their place. A move
+    /// that has lost gives it no new parent.
     pub(in crate::sync) fn confirm_tree_changes(&mut self) {
         self.sign_converted_departures();
         self.list_gone();
@@ -282,7 +286,7 @@ impl Replicating<'_> {
         for Held { change, saved_by } in tree.changes().iter().filter(is_open) {
             let Some(parent) = change.parents().next().filter(|&parent| tree.is_placed(parent)) else { continue };
             let is_our_turn = if change.unit == me {
-                saved_by.contains(parent.0)
+                saved_by.contains(parent.0) || tree.has_lost(change.id())
             } else {
                 saved_by.contains(change.unit.0) && tree.takes_along(change, me)
             };
@@ -293,7 +297,8 @@ impl Replicating<'_> {
             return;
         }
         // A crew that has yet to catch up may not know all its radios.
-        if !tree.is_crew(me) || (self.progress.ready && self.peers.is_level_with_upstream()) {
+        let knows_its_radios = self.progress.ready && self.peers.is_level_with_upstream();
+        if !tree.is_crew(me) || knows_its_radios {
             due.extend(ours);
         }
         // Each word of another that has saved the change makes its row unsaved again.
@@ -315,5 +320,6 @@ impl Replicating<'_> {
                 self.depart(id);
             }
         }
+        knows_its_radios.then(|| self.give_up_lost_moves());
     }
 }

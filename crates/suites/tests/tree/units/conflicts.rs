@@ -1,7 +1,7 @@
 //! Both posts change the tree while they can't hear each other.
 
 use echelon_api::{CommandsQuery, ErrorCode, NewMessage, Request};
-use echelon_sim::{Cluster, SECOND};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use super::{FAR, alarm, names_in};
 use echelon_suites::*;
@@ -60,6 +60,75 @@ fn a_unit_that_is_moved_under_a_retired_one_stays_where_it_was() {
     assert_eq!(parent_at(&mut cluster, "ic", CREW).unwrap(), STRIKE);
     cluster.expect_service(DEVICE);
     assert_alarm_until(&mut cluster, "change_lost", CREW, transfer(CREW, STRIKE));
+}
+
+/// `ic` moves `CREW` or its team to the third division, while the deputy retires the new parent. A caller in it has a mayday open.
+fn with_a_lost_move(unit: &str, parent: &str, is_saved: bool, has_rival: bool) -> (Cluster, String) {
+    let mut cluster = Cluster::changing("3x1x1x1", true, &[], 1);
+    let mayday = cluster.at(DEVICE).emit(critical("mayday", "Broken leg"));
+    cluster.cut("ic2");
+    cluster.call("ic2", retirement(parent, true)).unwrap();
+    if has_rival {
+        cluster.call("ic2", transfer(unit, &parent.replace("d3", "d2"))).unwrap();
+    }
+    if !is_saved {
+        cluster.kill(parent);
+    }
+    cluster.call("ic", transfer(unit, parent)).unwrap();
+    cluster.run_for(30 * SECOND);
+    (cluster, mayday)
+}
+
+/// Bug 3541.
+#[test]
+fn only_the_chain_that_a_unit_ends_in_lists_its_maydays_after_a_move_has_lost_to_a_retirement() {
+    for (unit, parent) in [(CREW, "d3-s1"), (STRIKE, "d3")] {
+        for (is_saved, has_rival) in [(false, false), (true, false), (false, true), (true, true)] {
+            let (mut cluster, mayday) = with_a_lost_move(unit, parent, is_saved, has_rival);
+            cluster.heal();
+            if !is_saved && parent == "d3" {
+                cluster.run_for(MINUTE);
+                cluster.start(parent, StartDisk::Kept);
+            }
+            cluster.run_for(2 * MINUTE);
+            for division in ["d1", "d2", "d3"] {
+                let (list, is_home) = (list(&mut cluster, division), division == if has_rival { "d2" } else { "d1" });
+                let ids = Vec::from_iter(list.maydays.iter().map(|it| &it.id));
+                let expected = (false, Vec::from_iter(is_home.then_some(&mayday)));
+                assert_eq!((list.stale, ids), expected, "{unit} on {division}, {is_saved} {has_rival}");
+            }
+            assert_eq!(alarm(&mut cluster, "ic", "change_lost"), [unit]);
+        }
+    }
+}
+
+#[test]
+fn the_retired_chains_evacuation_follows_a_crew_that_gives_up_its_move() {
+    let (mut cluster, mayday) = with_a_lost_move(CREW, "d3-s1", true, false);
+    clear(&mut cluster, "ic", &mayday);
+    cluster.run_for(20 * SECOND);
+    cluster.kill(DEVICE);
+    let id = cluster.at("d3").evacuate("d3");
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    assert!(units_at(&mut cluster, "d3").units.iter().all(|unit| unit.also_under.is_empty()));
+    assert_eq!(cluster.at("d3").roll_call(&id).pending, [DEVICE]);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &id);
+    let later = cluster.at("d3").evacuate("d3");
+    assert_eq!(cluster.at("d3").roll_call(&later).targets, 0);
+}
+
+#[test]
+fn the_retired_chain_lists_a_silent_caller_until_its_crew_has_heard_it() {
+    let (mut cluster, _) = with_a_lost_move(CREW, "d3-s1", true, false);
+    cluster.kill(DEVICE);
+    cluster.heal();
+    cluster.run_for(3 * MINUTE);
+    let maydays = list(&mut cluster, "d3");
+    assert_eq!((maydays.total, maydays.stale), (1, true));
+    cluster.start(DEVICE, StartDisk::Kept);
+    expect_open(&mut cluster, &["d3"], &[]);
 }
 
 #[test]

@@ -41,6 +41,19 @@ impl Replicating<'_> {
         self.sign_with_radios(saved);
     }
 
+    /// On a crew that has saved the retirement to which a move has lost. The retired chain then stops listing its maydays, so it first
+    /// hears each caller, who might have joined another crew there.
+    pub(super) fn give_up_lost_moves(&mut self) {
+        let tree = self.replica.tree().clone();
+        for held in tree.moves_to_give_up(self.me).filter_map(|moved| tree.change(moved)) {
+            let has_heard_callers = self.replica.placed_in(self.me) == self.radios_taken_along();
+            let mut retirements = held.change.parents().take(1).flat_map(|parent| tree.retirements_of(parent));
+            if has_heard_callers && retirements.all(|it| self.saver.has_saved_row(Row::TreeChange(it.id()))) {
+                self.sign_with_radios(tree.departure_by(self.me, &held.change, Cause::Lost));
+            }
+        }
+    }
+
     /// A void move takes a crew out of a unit at once, so a post does not wait for the crew to write this.
     pub(super) fn depart_by_warrant(&mut self, warrant: &TreeChange, before: &Topology) {
         let (after, me) = (self.replica.tree().clone(), self.me);
