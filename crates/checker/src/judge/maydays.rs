@@ -39,6 +39,8 @@ struct Case {
 #[derive(Clone, Copy)]
 struct Listing {
     shown: Micros,
+    /// When the first reply of this start that listed it came. A read that was sent before then may have been answered first.
+    first_came: Micros,
     dropped: Micros,
     /// Whether this start has listed it again before.
     was_reopened: bool,
@@ -84,10 +86,11 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
                 look.judge_last_position(members, findings);
                 let before = before.filter(|before| !truth.facts.faults.of(node).started_within(before.shown, at));
                 let was_reopened = before.is_some_and(|before| before.was_reopened || before.dropped < list.read.sent);
-                listings.insert((node, case.id), Listing { shown: list.read.sent, dropped: NEVER, was_reopened });
+                let (shown, first_came) = (list.read.sent, before.map_or(at, |before| before.first_came));
+                listings.insert((node, case.id), Listing { shown, first_came, dropped: NEVER, was_reopened });
             } else if list.is_whole {
                 look.judge_missing(&witnesses, findings);
-                if let Some(before) = before.filter(|before| look.is_unbroken(before.shown)) {
+                if let Some(before) = look.earlier_listing() {
                     listings.insert((node, case.id), Listing { dropped: before.dropped.min(at), ..before });
                 }
             }
@@ -183,10 +186,14 @@ impl Look<'_> {
         format!("{who} {verb} the mayday {name}, sent by {} at {}", truth.name(case.device), Secs(case.sample.sent))
     }
 
-    /// Whether the reader has run, with the mayday in its view, from then until this list.
-    fn is_unbroken(&self, from: Micros) -> bool {
-        let Read { node, at, .. } = self.list.read;
-        self.since <= from.min(self.case.sample.sent) && !self.truth.facts.faults.of(node).started_within(from, at)
+    /// One from before this read was sent, if the reader has run ever since with the mayday in its view.
+    fn earlier_listing(&self) -> Option<Listing> {
+        let Read { node, sent, at, .. } = self.list.read;
+        self.before.filter(|&Listing { shown, first_came, .. }| {
+            first_came <= sent
+                && self.since <= shown.min(self.case.sample.sent)
+                && !self.truth.facts.faults.of(node).started_within(shown, at)
+        })
     }
 
     /// The stretch of the reader's present start in which `source` had held something since `from`, and could pass it on.
@@ -239,7 +246,7 @@ impl Look<'_> {
         }
         let is_own =
             node == case.device && case.sample.done() < sent && is_durable(&case.sample, truth.facts.faults.of(node));
-        let had_shown = self.before.is_some_and(|before| self.is_unbroken(before.shown));
+        let had_shown = self.earlier_listing().is_some();
         findings.check(Promise::Critical, !is_own && !had_shown, || format!("{}, which it had", self.what("hid")));
 
         let witness = witnesses.iter().find(|earlier| !self.list.stale && self.since == 0 && earlier.has(case.id));

@@ -55,6 +55,16 @@ fn a_node_never_hides_a_mayday_that_it_had() {
     cleared_on("ic", listing(&[(s(31), "d2", &[WITNESS]), (s(131), "d2", &NONE)])).passes();
 }
 
+/// Bug 4201. Each read is sent 1,000 µs before its reply comes.
+#[test]
+fn a_list_may_lack_a_mayday_that_only_an_overlapping_read_has_shown() {
+    let (first, second) = ((s(31), "d2", &[WITNESS][..]), (s(32), "d2", &[WITNESS][..]));
+    listing(&[first, (s(31) + 999, "d2", &NONE), second]).passes();
+    listing(&[first, (s(31) + 1_000, "d2", &NONE)]).breaks(&[Critical], "hid the mayday");
+    listing(&[first, (s(31) + 999, "d2", &NONE), (s(32), "d2", &NONE)]).breaks(&[Critical], "hid the mayday");
+    listing(&[first, second, (s(32) + 1, "d2", &NONE)]).breaks(&[Critical], "hid the mayday");
+}
+
 #[test]
 fn a_list_is_current_after_a_start_only_with_the_maydays_that_a_child_held() {
     let mut history = listing(&[(s(35), "d2", &[WITNESS]), (s(36), "ic", &NONE)]);
