@@ -112,22 +112,22 @@ impl Replicating<'_> {
         let (Carried { handed_at, alone_at }, now) = (&mut self.state.carried, self.now);
         *alone_at = if is_alone { now } else { *alone_at };
         handed_at.retain(|id, _| self.replica.maydays.open().contains_key(id));
-        let upstream = self.peers.live_upstreams().next().map(|(id, _)| id);
-        let Some(upstream) = upstream.filter(|_| !is_alone) else { return };
+        let upstream = self.peers.live_upstreams().find_map(|(id, peer)| Some((id, &peer.exchange.as_ref()?.outbox)));
+        let Some((upstream, outbox)) = upstream.filter(|_| !is_alone) else { return };
         let has_waited = now - self.started_at.max(*alone_at) > HANDED_IN_AFTER;
-        for (id, proof) in self.replica.maydays.proofs() {
+        let is_due = |&(id, _): &(EventId, _)| {
             let is_absent = has_waited && !self.replica.is_present(id.device());
             let is_lacked = self.peers.is_pending(Key::Mayday(id));
-            let is_due =
-                handed_at.get(&id).map_or(is_absent || is_lacked, |at| is_lacked && now - at > HANDED_IN_AGAIN_AFTER);
-            let Some(Ok(Some(call))) = is_due.then(|| self.saver.mayday(&self.replica.maydays, id)) else { continue };
+            handed_at.get(&id).map_or(is_absent || is_lacked, |at| is_lacked && now - at > HANDED_IN_AGAIN_AFTER)
+        };
+        // To offer more than there is room for would wake the link, and so this again, without end.
+        let room = || QUEUED_MAX.saturating_sub(outbox.count_remarks(|remark| matches!(remark, Remark::Carried(_))));
+        let due = self.replica.maydays.proofs().filter(is_due).enumerate().take_while(|&(place, _)| place < room());
+        for (_, (id, proof)) in Vec::from_iter(due) {
+            handed_at.insert(id, now);
+            let Ok(Some(call)) = self.saver.mayday(&self.replica.maydays, id) else { continue };
             let gift = Gift { item: bare_mayday(self.incident, now, id, &call.event), proof: Some(proof.clone()) };
-            let has_room = |outbox: &crate::peer::Outbox| {
-                outbox.count_remarks(|remark| matches!(remark, Remark::Carried(_))) < QUEUED_MAX
-            };
-            if self.peers.post(now, upstream, Class::Urgent, Remark::Carried(gift.into()), has_room) {
-                handed_at.insert(id, now);
-            }
+            self.peers.post(now, upstream, Class::Urgent, Remark::Carried(gift.into()), |_| true);
         }
     }
 

@@ -140,6 +140,17 @@ fn mates_hand_in_the_mayday_of_a_caller_whose_radio_has_died() {
 }
 
 #[test]
+fn a_mate_hands_in_more_maydays_than_its_link_has_room_for_at_once() {
+    let mut cluster = crews(2, 0.0, 1);
+    leave_relays(&mut cluster, 2);
+    (0..12).for_each(|number| _ = call_mayday(&mut cluster, DEVICE, &format!("call {number}")));
+    cluster.expect("its mate has them", |it| maydays(it, MATE).len() == 12);
+    cluster.kill(DEVICE);
+    cluster.heal();
+    cluster.expect("ic has them", |it| maydays(it, "ic").len() == 12);
+}
+
+#[test]
 fn a_dead_callers_mayday_outlasts_a_restart_of_every_mate_and_is_handed_on_and_in() {
     for last in [MATE, THIRD] {
         let mut cluster = crews(3, 0.0, 1);

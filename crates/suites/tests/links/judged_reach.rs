@@ -63,3 +63,63 @@ fn a_roll_call_gives_the_via_of_thirty_strays() {
     let left_out = examples.find(|example| example.starts_with("late: ic at") && example.contains("gave no via"));
     assert!(left_out.is_none(), "ic leaves out a stray's via: {left_out:?}");
 }
+
+/// Stops at the first seed that is late.
+fn assert_in_time(bug: &str, text: &str) {
+    let scenario: Scenario = text.parse().unwrap();
+    for seed in 1..=16 {
+        let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
+        assert!(!report.has_lasting_wrong(), "seed {seed}: {report}");
+        assert!(report.ok, "{bug}, seed {seed}: {report}");
+    }
+}
+
+/// Each of eight seeds was late.
+#[test]
+#[should_panic(expected = "bug 3800")]
+fn open_one_mate_serves_nine_strays_in_time_on_a_slow_net() {
+    let scenario = r#"
+        shape = "1x1x1x10"
+        duration_s = 100
+        net = { tiers = ["crew"], mtu = 200, delay_ms = 100, hidden = 0 }
+        load = { events_per_s = 3, moves_per_h = 0 }
+        step = [
+            { at_s = 1, do = "stray", nodes = { tier = "device", count = 9 } },
+            { at_s = 10, every_s = 5, times = 5, do = "command", nodes = "ic" },
+        ]"#;
+    assert_in_time("bug 3800", scenario);
+}
+
+/// Six of eight seeds were late.
+#[test]
+#[should_panic(expected = "bug 3780")]
+fn open_a_repeater_beside_a_hidden_head_brings_back_critical_events_in_time() {
+    let scenario = r#"
+        shape = "1x1x1x10"
+        duration_s = 100
+        repeaters = 1
+        net = { tiers = ["crew"] }
+        load = { moves_per_h = 0 }
+        step = [
+            { at_s = 1, do = "cut", nodes = "d1-s1-c1" },
+            { at_s = 5, every_s = 2, times = 5, do = "burst", nodes = "d1-s1-c1" },
+            { at_s = 30, do = "bridge", nodes = { tier = "device", count = 10 }, to = "r1" },
+        ]"#;
+    assert_in_time("bug 3780", scenario);
+}
+
+#[test]
+#[should_panic(expected = "bug 3901")]
+fn open_a_crew_on_a_teams_net_finds_another_teams_relay_in_range() {
+    let scenario = r#"
+        shape = "1x3x1x1"
+        duration_s = 90
+        net = { tiers = ["strike"] }
+        load = { moves_per_h = 0 }
+        step = [
+            { at_s = 1, do = "cut", nodes = "d1-s1-c1" },
+            { at_s = 5, do = "command", nodes = "ic" },
+            { at_s = 10, do = "bridge", nodes = "d1-s1-c1", to = "d1-s3" },
+        ]"#;
+    assert_in_time("bug 3901", scenario);
+}
