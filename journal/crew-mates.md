@@ -77,6 +77,6 @@ An [outside check](outside-check-reach.md) found four faults in the first huddle
 
 ## What is left
 
-- A mate's message is not handed in, and nor is its mayday after a restart.
+- A mate's message is not handed in.
 - A clearing does not cross a huddle.
 - No mate carries for a repeater.

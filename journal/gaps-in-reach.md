@@ -1,4 +1,4 @@
-# Five gaps in reaching people
+# Gaps in reaching people
 
 The outside check and a second reader left five open bugs about mates and repeaters. One rule held for all the fixes: calm links and nets send just what they did.
 
@@ -53,3 +53,10 @@ The hard part is to tell that from a crowd at the doors, and to know when it is 
 
 In a crew of four, on 20 seeds, its mayday was at `ic` 40 to 56 s after the fault. `via` was gone 13 to 35 s after the fault ended. With no one of the crew heard, a mayday that was called 30 s in reached every mate 31 to 60 s later.
 Most of that is the wait for a resting link to count as dead, and the knocks' own backoff. Counting knocks from the last acknowledgment, and not from the link's death, gained only about 3 s. I had expected 20.
+
+It can misjudge a crowd. In the tests of nets that we ran with a probe, a radio that could be heard turned to its mates twice. One was as ten radios came back from a huddle together. Every test passed.
+
+## What the tracing found
+
+Three bugs that no one had listed: [4040](bugs/4040-no-escort-in-half-of-the-added-crews.md), [4041](bugs/4041-a-strays-hello-fits-no-frame.md) and [4042](bugs/4042-a-mate-spins-on-carried-maydays.md).
+Bug 3800 had put its seed 1004 down to a crowded net. One look at the frames showed empty turns. Each of the three needs something that no test of mates had: an added crew, a small MTU, or many maydays.

@@ -13,10 +13,14 @@ Status: open
 | two strays in each of 40 calm crews, on seeds 7101 to 7103 | One read at `ic` gives no `via` for a stray, always in `d1-s1-c5`. That was at `56bae46a` |
 
 ## Cause
-Not traced. We did not run 1008 for longer, so we don't know that it ever converges.
+1004 was a fault of its own, [4041](4041-a-strays-hello-fits-no-frame.md), and now keeps every promise.
+
+1008 is still wrong a minute after the heal. With `quiet_s = 400` all has converged but one team's list of maydays, which is `stale` after a crew of that team was moved and retired. That looks like [3541](3541-maydays-stay-stale-after-moves-and-a-retirement.md), and was not traced.
+
+The rest is probably want of air. An escort takes the air of five turns, and a round has three at most. With nine strays behind one mate at a delay of 100 ms, the net was busy 66% of the time and 15% collided. Evacuations took 37 s at the median, and up to 92 s.
 
 ## Fix
-None. The wait before a radio counts as a stray no longer grows past 9 s on a crowded net, which did not mend 1004.
+None for that. Orders could go to all of a mate's strays in one repeat, where each now has its own.
 
 ## Test
-There is none.
+`links`: `open_one_mate_serves_nine_strays_in_time_on_a_slow_net`. Each of eight seeds was late.

@@ -16,4 +16,4 @@ A private link has no broadcast, so each relay needs a hail of its own. It is [1
 None yet. A repeater is hailed first, so it is found in seconds at any size.
 
 ## Test
-None for units. That of 124 shows the same search in a radio.
+`links`: `open_a_crew_on_a_teams_net_finds_another_teams_relay_in_range`. That of 124 shows the slow search, in a radio.
