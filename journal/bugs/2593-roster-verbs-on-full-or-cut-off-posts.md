@@ -23,6 +23,9 @@ Another program can still take the room in the moment between its release and th
 ## What failed
 At first every stolen relay's replacement waited, which also held back its key. [A pinned scenario](../../scenarios/once-failed/1580430.toml) was then late: lists of commands below a strike team with a full disk stayed `partial` past the check. We did not trace that, and the simulator does not send `confirm`, so the verb can still meet it. The release before this change showed it on none of 60 copies with the replacements moved by up to 2 s.
 
+We later made the simulator send `confirm` for each stolen relay, in a trial build with the fix of [3926](3926-an-order-outruns-a-revocation-to-a-repeater.md), and played that scenario under 40 draws of its losses. None failed.
+That neither finds the cause nor shows that it has gone, so this stays open. The next step is to replay it on the first form of this fix.
+
 ## Cost
 A folder needs about 120 kB free besides the shared files, which is more than it takes. `unit replace --stolen` waits up to 5 s, and a post of an earlier release refuses its `confirm`. `IsSaved` and `Saved` may now name a change to the tree, in the same bytes.
 

@@ -26,7 +26,7 @@ pub struct Issue {
     pub by: Option<String>,
     /// From the reply.
     pub id: Option<Id>,
-    /// It is the notice that tells a device of its mayday's clearing, so the node words it.
+    /// It is the notice that tells a device of its mayday's clearing, so the node writes its text.
     pub is_clearing: bool,
     /// The earlier orders of its evacuation. The first began it.
     pub replaces: Vec<Id>,

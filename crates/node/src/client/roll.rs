@@ -23,7 +23,7 @@ pub struct Roll {
     pub maybe_targets: IdSet,
     /// Of the pending and those who have left, the ones whose radios showed the command while their disks failed.
     pub shown_unsaved: IdSet,
-    /// Those whose word that they are outside its area still holds. They are in no other list.
+    /// Those whose claim that they are outside its area still holds. They are in no other list.
     pub outside: IdSet,
     /// Those who were outside it when they were released, and are no longer heard. They are in no other list.
     pub were_outside: IdSet,

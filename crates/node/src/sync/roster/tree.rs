@@ -51,7 +51,7 @@ impl Replicating<'_> {
         {
             return self.merge_tree_change(change, made_since, Some(from));
         }
-        // A side that offers what is held here lacks a change, or word of one, that has taken those units elsewhere. The two ends
+        // A side that offers what is held here lacks a change, or news of one, that has taken those units elsewhere. The two ends
         // then compare it in different sections, or in none if it is history.
         let is_behind = match self.is_lower_end(from) {
             // No answer is an addition, so the two ends can't answer each other for ever.
@@ -275,7 +275,7 @@ impl Replicating<'_> {
 
     /// After a batch, and at every tick. Says that this node has saved its retirement, or a move of its own, its team's or a new child's.
     ///
-    /// A unit's word ends its old chain's evacuations, so it follows that of the new parent, whose evacuations take their place. A move
+    /// A unit's report that it has saved its move ends its old chain's evacuations, so it follows that of the new parent, whose evacuations take their place. A move
     /// that has lost gives it no new parent.
     pub(in crate::sync) fn confirm_tree_changes(&mut self) {
         self.sign_converted_departures();
@@ -301,7 +301,7 @@ impl Replicating<'_> {
         if !tree.is_crew(me) || knows_its_radios {
             due.extend(ours);
         }
-        // Each word of another that has saved the change makes its row unsaved again.
+        // Each report of another that has saved the change makes its row unsaved again.
         if due.extract_if(.., |id| !self.saver.has_saved_row(Row::TreeChange(*id))).count() > 0 {
             self.saver.save_soon(self.now);
         }
