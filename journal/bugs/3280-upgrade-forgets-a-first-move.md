@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 3280: An upgrade ends the wait for a crew that was moved twice
 
@@ -41,10 +41,11 @@ The issuer never listed that crew, but it lists the radios as possible targets w
 
 Only the first start after the upgrade knew that the disk was old, so a crew that restarted again before it saved its move signed no second departure. A row now says so until the crew has departed.
 
-## What is left
-By reading, an open message of `431e3c65` spares only the departures that a node converts as it starts. It may follow the second departure to a crew that had left before it was sent.
-That errs on the safe side, and ends with the message. The old disks have neither the earlier move nor its time, so the crew looks the same as one that left afterwards.
+## A message that is open during the upgrade
+It spared only the departures that a node converted as it started, so it followed the second departure to a crew that had left before it was sent.
+We had taken that for a limit, as the old disks have neither the earlier move nor its time. But the message's own row lists the crews that it spares. The same rule now also runs when a departure arrives (`Filed::spared_conversions`).
 
 ## Test
 `topology::tests::an_old_disks_last_move_takes_a_crew_out_of_its_first_division` covers the first part, and `an_upgraded_crew_leaves_every_unit_that_it_may_have_been_in_though_it_has_restarted_since` the second.
 `an_evacuation_follows_a_crew_that_was_moved_in_and_out_before_an_upgrade_unknown_to_its_issuer`, in the `shuffles` suite, has the last row.
+`an_earlier_releases_message_spares_a_crew_whose_departure_is_converted_after_the_upgrade` has the message. It edits a row of today's into the old form, and no disk of `431e3c65` was run with that fix.

@@ -2,7 +2,7 @@
 
 use echelon_crdt::{Message, MessageId, Rulings};
 use echelon_incident::layout::{self, Decode, Encode, Tail, layouts};
-use echelon_incident::{Cause, NodeId, Topology};
+use echelon_incident::{NodeId, Topology};
 
 use super::layouts::Stored;
 use super::{Saver, Table, get, put, sound};
@@ -38,10 +38,8 @@ impl Decode<Stored> for Filed {
 
 /// `None` if the row is not that message's. One of an earlier release spares the departures that were converted for its spared crews.
 fn restored(tree: &Topology, id: MessageId, mut filed: Filed) -> Option<Filed> {
-    let crews = filed.spared_crews.minus(&filed.message.rulings.carried_off);
-    let converted =
-        crews.iter().flat_map(|crew| tree.departures_of(NodeId(crew))).filter(|it| it.cause == Cause::Converted);
-    filed.message.rulings.spared.extend(converted.map(|it| it.id()));
+    let spared = filed.spared_conversions(tree).spared;
+    filed.message.rulings.spared.extend(spared);
     (filed.message.id == id && is_sound(tree, &filed)).then_some(filed)
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use echelon_crdt::{IdSet, Incarnation, Message, MessageId, Rulings, Time, fingerprint};
-use echelon_incident::{Addressed, Departure, NodeId};
+use echelon_incident::{Addressed, Cause, Departure, NodeId, Topology};
 
 use super::{Interest, Replica};
 
@@ -35,6 +35,18 @@ pub struct Filed {
     pub is_closed: bool,
     /// The crews that it spared under a release that had no departures.
     pub spared_crews: IdSet,
+}
+
+impl Filed {
+    /// The departures that were converted for its spared crews. A crew that saves a move after its upgrade may sign one more.
+    pub fn spared_conversions(&self, tree: &Topology) -> Rulings {
+        let crews = self.spared_crews.minus(&self.message.rulings.carried_off);
+        let all = crews.iter().flat_map(|crew| tree.departures_of(NodeId(crew)));
+        Rulings {
+            spared: all.filter(|it| it.cause == Cause::Converted).map(|it| it.id()).collect(),
+            ..Rulings::default()
+        }
+    }
 }
 
 #[derive(Default)]

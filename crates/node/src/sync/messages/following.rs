@@ -11,6 +11,11 @@ use crate::sync::spread::Way;
 impl Replicating<'_> {
     /// A departure is new here.
     pub(in crate::sync) fn send_messages_after(&mut self, departure: &Departure) {
+        let old = self.replica.messages.open.iter().filter(|(_, filed)| filed.spared_crews.contains(departure.crew.0));
+        for (id, rulings) in Vec::from_iter(old.map(|(&id, filed)| (id, filed.spared_conversions(self.replica.tree()))))
+        {
+            self.merge_message_receipts(id, &IdSet::default(), &rulings, None);
+        }
         let (replica, radios) = (&*self.replica, self.replica.with_heirs(departure.radios.clone()));
         let follows =
             |message: &&Message| replica.departures_followed_by(message).iter().any(|&(it, _)| it == departure);

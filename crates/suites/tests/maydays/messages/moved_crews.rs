@@ -268,3 +268,33 @@ fn a_sender_that_has_left_the_team_awaits_no_crew_that_has_gone_home() {
     cluster.run_for(3 * MINUTE);
     assert!(read(&mut cluster, TEAM_MATE, &id).is_delivered());
 }
+
+/// Bug 3280. The crew joins a team that was once in `d1`, and its old disk can't show that it was not there with it.
+#[test]
+fn an_earlier_releases_message_spares_a_crew_whose_departure_is_converted_after_the_upgrade() {
+    let (crew, radio) = ("d2-s1-c1", "d2-s1-c1-u1");
+    let is_awaited = [false, true].map(|was_spared| {
+        let mut cluster = Cluster::changing("2x2x1x2", false, &[], 1);
+        cluster.call("ic", transfer("d1-s2", "d2")).unwrap();
+        cluster.relink("d1-s2", "d2");
+        cluster.run_for(MINUTE);
+        cluster.cut(DEVICE);
+        let id = say(&mut cluster, DEVICE, "d1", "Spot fire");
+        [DEVICE, crew, radio].iter().for_each(|node| cluster.kill(node));
+        cluster.heal();
+        let [mut sender, mut old] = [DEVICE, crew].map(|node| cluster.disk(node));
+        old.insert(b"!".into(), vec![5]);
+        // The row ends in the spared crews, the thefts, whether it is for all the division's radios, and the spared departures.
+        let row = sender.iter_mut().find(|(key, _)| key[0] == b'm').unwrap().1;
+        let spared = echelon_incident::IdSet::from_iter(was_spared.then_some(cluster.id(crew).0));
+        row.splice(row.len() - 4.., postcard::to_stdvec(&(spared, 0, true, 0)).unwrap());
+
+        cluster.call("ic", transfer(crew, "d1-s2")).unwrap();
+        Guest::start(&cluster, crew, cluster.id(crew), old, 0).unwrap().run_for(&mut cluster, 2 * MINUTE);
+        let mut sender = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), sender, 0).unwrap();
+        sender.run_for(&mut cluster, 2 * MINUTE);
+        let message = echelon_api::body_of!(Message)(sender.call(Request::Message { id }).unwrap());
+        message.pending.unwrap().iter().any(|name| name == radio)
+    });
+    assert_eq!(is_awaited, [true, false]);
+}
