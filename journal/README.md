@@ -17,7 +17,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A fresh reading](reading.md)
 - [What using it found that the tests had not](first-use.md)
 - [One way to say a doubt](doubts.md)
-- [A manual that a newcomer can read](manual.md)
+- [A manual that a newcomer can read](manual.md), and [where its facts went](manual-facts.md)
 - [The tree as a value, and invariants that are checked](tree-as-a-value.md)
 
 ## Orders and roll calls

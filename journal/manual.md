@@ -24,3 +24,58 @@ All that it found was right, but the page had misled it in three ways, each now 
 - The list for a new record left out the fence. Forgetting that compiles, and gives replies that are falsely current.
 - The story had five waits, and left out those that follow a start or a move.
 - It said that orders outrank all other traffic, where adverts go first.
+
+## The second rewrite
+
+### The problem
+
+Each feature had brought a page, and each fix a sentence. At `431e3c65` the pages came to 47,018 words, and at `3804d2d4` to 56,884. None told a commander or a firefighter what to do, and none said what to carry. The goal was 32,000 words, with no fact lost.
+
+### What is counted
+
+The 47,018 are `wc -w` of the 21 files `docs/*.md` at `431e3c65`, without the README, the changelog or `docs/dev`. Today's count is the same command, so it has every new page and `performance.md`.
+Three of those 21 are for engineers, and have moved to `docs/dev` uncut: `architecture.md`, `formats.md` and `peers.md`. So a part of the fall is a move, and the table keeps that apart.
+
+| `wc -w` | `431e3c65` | `3804d2d4` | now |
+| --- | ---: | ---: | ---: |
+| the users' pages but `performance.md` | 36,032 | 44,188 | @A@ |
+| `performance.md` | 2,814 | 3,023 | @P@ |
+| **the users' pages** | 38,846 | 47,211 | **@U@** |
+| the three that moved | 8,172 | 9,673 | @M@ |
+| all of those | 47,018 | 56,884 | @T@ |
+
+`wc` counts a table's bars and rules as words. They were @B0@ of the 44,188 and are @B1@ now, so that much of the fall is tables that went or became lists.
+
+### Options
+
+| option | outcome |
+| --- | --- |
+| Shorten each sentence | Not tried. The pages were already hard to read for their density |
+| Merge the topics into five or six long pages | Not tried. It saves only each page's opening, and someone who looks up one thing is better served by a short page |
+| Put the API's rare cases into the types' comments, which the OpenAPI document serves | Not needed. That document already had 6,400 words on fields, most of which the pages repeated |
+| Say each fact once, and leave to the program what it already says | Chosen. `api.md` fell from 5,935 words to about 2,500, `cli.md` from 2,841 to about 900, and `doubts.md` from 2,385 to about 1,000 |
+
+The cost of the last is that the API's fields and the commands' options need the program to read, and the OpenAPI document needs a running node. [Where each fact went](manual-facts.md) has the list.
+
+We had guessed that 32,000 would be hard to reach. The first draft had 25,000 without `performance.md`, because it had dropped conditions that looked like detail. About 2,000 words went back in.
+The dangerous losses were all of one kind: a shorter sentence that was still nearly true. "An order that a thief cancelled stands" had lost "for those who had the news". Its writer did not see those, and a second reader found 13.
+
+The Debian package takes `docs/*` and no folder below it, so the users' pages stay flat.
+
+### The trial
+
+A model followed the pages with 200 radios in 12 uneven crews, 2 divisions and a deputy, as real processes on one machine with no loss. It was the pages' writer, so this tests their steps and not how well a newcomer understands them.
+It made the incident from a roster, copied each folder away as if to its own computer, and used a phone's link by HTTP. It then evacuated, answered, accounted for one person, replaced a dead radio and killed `ic`. `--wait safe` exited with 3 while two were not safe, and with 0 afterwards. A second, small run added a deputy and revoked a stolen post from the laptop.
+
+The old pages' examples had all run in the folder that `init` made, which hid these gaps:
+
+- A post has only its own folder, so `enrol --replace` fails there without `--dir` and `--out`. Its error names a missing `incident/directory.bin`, and not those options.
+- A replacement's `node.toml` is a fresh one, so its phone, GPS and modems must be set again.
+- `authority.key` is on a laptop and a post's API on loopback, so the steps for a stolen post need a tunnel and `--api`.
+- `--deputy=` needs a port, which a roster's address does not.
+- A phone's card for a repeat never has that word, but begins "Act on it".
+
+### The sample files
+
+Three sample rosters and one area were saved again in 209 ways. One was misread with no warning ([4130](bugs/4130-a-rate-in-thousands.md)). Each refusal named its row or its cause.
+One run failed in the test's own script, which could not print an accent in an ASCII locale, so that variant is untested.
