@@ -17,7 +17,7 @@ PAGES = [
     "docs/cli.md",
     "docs/commander.md",
     "docs/console.md",
-    "docs/formats.md",
+    "docs/dev/formats.md",
     "docs/leaders.md",
     "docs/messages.md",
     "docs/operations.md",

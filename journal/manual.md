@@ -38,13 +38,13 @@ Three of those 21 are for engineers, and have moved to `docs/dev` uncut: `archit
 
 | `wc -w` | `431e3c65` | `3804d2d4` | now |
 | --- | ---: | ---: | ---: |
-| the users' pages but `performance.md` | 36,032 | 44,188 | @A@ |
-| `performance.md` | 2,814 | 3,023 | @P@ |
-| **the users' pages** | 38,846 | 47,211 | **@U@** |
-| the three that moved | 8,172 | 9,673 | @M@ |
-| all of those | 47,018 | 56,884 | @T@ |
+| the users' pages but `performance.md` | 36,032 | 44,188 | 27,277 |
+| `performance.md` | 2,814 | 3,023 | 3,023 |
+| **the users' pages** | 38,846 | 47,211 | **30,300** |
+| the three that moved | 8,172 | 9,673 | 9,955 |
+| all of those | 47,018 | 56,884 | 40,255 |
 
-`wc` counts a table's bars and rules as words. They were @B0@ of the 44,188 and are @B1@ now, so that much of the fall is tables that went or became lists.
+`wc` counts a table's bars and rules as words. They were 3,291 of the 44,188 and are 1,005 now, so that much of the fall is tables that went or became lists.
 
 ### Options
 

@@ -104,7 +104,7 @@ it once on each net, but a roll call pays it for every turn.
 
 ## NORM
 
-[docs/peers.md](../docs/peers.md) has the method. Figures are in ms.
+[docs/dev/peers.md](../docs/dev/peers.md) has the method. Figures are in ms.
 
 ### Results
 

@@ -4,7 +4,7 @@
 
 A p99 of half a second says little until existing systems have been timed on the same links, at their best. The goal was
 half the p99 of the best tuned one on a single chain, for delivery, for confirmation and after a cut, and to beat a relay
-that blindly repeats a signed order. [docs/peers.md](../docs/peers.md) has the method, and
+that blindly repeats a signed order. [docs/dev/peers.md](../docs/dev/peers.md) has the method, and
 [docs/performance.md](../docs/performance.md#beside-other-systems) today's table.
 
 Figures here are p99 in seconds under load, as order / confirmed, unless they say otherwise. They come from a 32-core

@@ -1,1 +1,1 @@
-"""An order over four bad radio links, carried by Echelon and by existing systems. See docs/peers.md."""
+"""An order over four bad radio links, carried by Echelon and by existing systems. See docs/dev/peers.md."""

@@ -1,4 +1,4 @@
-"""Times orders over a chain of four bad radio links. Needs root; see docs/peers.md."""
+"""Times orders over a chain of four bad radio links. Needs root; see docs/dev/peers.md."""
 
 import argparse
 import itertools

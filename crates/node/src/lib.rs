@@ -1,7 +1,7 @@
 //! An Echelon node as a state machine with no IO, clock or randomness of its own.
 //!
 //! [`Node`] hands each input to the part that owns it, runs the parts in order, and passes each one's changes to the others.
-//! A part may call those below it in this list, and never those above. `docs/architecture.md` says what each owns.
+//! A part may call those below it in this list, and never those above. `docs/dev/architecture.md` says what each owns.
 //!
 //! - `views`: clients' reads.
 //! - `writer`: clients' writes, and a device's inbox and card.

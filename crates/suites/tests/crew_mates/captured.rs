@@ -1,4 +1,4 @@
-//! What a captured crew-mate can't do. It writes its own frames, as `docs/formats.md` describes them.
+//! What a captured crew-mate can't do. It writes its own frames, as `docs/dev/formats.md` describes them.
 
 use echelon_crdt::{CommandId, IdSet, Receipts, StreamId};
 use echelon_incident::{Credentials, NodeId, Role};
