@@ -15,10 +15,13 @@ class AlertTest(GatewayCase):
     def test_it_goes_out_once_its_answer_waits_and_the_earlier_orders_are_marked(self) -> None:
         handset = self.in_contact()
         self.pause(CREW)
+        # Or else, if the orders are slow to save, it finds another relay and gets them in turn.
+        self.pause(DEVICE)
         for place in range(EARLIER):
             self.order("notice", "ic", f"Briefing {place}. {secrets.token_urlsafe(700)}")
         order = self.order("evacuate", "ic", "Go south")
         self.resume(CREW)
+        self.resume(DEVICE)
         eventually(lambda: '"alert"' in self.run_verb("inbox", "--node", DEVICE, "--json"))
         self.pause(CREW)
 
