@@ -29,8 +29,55 @@ It now takes ports below that range.
 ## Three more
 A third full run, in a fresh clone, failed three others. None was reproduced, and no second reader has seen these changes.
 
-- Two browser tests never saw a new report or warning named. The strip of news has two rows, and what earlier tests left may have been drawn after it. They now let the page settle first. That cause is a guess.
+- Two browser tests never saw a new report or warning named. The strip of news has two rows, and what earlier tests left may have been drawn after it. They then let the page settle first. That cause was a guess, which has since been [reproduced](#the-kinds-of-cause).
 - The test of a GPS's polls wanted over 3 fixes from 12 polls, of which about half find one. By arithmetic that fails one run in 14. It now wants over 12 from 48, which is the same share.
 
+## The kinds of cause
+A fourth run failed "a roll call shows each position's age at any width". By then about two whole runs in five had failed, each in another test. So a model read every test and all of the console but its painting, to remove kinds of cause.
+
+It also ran the suite *shaken*. That delays 15% of the page's calls and replies by up to 0.7 s, 40% of its frames by up to 0.25 s, and 15% of the test's steps by up to 0.9 s. Each click lasts up to 0.15 s.
+
+### In the console
+Each has a test that fails on the release before.
+
+| fault | how it was known | now |
+| --- | --- | --- |
+| A banner or the strip came between the two ends of a press. The button moved, and the click was lost | by reading, and then `readings` lost its click on a tab when shaken | the page does not draw while a control is pressed, for up to 1 s |
+| An element with no key was reused for its neighbour. When **Nearest** appeared, the focused **Clear** became **Reply** | by reading | an element goes by its place, counting those that are left out |
+| A card that moved in its list lost the focus | by reading | the others move round it |
+| A second tap on **Unable** erased the reason, if the page had yet to read that back. The test passed only because the button is off for 0.7 s | by reading | the page uses the answer that it last saved |
+| A leader's request that was given after a minute was never shown as given | by reading | the minute runs from when the page saw it given |
+| If that question timed out, the roll call never opened | a trial on nets, on a starved machine | it opens when the relay gives the order |
+
+### In the tests
+
+| kind | example | now |
+| --- | --- | --- |
+| A step came before the page had drawn the last | the fourth run's failure: the test found Diaz in the list that was about to be replaced | each action on a locator returns after the next frame (`pace.js`) |
+| A page was used before it had drawn what earlier tests left | with the first list of orders held for 2.5 s, an old cancellation took the strip's row in both stories above. What is left of that is [4000](4000-old-news-can-take-the-strips-row.md) | `open` waits for the first reply to every read |
+| A quick script was taken for a double tap, or tapped a button that had just moved | by reading | a test's presses count as a second apart. Those that test the guards keep their own times |
+| The incident had to be under a minute old | "what was heard grows old" failed in both shaken runs that met it. On a quiet incident `oldest_ms` is a bound that grows to 60 s and stays there | the test sets that figure |
+| A fix had to be under a minute old | the tests of areas, by reading | they report every 10 s |
+| A ridge, a position or a clearing was assumed to have taken effect | the field's page shows a ridge up to 0.1 s early, and `duty` gave its order at once | they wait for the radios to show it |
+| A retry got through a route that was meant for the next answer | "an answer whose reply was lost", when shaken | the route looks at the answer |
+| A sound of 0.8 s was sampled by the page's own timer | by reading | a worklet listens on the audio's thread |
+| axe checked a page that changed under it | by reading | the page draws no frame meanwhile |
+| Every page had a route, so all its calls waited while the test ran a verb | by reading | only pages whose replies are changed have one |
+
+Chromium also loaded two pages of its own for each window. With those off, and fewer routes, a shaken run took 1,240 s of CPU in place of 1,770.
+
+The stage now runs ten files at once, and not one for each core. Playwright gives each Chromium a session, and Linux gives each session an equal share of the CPU, whatever its priority. So 31 browsers could starve the one session that holds every node, the drill and the audit.
+That may be why the drill and the audit failed in one full run, which had two more copies of the stage beside it. A run takes 920 s of CPU with ten at once, and 1,410 s with 31.
+
+### Wrong turns
+- I first ran two shaken copies and a trial at once, at a load of 640. Whole browsers then answered nothing for 120 s, and 12 tests failed in three runs. The 66 browsers had starved the tests and the nodes.
+  Three clicks were lost there, probably as a press outlasted the page's second. I changed three checks that a passing "lost its node" could break, and nothing else. A machine that is so far overloaded can still fail the suite.
+- I suspected that "a radio that never came on" raced an alert of silence. It can't, as such a radio has no `silent_ms`.
+
+### Counts
+Whole runs, on 32 cores that other builds and tests kept at a load of 100 to 430.
+
+(Being counted.)
+
 ## Test
-The whole browser suite.
+The whole browser suite, and `drawing.test.js`.
