@@ -77,5 +77,4 @@ The old pages' examples had all run in the folder that `init` made, which hid th
 
 ### The sample files
 
-Three sample rosters and one area were saved again in 209 ways. One was misread with no warning ([4130](bugs/4130-a-rate-in-thousands.md)). Each refusal named its row or its cause.
-One run failed in the test's own script, which could not print an accent in an ASCII locale, so that variant is untested.
+Three sample rosters and one area were saved again in 209 ways. One was misread with no warning ([4130](bugs/4130-a-rate-in-thousands.md)). The refusals named their row or cause, though where `relay` was misspelt the message blamed that row's DNS name.
