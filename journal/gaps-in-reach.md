@@ -60,3 +60,18 @@ It can misjudge a crowd. In the tests of nets that we ran with a probe, a radio 
 
 Three bugs that no one had listed: [4040](bugs/4040-no-escort-in-half-of-the-added-crews.md), [4041](bugs/4041-a-strays-hello-fits-no-frame.md) and [4042](bugs/4042-a-mate-spins-on-carried-maydays.md).
 Bug 3800 had put its seed 1004 down to a crowded net. One look at the frames showed empty turns. Each of the three needs something that no test of mates had: an added crew, a small MTU, or many maydays.
+
+## Against the targets
+
+These are 99th percentiles in seconds, from `echelon sim` at `578d68a4`, on fresh seeds from 12101 on.
+
+| scenario | seeds | measured | target |
+| --- | ---: | --- | --- |
+| `reach-repeater`, an order that has waited | 1 | applied 1.7, confirmed 2.9 | 4 and 6 |
+| the same, a new order | 1 | applied 0.5, confirmed 0.9 | 1 and 2 |
+| `reach-no-relay`, a mayday on the mates' pages | 3 | **47, 42 and 52**, with medians of 0.7, 3.2 and 0.7 | 10 |
+
+The last misses its target. Its calls begin 15 s after the relays are lost, which is the [cold start](crew-mates.md#huddles). Seed 12101 also missed deadlines: two maydays reached `ic` 7 and 25 s late.
+The checker counted a path for them, so a radio that hears the relay had probably joined that crew of ten strays, as in [3800](bugs/3800-strays-on-hard-nets.md). It was not traced, nor run on an earlier build.
+
+Five more scenarios were begun and stopped for want of CPU, and `reach-pass` was not begun. So the targets for strays, for a repeater on a net and for other relays were not measured again.
