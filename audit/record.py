@@ -52,6 +52,7 @@ class Fault:
     `nodes[0]` sends to `nodes[1]`. A kill with `disk` old goes back to the data of `copied`, and so does
     one with `disk` overwritten, in the same files. One with `disk` swapped changes to the node's other disk.
     During `full`, the node's disk takes no writes, and no path through it is counted on.
+    A `stray`, `nodes[0]`, hears only `nodes[1]`. In a `bridge` a repeater, `nodes[0]`, hears the other nodes.
     During a `stall` the audit itself hardly ran, nor its relay, so no link is counted on."""
 
     kind: str
@@ -66,6 +67,12 @@ class Fault:
             return (source in self.nodes) != (target in self.nodes)
         if self.kind == "mute":
             return [source, target] == self.nodes
+        if self.kind in ("stray", "bridge"):
+            return (
+                self.kind == "stray"
+                and self.nodes[0] in (source, target)
+                and {source, target} != {*self.nodes}
+            )
         return self.kind == "stall" or self.nodes[0] in (source, target)
 
     def __str__(self) -> str:

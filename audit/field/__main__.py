@@ -12,9 +12,9 @@ from pathlib import Path
 from audit.field.rules import judge
 from audit.record import Record
 
-PLANS = ("links", "links-tree", "nets", "nets-tree")
+PLANS = ("links", "links-tree", "nets", "nets-tree", "links-reach", "nets-reach", "links-reach-tree")
 STORMS = 2
-RUN_S = 560
+RUN_S = 580
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
 
 

@@ -30,11 +30,9 @@ class Clients:
         self._crews = [crew.name for crew in incident.serving("crew")]
         self._movers = incident.serving("device")[::4]
 
-    async def storm(self, rng: random.Random) -> None:
-        """Writes until the storm ends. For 10 s in each 40, all but telemetry comes three times as fast."""
-        incident = self._incident
-        gaps_s: dict[Act, float] = {
-            self._order: 8 if incident.nets else 4,
+    def _gaps_s(self) -> dict[Act, float]:
+        return {
+            self._order: 8 if self._incident.nets else 4,
             self._cancel: 14,
             self._answer: 3,
             self._mayday: 14,
@@ -47,6 +45,10 @@ class Clients:
             self._duty: 12,
         }
 
+    async def storm(self, rng: random.Random) -> None:
+        """Writes until the storm ends. For 10 s in each 40, all but telemetry comes three times as fast."""
+        incident = self._incident
+
         async def repeat(act: Act, gap_s: float, rng: random.Random) -> None:
             while await incident.storm_lasts(rng.expovariate(3 / gap_s)):
                 own = random.Random(rng.random())
@@ -54,7 +56,7 @@ class Clients:
                     tasks.create_task(act(own))
 
         async with asyncio.TaskGroup() as tasks:
-            for act, gap_s in gaps_s.items():
+            for act, gap_s in self._gaps_s().items():
                 tasks.create_task(repeat(act, gap_s, random.Random(rng.random())))
             while await incident.storm_lasts(0.1):
                 for device in incident.serving("device"):
@@ -77,13 +79,15 @@ class Clients:
         chosen = rng.choice(self._incident.chain(node))
         return self._incident.any_post(rng) if chosen.tier == "ic" else chosen
 
+    def _readings(self, device: Node, rng: random.Random) -> dict[str, int]:
+        return {"wind_kph": rng.randrange(120), "humidity_pct": rng.randrange(100)}
+
     async def report(self, device: Node, rng: random.Random) -> None:
         rate, lon = self._habits(device)
         if rate:
             async with device.writing:
                 position = {"lat": round(40 + next(self._fixes[device.name]) / 1e5, 5), "lon": lon}
-                readings = {"wind_kph": rng.randrange(120), "humidity_pct": rng.randrange(100)}
-                body = {"class": "telemetry", "position": position, "readings": readings}
+                body = {"class": "telemetry", "position": position, "readings": self._readings(device, rng)}
                 await device.call("POST", "/v1/events", body)
 
     async def _order(self, rng: random.Random) -> None:
@@ -109,12 +113,15 @@ class Clients:
         body = {"kind": "reassign", "target": device.name, "to": to, "text": self._text(rng)}
         await self._issue(self._incident.any_post(rng), body)
 
-    async def _issue(self, issuer: Node, body: Json) -> None:
-        if (call := await issuer.insist("/v1/commands", body)).ok:
-            self._orders.append((issuer, call.reply["id"]))
-            for _ in range(8):
-                await issuer.call("GET", f"/v1/commands/{call.reply['id']}?names=true")
-                await self._incident.storm_lasts(0.7)
+    async def _issue(self, issuer: Node, body: Json, leader: Node | None = None) -> str | None:
+        caller = leader or issuer
+        if not (call := await caller.insist("/v1/commands", body)).ok:
+            return None
+        self._orders.append((issuer, order := str(call.reply["id"])))
+        for _ in range(8):
+            await caller.call("GET", f"/v1/commands/{order}?names=true")
+            await self._incident.storm_lasts(0.7)
+        return order
 
     async def _cancel(self, rng: random.Random) -> None:
         if self._orders:

@@ -4,14 +4,17 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
+from audit.field.evacuees import LEADERS
 from audit.record import Call, Fault, Json, Record
 from audit.tree import Tree, tier
 
 DEADLINE_S = 60
 DISK_FAULTS = ("full", "unwritable")
 DISK_RECOVERS_S = 30
+REQUEST_S = 300
+"""How long a leader's radio goes on sending a request that has had no reply."""
 
 
 def settled(read: Call) -> bool:
@@ -69,9 +72,10 @@ class History:
             for node in fault.nodes:
                 self._faults[node].append(fault)
         self.sent = [call for call in record.calls if call.method != "GET"]
-        self.changes = [call for call in self.sent if call.method == "CLI"]
+        self.changes = [call for call in self.sent if call.method == "CLI" and call.body]
         self.tiers = {name: tier(name) for name in self._tree.nodes} | {"ic2": "ic"}
         self.tiers |= {call.body["add"]: call.body["tier"] for call in self.changes if "add" in call.body}
+        self.tiers |= {f.nodes[0]: "repeater" for f in record.faults if f.kind == "bridge"}
         self.gone = {fault.nodes[0]: fault.start for fault in record.faults if fault.disk == "gone"}
         self.devices = [name for name, tier in self.tiers.items() if tier == "device"]
         self.texts: dict[str, Write] = defaultdict(Write)
@@ -84,10 +88,42 @@ class History:
         self.moves: dict[str, list[tuple[Call, str]]] = defaultdict(list)
         """By device, each call that may have sent it to a crew."""
         self._settings: dict[tuple[str, str], list[Call]] = defaultdict(list)
+        self.words: dict[str, str] = {}
+        """The words of each id."""
+        self.answers: dict[str, dict[str, list[Write]]] = defaultdict(lambda: defaultdict(list))
+        """By the order's words and by device. An `unable` is also among those of each later route."""
+        self.accounts: dict[str, list[Call]] = defaultdict(list)
+        """Those given and taken back, by the order's words."""
+        self.successors: dict[str, set[str]] = defaultdict(set)
+        """By an evacuation's words, those of each that replaces it, directly or not."""
+        self.leaders: dict[str, str] = {}
+        """By an order's words, the radio that gave it."""
         self._index_writes()
 
+    def saved_on(self, call: Call) -> Call:
+        """A leader's write, as if its unit's relay had taken it. Any other call is unchanged."""
+        if self.tiers[call.node] != "device" or not call.path.endswith(("/v1/commands", "/accounted")):
+            return call
+        return replace(call, node=LEADERS.get(call.node, call.node), boot=-1, end=self.latest(call))
+
+    def latest(self, call: Call) -> float:
+        """When a leader's or a unit's write has been saved, if it ever is."""
+        return call.end + (REQUEST_S if self.tiers[call.node] == "device" and not call.ok else 0)
+
+    def _as_order(self, call: Call) -> Call:
+        """The call, with the unit that it speaks for and the targets of the order that it replaces."""
+        text = call.body["text"]
+        if self.tiers[call.node] == "device":
+            self.leaders[text] = call.node
+        if "replaces" in call.body:
+            old = self.words[call.body["replaces"]]
+            call = replace(call, body=self.texts[old].body | call.body)
+            for earlier in [old, *(words for words, later in self.successors.items() if old in later)]:
+                self.successors[earlier].add(text)
+        return self.saved_on(call)
+
     def _index_writes(self) -> None:
-        words: dict[str, str] = {}
+        words = self.words
         for call in self.sent:
             if call.status == 507 and "position" in (call.body or {}):
                 self.refused_reports[call.node].append(call)
@@ -101,6 +137,11 @@ class History:
                 self._settings[call.node, next(iter(call.body))].append(call)
             if call.method != "POST":
                 continue
+            if call.path.endswith("/accounted"):
+                self.accounts[words[call.path.split("/")[3]]].append(call)
+                continue
+            if call.path == "/v1/commands":
+                call = self._as_order(call)
             if call.path.endswith(("/cancel", "/clear")):
                 write = self.endings[words[call.path.split("/")[3]]]
             elif "text" in call.body:
@@ -120,6 +161,16 @@ class History:
                     if row["text"] in self.texts:
                         writes = self.endings if row.get("type") == "cancelled" else self.texts
                         writes[row["text"]].shown(read)
+                        if route == "inbox":
+                            words[row["id"]] = row["text"]
+        for answer in self.texts.values():
+            if "reply" in answer.body:
+                order = words.get(answer.tries[0].path.split("/")[3], "")
+                for text in [order, *(self.successors[order] if answer.body["reply"] == "unable" else ())]:
+                    self.answers[text][answer.origin].append(answer)
+
+    def is_to_an_earlier_route(self, answer: Write, read: Call) -> bool:
+        return bool(self.words.get(answer.tries[0].path.split("/")[3]) != read.reply["text"])
 
     def writes(self, route: str) -> dict[str, Write]:
         return {text: write for text, write in self.texts.items() if write.tries[0].path == f"/v1/{route}"}
@@ -131,6 +182,11 @@ class History:
         reads = self.reads(route, node)
         index = bisect_right(reads, after, key=lambda read: read.start)
         return reads[index] if index < len(reads) else None
+
+    def last_read(self, route: str, node: str, before: float) -> Call | None:
+        reads = self.reads(route, node)
+        index = bisect_left(reads, before, key=lambda read: read.start)
+        return reads[index - 1] if index and reads[index - 1].end < before else None
 
     def faults(self, node: str, kinds: Iterable[str], start: float, end: float) -> list[Fault]:
         return [f for f in self._faults[node] if f.kind in kinds and f.start < end and f.end > start]
@@ -222,6 +278,27 @@ class History:
         if second not in self._parts:
             self._parts[second] = self._connect(second - DEADLINE_S - 3, second)
         return source == target or bool(self._parts[second][source] & self._parts[second][target])
+
+    def carries(self, carrier: str, device: str, unit: str, read: Call) -> bool:
+        """Whether a mate or a repeater has joined a device to a unit for the whole deadline."""
+        start = read.start - DEADLINE_S - 3
+        crews = self.parents(device, 0, read.end)
+        troubles = [f for f in self.record.faults if f.start < read.end and f.end > start]
+        if len(crews) > 1 or not self.kept(device, 0, read.end) or any(f.kind == "stall" for f in troubles):
+            return False
+        if self.tiers[carrier] == "device":
+            own = [f for f in troubles if f.blocks(device, carrier)]
+            return (
+                not own
+                and self.parents(carrier, 0, read.end) == crews
+                and self.path(carrier, unit, read.start)
+            )
+        side = next(f.nodes[1:] for f in troubles if f.kind == "bridge")
+        way = {carrier, *(self.above(device, 0, read.end) & {*side})}
+        if any(f.kind != "bridge" and f.nodes != side and way & {*f.nodes} for f in troubles):
+            return False
+        posts = [post for post in ("ic", "ic2") if not any(post in f.nodes for f in troubles)]
+        return any(self.path(post, unit, read.start) for post in posts)
 
     def _connect(self, start: float, end: float) -> dict[str, set[str]]:
         """The units that each node could reach."""

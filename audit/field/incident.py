@@ -22,7 +22,12 @@ from audit.tree import TIERS, Tree, parent, tier
 POSTS = ("ic", "ic2")
 API_PORT = 8000
 START_S = 30
-ROLES = {"device": ["parent"], "crew": ["parent", "own", "standby"], "strike": ["own", "standby"]}
+ROLES = {
+    "device": ["parent"],
+    "crew": ["parent", "own", "standby"],
+    "strike": ["own", "standby"],
+    "repeater": ["own"],
+}
 
 
 class Node:
@@ -152,7 +157,8 @@ class Incident:
         self.set_links()
 
     def serving(self, *tiers: str) -> list[Node]:
-        return [n for n in self.nodes.values() if not n.gone and (not tiers or n.tier in tiers)]
+        """A repeater is in no unit, and is given only if it is asked for."""
+        return [n for n in self.nodes.values() if not n.gone and n.tier in (tiers or TIERS)]
 
     def chain(self, node: Node) -> list[Node]:
         """A node and those above it."""
@@ -183,21 +189,30 @@ class Incident:
         self.recorder.write(fault)
 
     def set_links(self) -> None:
-        cuts = [fault for fault in self.faults if fault.kind in ("cut", "mute")]
+        cuts = [fault for fault in self.faults if fault.kind in ("cut", "mute", "stray")]
         pairs = list(itertools.permutations(self.nodes.values(), 2))
         blocked = {(a.host, b.host) for a, b in pairs for cut in cuts if cut.blocks(a.name, b.name)}
+        for repeater in self.serving("repeater"):
+            heard = {*POSTS, *(name for f in self.faults if f.kind == "bridge" for name in f.nodes)}
+            for node in self.serving():
+                both = {(repeater.host, node.host), (node.host, repeater.host)}
+                if node.name not in heard:
+                    blocked |= both
+                elif node.tier != "ic":
+                    blocked -= both
         ups = {
             (a.host, b.host)
-            for a, b in pairs
+            for a, b in itertools.permutations(self.serving(), 2)
             if a.fast and (b.fast or TIERS.index(b.tier) < TIERS.index(a.tier))
         }
         terminals = {node.host: node.terminal for node in self.nodes.values()}
         self.air.send(("links", blocked, ups | {(b, a) for a, b in ups}, terminals))
 
-    async def verb(self, post: Node, words: list[str], meaning: Json, key: str) -> Call:
+    async def verb(self, post: Node, words: list[str], meaning: Json, key: str | None) -> Call:
         """Runs the command line, which alone makes new folders. It is recorded with the method `CLI`."""
         start = self.now()
-        options = [f"--node={post.folder}", f"--dir={self.root / 'incident'}", f"--key={key}", "--json"]
+        options = [f"--node={post.folder}", f"--dir={self.root / 'incident'}", "--json"]
+        options += [f"--key={key}"] if key else []
         process = await asyncio.create_subprocess_exec(
             self.binary, *words, *options, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )

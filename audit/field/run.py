@@ -8,9 +8,10 @@ import sys
 import time
 from pathlib import Path
 
-from audit.field import air, faults
+from audit.field import air, faults, reach
 from audit.field.changes import Changes
 from audit.field.clients import Clients
+from audit.field.evacuees import Evacuees
 from audit.field.incident import Incident
 from audit.record import Fault, Recorder
 
@@ -26,7 +27,7 @@ async def _watch(incident: Incident, clients: Clients) -> None:
     watched: set[str] = set()
     async with asyncio.TaskGroup() as tasks:
         while True:
-            for name in incident.nodes.keys() - watched:
+            for name in {node.name for node in incident.serving()} - watched:
                 watched.add(name)
                 tasks.create_task(clients.watch(incident.nodes[name]))
             await asyncio.sleep(0.2)
@@ -39,7 +40,11 @@ async def _storm(incident: Incident, clients: Clients, plan: str, seed: int, num
     incident.calm.clear()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(clients.storm(rng("load")))
-        tasks.create_task(faults.storm(incident, rng("faults"), 7 if incident.nets else 4))
+        # Deadlines are judged only on paths that stand for a minute, and a bridge's are rare in a full storm.
+        steady = "-reach" in plan and number == 1
+        tasks.create_task(faults.storm(incident, rng("faults"), 14 if steady else 7 if incident.nets else 4))
+        if "-reach" in plan:
+            tasks.create_task(reach.storm(incident, rng("reach"), steady))
         if plan.endswith("-tree"):
             tasks.create_task(Changes(incident, rng("tree"), number).storm())
         await asyncio.sleep(STORM_S)
@@ -52,10 +57,12 @@ async def _storm(incident: Incident, clients: Clients, plan: str, seed: int, num
 
 
 async def _play(incident: Incident, plan: str, seed: int, storms: int) -> None:
-    clients = Clients(incident, seed)
+    clients = (Evacuees if "-reach" in plan else Clients)(incident, seed)
     await asyncio.gather(*(node.start() for node in incident.serving()))
     while incident.now() < READY_S and not all([await clients.look(node) for node in incident.serving()]):
         await asyncio.sleep(1)
+    if "-reach" in plan:
+        await reach.prepare(incident)
     async with asyncio.TaskGroup() as tasks:
         watching = tasks.create_task(_watch(incident, clients))
         for number in range(1, storms + 1):

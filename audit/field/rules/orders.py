@@ -25,7 +25,20 @@ def binds(order: Write, units: set[str]) -> bool:
 
 
 def stands(h: History, order: Write, at: float) -> bool:
-    return not h.endings[order.body["text"]].tried_by(at) and at < order.start + _lifetime(order)
+    return (
+        not _may_have_ended(h, order.body["text"], at)
+        and not _may_be_replaced(h, order.body["text"], at)
+        and at < order.start + _lifetime(order)
+    )
+
+
+def _may_be_replaced(h: History, text: str, at: float) -> bool:
+    return any(h.texts[new].tried_by(at) for new in h.successors[text])
+
+
+def _may_have_ended(h: History, text: str, at: float) -> bool:
+    """To cancel a route can end the earlier ones too."""
+    return any(h.endings[words].tried_by(at) for words in (text, *h.successors[text]))
 
 
 def may_be_spared(h: History, order: Write, device: str) -> bool:
@@ -80,7 +93,7 @@ def _entries(h: History, v: Verdict, read: Call, before: Call | None) -> None:
         v.true("no entry comes twice", (text, cancelled) not in seen, read, entry)
         seen.add((text, cancelled))
         if cancelled:
-            v.true("a cancellation was asked for", h.endings[text].tried_by(read.end), read, entry)
+            v.true("a cancellation was asked for", _may_have_ended(h, text, read.end), read, entry)
             continue
         v.true("no order follows its cancellation", (text, True) not in seen, read, entry)
         v.true("only targets get an order", binds(order, h.ever_above(read.node, read)), read, entry)
@@ -98,7 +111,8 @@ def _entries(h: History, v: Verdict, read: Call, before: Call | None) -> None:
                     "not applied after expiry", before.start < order.end + _lifetime(order) + 1, read, entry
                 )
         newest[order.origin] = max(newest[order.origin], order.start)
-        if before and new and may_be_spared(h, order, read.node) and order.start > started:
+        follows = any(text in h.successors[old] for old, _ in seen)
+        if before and new and may_be_spared(h, order, read.node) and order.start > started and not follows:
             v.true("an area spares those well outside", _lacked_a_fix(h, order, read), read, entry)
 
 
@@ -129,10 +143,20 @@ def _deliveries(h: History, v: Verdict, orders: dict[str, Write], read: Call) ->
         if stands(h, order, read.end):
             if binds(order, units) and not may_be_spared(h, order, read.node) and h.owed(order, read):
                 v.timely("an order is delivered", text in last, read, order.tries[-1].reply)
+        elif _may_be_replaced(h, text, read.end):
+            continue
         elif text in last and h.owed(h.endings[text], read) and "expires_s" not in order.body:
             v.timely(
                 "a cancellation follows its order", last[text] == "cancelled", read, order.tries[-1].reply
             )
+
+
+def _moved_unheard(h: History, name: str, read: Call) -> bool:
+    """Whether a device has been cut off from its new crew ever since it moved there."""
+    crews = h.parents(name, read.start, read.end)
+    moves = [(move, crew) for move, crew in h.moves[name] if move.start < read.start and crew in crews]
+    cuts = h.faults(name, ["cut", "stray"], read.start, read.end)
+    return any(cut.start < move.start and cut.blocks(name, crew) for move, crew in moves[-1:] for cut in cuts)
 
 
 def _list(h: History, v: Verdict, orders: dict[str, Write], read: Call) -> None:
@@ -143,16 +167,20 @@ def _list(h: History, v: Verdict, orders: dict[str, Write], read: Call) -> None:
         v.true("a listed order was saved", _matches(order := orders.get(row["text"]), row), read, row)
         if order and settled(read):
             expired = read.start > order.end + _lifetime(order) + DEADLINE_S
-            ended = expired or h.owed(h.endings[row["text"]], read)
+            endings = [h.endings[row["text"]], *(h.texts[new] for new in h.successors[row["text"]])]
+            ended = expired or any(h.owed(ending, read) for ending in endings)
             v.timely("an ended order leaves the list", not ended, read, row)
     if not (unit := h.unit_of(read)):
         return
-    # A device that works directly for a higher unit may say that it lacks the orders inside that unit.
+    # A device that works directly for a higher unit lists only its own orders, and says so.
     direct = h.tiers[read.node] == "device" and h.tiers.get(unit) != "crew"
+    if direct and read.reply.get("unit") == read.node:
+        unit = read.node
     holds_all = not (direct and "whole_on" in read.reply.get("partial", {}))
     for text, order in orders.items():
         names = order.body.get("targets") or [order.body["target"]]
-        within = holds_all and any({unit, order.origin} <= h.lately_above(name, read) for name in names)
+        known = (name for name in names if not _moved_unheard(h, name, read))
+        within = holds_all and any({unit, order.origin} <= h.lately_above(name, read) for name in known)
         if stands(h, order, read.end) and (within or binds(order, h.lately_above(unit, read))):
             issue = order.tries[-1]
             if h.owed(order, read):

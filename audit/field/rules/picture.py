@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from audit.field.history import DEADLINE_S, History, settled
+from audit.field.reach import REPEATER
 from audit.field.rules.reports import last_report
 from audit.field.verdict import Verdict
 from audit.record import Call, Json
@@ -32,13 +33,21 @@ def judge(h: History, v: Verdict) -> None:
 
 def _tree(h: History, v: Verdict, read: Call) -> None:
     added = {call.body.get("add") for call in h.changes}
-    asked = {u: parent(u) for u, tier in h.tiers.items() if tier not in ("ic", "device") and u not in added}
+    asked = {
+        u: parent(u)
+        for u, tier in h.tiers.items()
+        if tier not in ("ic", "device", "repeater") and u not in added
+    }
     for change in (call.body for call in h.changes if call.ok and call.end < read.start):
         if "to" in change and change.get("tier") != "device":
             asked[change.get("add") or change["move"]] = change["to"]
         for name in change.get("remove", []):
             asked.pop(name, None)
-    shown = {unit["name"]: unit["parent"] for unit in read.reply["units"] if unit["parent"]}
+    shown = {
+        unit["name"]: unit["parent"]
+        for unit in read.reply["units"]
+        if unit["parent"] and unit["tier"] != "repeater"
+    }
     v.timely("the tree is what the posts asked for", shown == asked, read, shown.items() ^ asked.items())
     rates = {c.body["unit"]: c.body["kbps"] for c in h.changes if "kbps" in c.body and c.end < read.start}
     listed = {unit["name"]: unit["kbps"] for unit in read.reply["units"] if "kbps" in unit}
@@ -81,6 +90,8 @@ def _roster(h: History, v: Verdict, read: Call) -> None:
         said = (not row.get("off_shift")) in h.settings(device, "on", True, read)
         (v.timely if settled(read) else v.true)("a shift mark is the holder's word", said, read, row)
     faults = [f for f in h.record.faults if f.start < read.start - DEADLINE_S - 3 and f.end > read.end]
+    if h.faults(REPEATER, ["bridge"], read.start - DEADLINE_S - 3, read.end):
+        faults = [fault for fault in faults if fault.kind != "cut"]
     for device in h.devices:
         if read.reply["unit"] in h.above(device, 0, read.end):
             v.true("no device drops off a roster", device in rows, read, device)

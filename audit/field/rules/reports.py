@@ -28,6 +28,8 @@ def _refusals(h: History, v: Verdict) -> None:
             lost_order = call.status == 404 and call.path.startswith("/v1/commands/")
             v.timely("a settled node answers", call.ok or lost_order, call, call.reply)
         elif call.method != "GET" and call.status:
+            if h.saved_on(call) is not call:
+                continue  # A leader's radio can't know the outcome while its relay is out of reach.
             vital = call.path == "/v1/commands" or (call.body or {}).get("class") == "critical"
             kinds = ["unwritable"] if vital else DISK_FAULTS
             excused = h.faults(call.node, kinds, call.start - DISK_RECOVERS_S, call.end)

@@ -1,7 +1,5 @@
 """Roll calls, against the inboxes and answers of the devices that they name."""
 
-from collections import defaultdict
-
 from audit.field.history import History, Write, settled
 from audit.field.rules.orders import binds, may_be_spared, stands, whole
 from audit.field.verdict import Verdict
@@ -12,20 +10,19 @@ HEARD_S = 5
 
 
 def judge(h: History, v: Verdict) -> None:
-    words = {e["id"]: e["text"] for read in h.reads("inbox") for e in read.reply["entries"]}
-    answers: dict[str, dict[str, list[Write]]] = defaultdict(lambda: defaultdict(list))
-    for answer in h.texts.values():
-        if "reply" in answer.body:
-            answers[words.get(answer.tries[0].path.split("/")[3], "")][answer.origin].append(answer)
     for read in h.reads("roll call"):
         order = h.texts[read.reply["text"]]
         _names(h, v, order, read)
-        _answers(h, v, answers[read.reply["text"]], read)
+        _answers(h, v, h.answers[read.reply["text"]], read)
         if whole(read):
             _everyone(h, v, order, read)
         if settled(read) and "whole_on" not in read.reply.get("partial", {}):
             v.timely("a roll call becomes whole", whole(read), read, read.reply.get("partial", "stale"))
-            if "expires_s" not in order.body and order.body["kind"] != "reassign":
+            if (
+                "expires_s" not in order.body
+                and order.body["kind"] != "reassign"
+                and read.reply["state"] != "replaced"
+            ):
                 pending = [d for d in read.reply["pending"] if not may_be_spared(h, order, d)]
                 v.timely("no one stays pending", not pending, read, (read.reply["state"], pending))
 
@@ -52,10 +49,14 @@ def _names(h: History, v: Verdict, order: Write, read: Call) -> None:
         if not on or (settled(read) and read.node in h.lately_above(device, read)):
             true = on in h.settings(device, "on", True, read)
             (v.timely if settled(read) else v.true)("a roll call's shift marks are true", true, read, device)
-    if roll["state"] != "cancelled":
+    if roll["state"] not in ("cancelled", "replaced"):
         names = roll["applied_names"] + roll["pending"] + roll["left"]
         counts = roll["applied"] == len(roll["applied_names"])
         v.true("a roll call adds up", counts and len(set(names)) == len(names) == roll["targets"], read, roll)
+
+
+def _counts_as(reply: str) -> str:
+    return "accepted" if reply == "safe" else reply
 
 
 def _answers(h: History, v: Verdict, answers: dict[str, list[Write]], read: Call) -> None:
@@ -64,18 +65,26 @@ def _answers(h: History, v: Verdict, answers: dict[str, list[Write]], read: Call
     shown = dict.fromkeys(roll["accepted_names"], "accepted") | dict.fromkeys(roll["unable"], "unable")
     for device, reply in shown.items():
         given = [a.body for a in answers.get(device, [])]
-        reasons = [body["text"] for body in given if body["reply"] == reply]
-        true = reasons and roll["reasons"].get(device, reasons[0]) in reasons
+        reasons = [body["text"] for body in given if _counts_as(body["reply"]) == reply]
+        reason = roll["reasons"].get(device)
+        withdrawn = reason not in h.texts and any(body["reply"] == "safe" for body in given)
+        true = reasons and (reason is None or reason in reasons or withdrawn)
         v.true("an answer was given", true, read, (device, reply))
     if settled(read) and whole(read) and roll["state"] == "standing":
         for device, writes in answers.items():
             if (
                 device in roll["applied_names"]
                 and writes
+                and not h.is_to_an_earlier_route(writes[-1], read)
                 and writes[-1].tries[-1].ok
                 and h.kept(device, 0, read.end)
             ):
-                v.timely("the last answer holds", shown.get(device) == writes[-1].body["reply"], read, device)
+                v.timely(
+                    "the last answer holds",
+                    shown.get(device) == _counts_as(writes[-1].body["reply"]),
+                    read,
+                    device,
+                )
 
 
 def _everyone(h: History, v: Verdict, order: Write, read: Call) -> None:

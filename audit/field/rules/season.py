@@ -28,7 +28,7 @@ def judge(h: History, v: Verdict) -> None:
                 due.add(
                     ("cancellation_shown" if entry["type"] == "cancelled" else "shown", entry["id"], node)
                 )
-        for roll in h.reads("roll call", node):
+        for roll in h.reads("roll call", node) if h.tiers[node] != "device" else ():
             if roll.end < read.start - 1:
                 due |= {("received", roll.reply["id"], device) for device in roll.reply["applied_names"]}
         for listed in h.reads("maydays", node) if h.tiers[node] != "device" else ():
