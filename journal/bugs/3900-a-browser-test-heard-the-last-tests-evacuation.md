@@ -38,7 +38,7 @@ A fourth run failed "a roll call shows each position's age at any width". By the
 It also ran the suite *shaken*. That delays 15% of the page's calls and replies by up to 0.7 s, 40% of its frames by up to 0.25 s, and 15% of the test's steps by up to 0.9 s. Each click lasts up to 0.15 s.
 
 ### In the console
-Each has a test that fails on the release before.
+Each has a test that fails without its fix.
 
 | fault | how it was known | now |
 | --- | --- | --- |
@@ -75,9 +75,26 @@ That may be why the drill and the audit failed in one full run, which had two mo
 - I suspected that "a radio that never came on" raced an alert of silence. It can't, as such a radio has no `silent_ms`.
 
 ### Counts
-Whole runs, on 32 cores that other builds and tests kept at a load of 100 to 430.
+Whole runs, on 32 cores that other builds and tests kept at a load of 100 to 1,200.
 
-(Being counted.)
+| code | runs | tests that failed |
+| --- | --- | --- |
+| before | 1 plain | none |
+| before | 1 shaken | 2: the incident's age, and a lost click |
+| the first changes | 1 plain | 15, from two mistakes in the new rig and its test |
+| the first changes | 1 shaken | 2: the incident's age, and the retry |
+| the later changes, starved | 2 shaken, and 1 plain that was stopped | 12, as above |
+| all changes | 6 plain and 1 shaken, in a row | none of 210 |
+
+One of the six was in a full `scripts/test`, and two ran 31 files at once. Three more runs were stopped to free the machine, with no failure so far.
+The aim was 15 in a row, and there was not the CPU for it. At the old rate of two in five, seven would pass in a row 3 times in 100. They do not rule out a rate of one in five.
+
+### Trying the pages as a user
+On emulated crew and strike nets with a deputy and 9 radios, by the pages alone: a leader evacuated his division and changed the route, five said that they were safe, one was unable and one radio was killed.
+Both headed the list, and each raised an alert at `ic`. The deputy accounted for the dead radio, `--wait safe` exited 0 only then, and the record had every step. The order was to a unit, and not to an area.
+
+One more fault showed. After `safe` and then a mayday, the card read "Your reason" with the place of safety. That is fixed.
+A leader's phone lists those who are unable or silent, but does not sound for them. On a phone, a unit's page with a team behind a ridge needs a scroll to reach the names. At 1366 by 650 it shows five or six.
 
 ## Test
 The whole browser suite, and `drawing.test.js`.
