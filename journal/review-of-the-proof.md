@@ -23,7 +23,9 @@ The reader is a model that wrote none of these changes. It read each change to a
 | `94c846c1`, `77db2960`: the browser's tests | Waits replace single reads, and two tests no longer depend on the clock. What they assert is the same |
 | `206b9924`, `141aa2db` | The checker is stricter about a leader's account, and the product now does what it already asked of a retired radio |
 | `2be22bd2`: `maybe_unseen` | **The checker is looser,** with cause: an order may have been carried round any crew of the team. That holds only while the radio's own link is down, and a new test has the cases that stay wrong |
-| `e31c39f3`: a retirement that beats a move | An expected failure became an ordinary test with the same symptom, on 2 seeds where it tried up to 64. Three fixed cases were added. No one has shown the reader that either seed failed before the fix |
+| `e31c39f3`: a retirement that beats a move | An expected failure became an ordinary test with the same symptom, on 2 seeds where it tried up to 64. Three fixed cases were added. Its author reports that the second seed shows the symptom on `7d14ccc3`, and that the three fail without the fix |
+| `f9729c59` | It runs ten browser tests at once, and changes none |
+| `d9b3056b`: the field check | It adds rules. **Two old ones are looser,** with cause: a single resource's list is judged for the radio that the reply names, and a crew need not list an order for a radio that has been cut off since before it moved there. The new rules were only skimmed |
 | `f3f69f3e`, `1c23f75e`, `3e4d4275` | They move code, and make the test of the layers stricter. The moved code was not read line by line |
 
 ## The reader's own changes
@@ -33,3 +35,5 @@ Each was read by another model.
 | Change | Verdict |
 | --- | --- |
 | `d14a45c4`: eight tests of `interop`, and the ports of `crates/cli` | Accepted. The test of the GPS no longer bounds the rate in real time, and leaves that to the daemon's test. It is stricter about the bug |
+| `bab303cd`: the checker and overlapping reads | Accepted. A list may now lack a mayday only if it was asked for before any reply had shown that, and the next read catches a lasting fault |
+| `6239d584`: `test_tak_alerts` | Accepted. Only the set-up changes |

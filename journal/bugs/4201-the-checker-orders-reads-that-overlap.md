@@ -24,4 +24,4 @@ A mayday that is truly hidden is still caught, by the first read that is sent af
 
 ## Test
 `a_list_may_lack_a_mayday_that_only_an_overlapping_read_has_shown` in the checker's histories. Its first case is the false alarm, and the other three must still be caught.
-The three histories above pass with the fix. So does that of a later whole drill, which had failed in the same way.
+The three histories above pass with the fix. So do those of three later whole drills, which had failed in the same way.

@@ -11,7 +11,7 @@ The stage `drill`, on a machine whose median fsync was 0.5 to 0.8 s for three mi
 Once a write has taken 5 s, a radio [shows new orders from memory](../../docs/operations.md), and confirms none of them until it is saved. A kill then loses those entries, and the orders come again as repeats.
 The checker allows for that only while a scenario has filled the disk (`entry_saved_by`). It can't see a stall that no scenario asked for.
 
-The failed run kept no history, so that cause is inferred. But the same violation came in two of three short drills in which each process's fsyncs stopped for 11 s in every 30, and in none of about 20 runs of the stage on a disk that did not stall for so long.
+The failed run kept no history, so that cause is inferred. But the same violation came in two of three short drills in which each process's fsyncs stopped for 11 s in every 30, and in none of 14 other runs of the stage.
 
 ## What is left
 The checker could excuse an entry if the history shows a client's write to that radio waiting for 5 s when the entry was shown. That would loosen a judge, so it needs cases of its own that stay wrong.
