@@ -24,6 +24,7 @@ The reader is a model that wrote none of these changes. It read each change to a
 | `206b9924`, `141aa2db` | The checker is stricter about a leader's account, and the product now does what it already asked of a retired radio |
 | `2be22bd2`: `maybe_unseen` | **The checker is looser,** with cause: an order may have been carried round any crew of the team. That holds only while the radio's own link is down, and a new test has the cases that stay wrong |
 | `e31c39f3`: a retirement that beats a move | An expected failure became an ordinary test with the same symptom, on 2 seeds where it tried up to 64. Three fixed cases were added. Its author reports that the second seed shows the symptom on `7d14ccc3`, and that the three fail without the fix |
+| `c929c908`: an old chain's evacuation | It keeps the old assertion, and adds a run in which nothing may be wrong once the nets have settled. The reader did not run it |
 | `f9729c59` | It runs ten browser tests at once, and changes none |
 | `d9b3056b`: the field check | It adds rules. **Two old ones are looser,** with cause: a single resource's list is judged for the radio that the reply names, and a crew need not list an order for a radio that has been cut off since before it moved there. The new rules were only skimmed |
 | `f3f69f3e`, `1c23f75e`, `3e4d4275` | They move code, and make the test of the layers stricter. The moved code was not read line by line |
