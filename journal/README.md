@@ -195,3 +195,4 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [An order carries the revocations that its sender knew](orders-and-revocations.md)
 - [Giving up a move that has lost](lost-moves.md)
 - [Gaps in reaching people](gaps-in-reach.md)
+- [Fresh seeds on links](fresh-seeds-on-links.md)

@@ -30,7 +30,7 @@ Only the last was built.
 
 ## What it gains
 
-We took 80 drawn scenarios with a deputy, and added a partition, a mayday, such a move, the retirement and evacuations by both chains. Half had `--audiences --extras`.
+We took 80 drawn scenarios with a deputy, and added a partition, a mayday, such a move, the retirement and evacuations by both chains. About half had `--audiences --extras`. The build also had [the true slack](true-slack.patch).
 Before the change we ran only the first six and four others, and four of those ten had a list still stale at the check. After it, none of the 80 had. Five had some other finding:
 
 | seeds | finding | cause |

@@ -49,6 +49,14 @@ In [2381455](1583-2381455.toml) and [2381548](1583-2381548.toml), the old chain'
 | 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
 | 1750347 | At the check, a division had a radio in doubt for its notice, and `ic` did not name it | Not traced |
 
+Each was played again in its first draw at `3804d2d4`, where none was wrong, and in four more at `578d68a4`. We did not check that the seeds still draw the scenarios that first failed.
+
+| seed | wrong in the four redraws |
+| --- | --- |
+| 1747035, 1748538, 1750347 | none |
+| [1744184](1583-1744184.toml) | all: a roll call names a radio that was no target |
+| [1745863](1583-1745863.toml) | two: the same nine readings never come whole. [A patch](../open-seeds.patch) has an expected failure for it, which has not been run |
+
 ## Two radios with one name
 
 In [1582256](1583-1582256.toml), 1742394 and 94001878, `ic` lost its disk between two replacements of one radio. Both enrolments then stand, as the manual says, but the checker had one radio for each name. We weighed three ways.

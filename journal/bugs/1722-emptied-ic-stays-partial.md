@@ -27,6 +27,8 @@ A later attempt used real processes, as the first sighting had: 32 nodes with a 
 All its roll calls were whole 4 to 7 s later, in four runs at `431e3c65` and four since roll calls follow departures. Twenty more seeds of the scenario above left none `partial` either.
 The dead link's advert of [1581](1581-finds-on-real-processes.md) could also keep roll calls `partial` for 300 s, and has since been fixed.
 
+At `578d68a4`, four draws of that scenario kept every promise, and no roll call was `partial` at the check.
+
 The first sighting is still not traced, so this stays open.
 
 ## Test

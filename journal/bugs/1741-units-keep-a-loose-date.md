@@ -35,3 +35,4 @@ In [91004466](1741-91004466.toml) the radio's own link was down, so another crew
 of the team while the radio's own link is down, and the seed passes. `another_crews_broken_uplink_leaves_an_order_unseen_only_by_a_radio_that_has_turned_to_that_crew` has the cases that stay wrong.
 
 [93000840](1741-93000840.toml) is still wrong, and the checker is right to say so. The crew that serves the radio has a working ring link to the issuer, and so could have had the age.
+It showed in 17 of 20 redraws at `578d68a4`. [A patch](../open-seeds.patch) has an expected failure for it, which has not been run.

@@ -24,6 +24,8 @@ Changing only when a node lets go of a stray mayday did nothing, as a unit keeps
 The message was looked for again once messages [followed departures](../messages-follow-departures.md), which replaced the code that ruled on moved crews. Seeds 440040 to 440099 with `--audiences --extras` were right, and so were 120 random histories of moves, cuts, restarts and lost disks.
 Two other tests each left a receipt waiting for good, as a device was not told that a retired radio had gone home. One came with that change and was mended in it. The other is [3162](3162-leavers-receipt-awaits-a-retired-crew.md), which needs a sender that has left the team, and the checker does not judge those. So neither is this bug.
 
+At `578d68a4`, eight draws of seed 440064 kept every promise. No message stayed pending in [600 fresh seeds](../fresh-seeds-on-links.md) with the same options.
+
 ## Cost
 None.
 
