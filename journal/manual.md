@@ -33,16 +33,16 @@ Each feature had brought a page, and each fix a sentence. At `431e3c65` the page
 
 ### What is counted
 
-The 47,018 are `wc -w` of the 21 files `docs/*.md` at `431e3c65`, without the README, the changelog or `docs/dev`. Today's count is the same command, so it has every new page and `performance.md`.
+The 47,018 are `wc -w` of the 21 files `docs/*.md` at `431e3c65`, without the README, the changelog or `docs/dev`. The last column is the same command, at the commit that last changed this table, so it has every new page and `performance.md`.
 Three of those 21 are for engineers, and have moved to `docs/dev` uncut: `architecture.md`, `formats.md` and `peers.md`. So a part of the fall is a move, and the table keeps that apart.
 
 | `wc -w` | `431e3c65` | `3804d2d4` | now |
 | --- | ---: | ---: | ---: |
-| the users' pages but `performance.md` | 36,032 | 44,188 | 27,277 |
+| the users' pages but `performance.md` | 36,032 | 44,188 | 27,312 |
 | `performance.md` | 2,814 | 3,023 | 3,023 |
-| **the users' pages** | 38,846 | 47,211 | **30,300** |
+| **the users' pages** | 38,846 | 47,211 | **30,335** |
 | the three that moved | 8,172 | 9,673 | 9,955 |
-| all of those | 47,018 | 56,884 | 40,255 |
+| all of those | 47,018 | 56,884 | 40,290 |
 
 `wc` counts a table's bars and rules as words. They were 3,291 of the 44,188 and are 1,005 now, so that much of the fall is tables that went or became lists.
 
