@@ -54,6 +54,7 @@ fn new_relay_on_a_slow_net(duration_s: u32) -> String {
     )
 }
 
+/// Seed 1 must keep every promise. The other seeds must too, so that one lucky draw can't pass for a fix.
 #[test]
 #[should_panic(expected = "bug 3342")]
 fn open_a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net() {

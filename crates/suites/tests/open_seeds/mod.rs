@@ -59,8 +59,12 @@ fn an_old_chains_evacuation_neither_follows_a_later_joiner_nor_stays_listed_for_
     let report = play(REPLACED_RADIO_ON_NETS);
     let mut examples = report.promises.values().flat_map(|verdict| &verdict.examples);
     assert!(!report.has_lasting_wrong() && !examples.any(|it| it.contains("doesn't bind")), "bug 3004: {report}");
+    // A report keeps few examples, so what is only late could hide that order. Once the nets have settled, nothing can.
+    let report = play(&format!("quiet_s = 300\n{REPLACED_RADIO_ON_NETS}"));
+    assert!(!report.has_wrong(), "bug 3004: {report}");
 }
 
+/// All that is promised of that scenario. The first run has its own seed, and the others make the failure certain.
 #[test]
 #[should_panic(expected = "bug 1833")]
 fn open_nets_settle_after_a_move_amid_lost_disks_and_replaced_radios() {
