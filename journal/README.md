@@ -196,3 +196,4 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Giving up a move that has lost](lost-moves.md)
 - [Gaps in reaching people](gaps-in-reach.md)
 - [Fresh seeds on links](fresh-seeds-on-links.md)
+- [Everything at once, at full size](together.md)

@@ -29,6 +29,8 @@ On a crowded net, [routine turns now give way](../net-openings.md) to newcomers 
 The seeds 92000139, 169, 353, 369, 418, 515, 549 and 585 have still not settled at the check. Five move every device every 18 s.
 In one minute of 92000353, a team's bursts took 50 kB of the channel's 72 kB, and its crews' turns 10 kB more. Those bursts held about 16 kB of records, over half of it orders.
 
+A crowd that joins one crew on radios with a key-up of 100 ms also overloads its net. In [three such runs](../together.md#known-hard-cases), evacuations came after 100 s or more, and in one of them some had not come by the check.
+
 ## Test
 `open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`, which plays a flood of 130 maydays at 9.6 kbps, and then crews of 30. The roll call that names a leaver has no test of its own.
 `nets::an_overloaded_net_carries_evacuations_their_receipts_and_single_maydays_first` holds the part that is mended.

@@ -22,3 +22,6 @@ Only the radios in the crew's [departure](../departures.md) are followed. The li
 The second scenario is on overloaded nets, and its test passed by the draw. On ten other seeds it had not settled by the check in five on `389950af`, and in six on `ebb280a1`, where its own seed has not either.
 So that test now requires no lasting wrong result and no listed order that doesn't bind, which `431e3c65` still fails. That it settles is an expected failure of [1833](1833-nets-lag-after-a-move.md). This is looser than before.
 A second reader refused it for that reason, and because a report keeps only ten examples of a promise, so late ones can hide that order. The test in steps is the sure one.
+
+The test now also plays that scenario with 300 s of quiet, and allows no wrong result of any kind there, so nothing can hide the order. Its first form, with 60 s, is the first run of 1833's expected failure.
+That form fails on `3804d2d4` and passes on `578d68a4`, which has no mend that was meant for it. So it still rests on the draw.

@@ -40,6 +40,8 @@ In the best of about 20 traced runs it was ready 24 s after its start. What is l
 Next, count a replaced head as one that has returned: in `Access::hear`, set `head_back_at` when the head's initial changes. No crew then turned to the standby on seed 1, and the relay was ready at 92 s, where it had not been at 106.
 With that, and with the comparison of tracks put off until the first readings have crossed, one of seeds 1 to 3 passed. Neither is in, as there was no time to run the other tests on them.
 
+[Eight more mends](../together.md#a-teams-new-relay), in [a patch](../net-new-relay.patch), together keep every promise on seeds 1 and 3, and not on 2 and 4. That is no fix, and they have not landed. Seed 1 still fails on `578d68a4`.
+
 ## Test
 `a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net` fails on `c944073a`, as do the next two seeds.
 It passed on `389950af`. It was right, and was made the expected failure `open_a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net` only because no fix was found in time.
