@@ -87,7 +87,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.plot", description=__doc__)
     parser.add_argument("peers", type=Path, help="the --report of bench.peers")
     parser.add_argument("reports", nargs="+", type=Path, help="NAME.json, a report of scenarios/NAME.toml")
-    parser.add_argument("--output", type=Path, default=Path("docs/waits.svg"))
+    parser.add_argument("--output", type=Path, default=Path("waits.svg"))
     args = parser.parse_args()
 
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "echelon", "font.size": 9})

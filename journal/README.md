@@ -111,6 +111,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 ## Speed
 
 - [The release beside two earlier versions](release-timing.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [The bad days and the season, before the release](release-simulations.md)
 - [The baseline](baseline.md)
 - [The speed of an order](orders.md)

@@ -62,3 +62,11 @@ We first meant it to fail on whatever the whole check fails on. Then one whole r
 So the short form fails on any rule of safety, and on a deadline only if the same node is wrong after both quiet minutes. Only the whole check judges lateness.
 
 To make room, the six targets of `simulations` now run at once. We tried the stage with a stand-in for Cargo, and it failed when one target did. Its gain was not measured.
+
+## The idle class, and the longest test
+
+Simulations run beside tests that have deadlines in real time. At nice 19 a thread weighs 15 against a node's 1,024, but some hundreds of them run at once. So they now run in the scheduler's idle class, where a thread weighs 3 and gives way to any that wakes. The gain was not measured by itself.
+
+We first put the builds there too, which was wrong. A writer that gets no CPU holds the file system's locks: eight of them on one core stalled another process's fsync for up to 1.5 s at nice 19, and 2.6 s in the idle class, in one trial each.
+
+The longest test is `long_items::an_issuer_sweeps_all_that_has_ended_however_many_commands_stand_in_between`, at over ten minutes on a busy machine. We had guessed that a lone division's search for relays slowed it. A profile of five seconds says otherwise: 58% is `Framing::role`, which looks through a link's whole backlog of 17,000 notices twice for each frame, and 26% is the tick. An index of evacuations would remove only one of those scans, and was not built.

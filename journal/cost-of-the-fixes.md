@@ -18,7 +18,7 @@ The simulator has no real disk, so the second sync of 203 is not in these figure
 
 ## At `030dbb5`
 
-[Performance](../docs/performance.md#one-division) has the tables. In the simulator, on three seeds, an order's p99 is 535 to 600 ms against 423 to 465 before the fixes, and its confirmation's 1,130 to 1,300 against 1,009 to 1,084.
+[The figures of that time](earlier-figures.md#one-division) have the tables. In the simulator, on three seeds, an order's p99 is 535 to 600 ms against 423 to 465 before the fixes, and its confirmation's 1,130 to 1,300 against 1,009 to 1,084.
 
 One `drill` of 2,242 processes held every promise, and confirmed all 45 evacuations. An order's p99 was 877 ms against 577 on the same seed at `fd34110`, and its confirmation's 1,816 against 1,111.
 A device wrote 17.9 KiB for each event against 12.8, and the division took 8.8% of a core against 6.2. Those runs are from different days, and a few cores were in other use in the new one, so part of that may be the machine.

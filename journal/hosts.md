@@ -144,7 +144,7 @@ on the crowded link. With `121b882` the same faults broke nothing.
 
 ## The full-size runs
 
-[Performance](../docs/performance.md#the-whole-incident) has the figures.
+The results are among [the figures of that time](earlier-figures.md#the-whole-incident).
 
 | run | commit | result |
 | --- | --- | --- |

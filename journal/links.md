@@ -192,7 +192,7 @@ and other seeds fail in their place: a hard scenario that has failed once fails 
 - Seed 59022 shows a summary as fresher than it is. It passed before this round, and is not traced.
 - A node that detours round a poor parent link does not get that parent's summary until it turns back.
 
-[Performance](../docs/performance.md#random-faults) has the count.
+[The figures of that time](earlier-figures.md#random-faults) have the count.
 
 At `49ce4c1`, 29 of seeds 1 to 10,000 fail, and 21 of the new 70,001 to 80,000. Those that looked like wrong answers were read again.
 

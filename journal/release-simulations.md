@@ -4,7 +4,7 @@
 The scenarios for a changing tree and for bad days had only been run shortened. We needed to know which goals the release meets, and whether to spend the last hours on speed.
 
 ## What we ran
-Each file ran once in the simulator, on the new seed 41001. [Performance](../docs/performance.md#bad-days) has the figures. The goals ask for three seeds, so even those that are met are not proved.
+Each file ran once in the simulator, on the new seed 41001. The results are among [the figures of that time](earlier-figures.md#bad-days). The goals ask for three seeds, so even those that are met are not proved.
 
 | p99, s | `ab17874`, on other seeds | now |
 | --- | ---: | ---: |

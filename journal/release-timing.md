@@ -115,3 +115,34 @@ The seeds were 12201 to 12203. The host took a little CPU from the new commit's 
 - No cause of the added CPU, flash or memory was isolated.
 - Each commit ran its own drill and checker. The newer checker is not the same judge, and the whole machine's CPU includes it.
 - The peer benchmark and the scenarios in which `ic` restarts were not timed against an earlier version.
+
+## The end of the round
+
+The method is the same. `7d14ccc3` and `441ad497` have the same node, with departures, nets' roll calls, who is safe, reach and the lists of the gone. Later commits change what private links send only after a revocation, a retirement or a cut, and were not timed again.
+Every promise held in all twelve runs. The seeds were 47101 to 47103 against `431e3c65`, and 47201 to 47203 against the baseline. The host took much CPU from the first run of `431e3c65`, so that one compares nothing.
+
+| p99, ms | 431e3c65 | 7d14ccc3 | 60639a5 | 441ad497 |
+| --- | ---: | ---: | ---: | ---: |
+| order in the inbox | 1,796 / 863 / 828 | 708 / 727 / 699 | 819 / 830 / 898 | 775 / 664 / 674 |
+| order confirmed by name | 2,773 / 1,422 / 1,720 | 1,435 / 1,152 / 1,262 | 1,436 / 1,359 / 1,647 | 1,193 / 1,072 / 1,223 |
+| last confirmation of each order | 3,749 / 1,443 / 1,720 | 1,435 / 1,406 / 1,979 | 2,681 / 4,757 / 6,702 | 1,790 / 1,581 / 1,566 |
+| critical event at `ic` | 2,320 / 1,008 / 957 | 1,005 / 1,007 / 1,307 | 2,798 / 2,322 / 2,529 | 1,342 / 1,285 / 1,030 |
+| age of a position | 20,931 / 14,483 / 15,697 | 18,452 / 14,360 / 15,026 | 32,792 / 29,933 / 34,200 | 15,651 / 15,756 / 17,098 |
+| age of the summary | 2,761 / 2,488 / 2,318 | 3,541 / 3,119 / 2,693 | 17,914 / 16,655 / 17,206 | 2,707 / 2,200 / 2,827 |
+| first waiting order, after a return | 2,056 / 1,276 / 1,183 | 1,913 / 1,581 / 1,997 | 2,061 / 776 / 2,178 | 1,840 / 1,828 / 1,508 |
+| picture, after a return | 4,964 / 4,657 / 4,361 | 8,179 / 4,994 / 6,628 | 21,022 / 25,197 / 18,287 | 4,770 / 7,177 / 8,655 |
+
+| other figures | 431e3c65 | 7d14ccc3 | 60639a5 | 441ad497 |
+| --- | ---: | ---: | ---: | ---: |
+| order in the inbox, median ms | 814 / 621 / 649 | 475 / 488 / 477 | 570 / 585 / 588 | 538 / 407 / 473 |
+| order confirmed, median ms | 1,447 / 1,158 / 1,240 | 899 / 903 / 926 | 1,043 / 1,072 / 1,076 | 969 / 880 / 908 |
+| a device's share of a core, % | 0.32 / 0.23 / 0.23 | 0.23 / 0.23 / 0.23 | 0.15 / 0.15 / 0.15 | 0.25 / 0.23 / 0.22 |
+| the division's, % | 9.4 / 7.3 / 7.4 | 7.7 / 7.5 / 7.5 | 5.6 / 5.4 / 5.4 | 8.2 / 7.3 / 7.2 |
+| flash for each event, KiB | 19.6 / 19.7 / 19.8 | 19.4 / 18.7 / 19.0 | 12.2 / 12.1 / 12.3 | 18.4 / 18.5 / 18.9 |
+| the machine's cores waited for its host, s | 489 / 1 / 5 | 57 / 6 / 149 | 10 / 13 / 17 | 59 / 10 / 5 |
+
+- **The main job is quicker than in both.** Against the baseline the median p99s are 0.81 and 0.83 of its, where the goal was 0.7. The ranges do not overlap.
+- **A team that returns is served later than at `431e3c65`.** In the two undisturbed pairs its first order took 0.3 and 0.8 s longer, and its picture 0.3 and 2.3 s. The summary is about 0.5 s older. None of that was traced.
+- **A device costs what it did at `431e3c65`,** which is half as much again as the baseline, in CPU and in flash. The goals of 0.12% and 8 KiB are missed by a factor of two.
+- On the peer benchmark's single chain, `431e3c65` and `bab303cd` are alike at the p99: 0.88 s to the inbox for both, and 1.32 and 1.30 s to the confirmation, in one run each. The medians to the inbox are 0.52 and 0.47.
+- A roll call of 40,000 now takes 63 ms over HTTP, and 144 with places. [An earlier build](earlier-figures.md#reads-at-incident-command), which did not list who is not safe, took 30 and 65.

@@ -3,7 +3,7 @@ Status: fixed
 # N9: An evacuation waits behind notices for others
 
 ## Found by
-The scenario `long-notices`, where it took 34.5 s against a [goal](../../docs/performance.md#bad-days) of 1.5 s.
+The scenario `long-notices`, where it took 34.5 s against a [goal](../earlier-figures.md#bad-days) of 1.5 s.
 
 ## How it showed
 `ic` gives a hundred notices of 1,000 random characters to one radio, and then evacuates another team of that division. The evacuation came after 71 to 75 s in three simulated runs. Without the notices it took 0.3 to 0.4 s.
