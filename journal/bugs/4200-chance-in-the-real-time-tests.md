@@ -37,7 +37,7 @@ One more was found by reading. The tests of `crates/cli` started each node on a 
 `a_wait_whose_relay_dies_still_names_those_who_were_not_safe` and the repeater's flight under `up` passed in every run, and are unchanged.
 
 ## An overloaded machine
-Twice, at loads of 800 to 1,300, the machine's median fsync rose from 2 ms to between 0.2 and 0.8 s for minutes. Each of these failed once then, and is unchanged:
+Twice, at loads of 800 to 1,300, the machine's median fsync rose from 2 ms to between 0.2 and 0.8 s for minutes. Each of these failed once then. All but the last are unchanged:
 
 | test | what happened |
 | --- | --- |
@@ -47,7 +47,7 @@ Twice, at loads of 800 to 1,300, the machine's median fsync rose from 2 ms to be
 | `test_direwolf`, and the README's evacuation | `--wait` ran out of time |
 | a flood in `test_tak_limits` | A mayday waited behind the flood's, and each took 1 s to save |
 | a slow handset in `test_tak_limits` | The gateway dropped it, after the test had not read it for 40 s |
-| `a_radio_that_is_off_is_ordered_once_and_a_later_roster_takes_that_back` | The post planned a reassignment just after the radio had confirmed one. By reading, the receipt had come before the record of the move. The test should wait for the plan to be empty |
+| `a_radio_that_is_off_is_ordered_once_and_a_later_roster_takes_that_back` | The post planned a reassignment just after the radio had confirmed one. By reading, the receipt had come before the record of the move. The test now waits for the plan to be empty |
 
 The disk itself was mostly idle. A writer that is starved of CPU can hold up other processes' fsyncs: eight on one busy core delayed one by up to 1.5 s at the lowest priority, and by 2.6 s in the idle class. That was one trial of 10 s each, and does not prove that this caused the two stalls.
 

@@ -121,7 +121,8 @@ fn a_radio_that_is_off_is_ordered_once_and_a_later_roster_takes_that_back() {
     assert_eq!([changes(&ground, "--apply"), changes(&ground, "--apply")], ["reassign", ""]);
     ground.start("a2");
     ground.roll_call(ground.json("orders")["commands"][1]["id"].as_str().unwrap(), "a2", "");
-    assert_eq!(changes(&ground, ""), "");
+    // The receipt may come before the record of the move.
+    eventually(|| changes(&ground, "").is_empty().then_some(()));
     ground.assert_evacuates("Ash", "a1 a2");
 }
 
