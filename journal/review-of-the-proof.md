@@ -20,6 +20,7 @@ The reader is a model that wrote none of these changes. It read each change to a
 | `f27b3c0c`, `4fb87e73`: `via` in pages, and unheard radios | Two expected failures became ordinary tests with the same minute. **One promise is weaker:** a radio now shares records with radios of any division, and relies on having been sent their revocations. `security.md` says so |
 | `805d4b56`, `ac00181d`, `578d68a4` | They add four expected failures, all in virtual time, and stop a spin |
 | `be38bf8f`, `ccebdc51`, `cd2992e5` | They add tests or assertions. The test of `ccebdc51` edits a row into the old form, and runs no old disk |
+| the wait in `a_radio_that_is_off_is_ordered_once_and_a_later_roster_takes_that_back` | Read by another model than its author. The plan must still become empty, and a receipt is not promised to come after the record of the move |
 | `94c846c1`, `77db2960`: the browser's tests | Waits replace single reads, and two tests no longer depend on the clock. What they assert is the same |
 | `206b9924`, `141aa2db` | The checker is stricter about a leader's account, and the product now does what it already asked of a retired radio |
 | `2be22bd2`: `maybe_unseen` | **The checker is looser,** with cause: an order may have been carried round any crew of the team. That holds only while the radio's own link is down, and a new test has the cases that stay wrong |
