@@ -1,0 +1,13 @@
+Status: open
+
+# 4062: Three late results that are not traced
+
+Each was only late, and came too close to the release to be traced. None has a test.
+
+| scenario | build | result |
+| --- | --- | --- |
+| `echelon sim --swarm-scenario 750119 --reach --routes --leaders` | `7d14ccc3` | A leader's order was neither given nor refused in time |
+| `echelon sim --swarm-scenario 750143 --reach` | `7d14ccc3` | The position and presence of a mayday's caller were late |
+| `scenarios/reach-no-relay.toml`, seed 12101 | `578d68a4` | Two maydays were late at `ic` |
+
+In three seeds of that last scenario, the slowest maydays took 42 to 52 s to show on the mates' pages, where the goal is 10. The medians were 0.7 to 3.2 s.
