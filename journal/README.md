@@ -161,6 +161,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The outside check of void records and fixes](outside-check-void-records-and-fixes.md)
 - [The outside check of safety, routes and leaders](outside-check-safety.md)
 - [The outside check of reach](outside-check-reach.md)
+- [The final check](final-check.md)
 - [Finding a test that failed once](slow-disk-tests.md)
 - [What the code assumes of other programs](outside-assumptions.md)
 - [What a swarm seed costs](cheaper-seeds.md)
