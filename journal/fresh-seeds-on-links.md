@@ -1,6 +1,6 @@
 # Fresh seeds on links
 
-The aim was 5,000 fresh seeds with `--audiences --extras` and no wrong result. **It is not met.** Only 600 were run, at the lowest priority on a machine that was far too busy, and one was wrong.
+The aim was 5,000 fresh seeds with `--audiences --extras` and no wrong result. **It is not met.** One of 600 was wrong before the last fixes, and five of 2,500 after them.
 
 | build | options | seeds | wrong | late |
 | --- | --- | --- | ---: | ---: |
@@ -11,9 +11,10 @@ The aim was 5,000 fresh seeds with `--audiences --extras` and no wrong result. *
 | `7d14ccc3` | `--answers --routes --leaders` | 750030 to 750059 | 0 | 2 |
 | `7d14ccc3` | `--answers --audiences --extras` | 750060 to 750089 | 0 | 0 |
 | `7d14ccc3` | `--reach --routes --leaders` | 750090 to 750119 | 0 | 1 |
+| `99269c9f` | `--audiences --extras` | 710000 to 712524, but for 712450 to 712474 | [5](bugs/4063-five-wrong-seeds-on-links.md) | 11, one of them also wrong |
 
 Two more runs were stopped, and give no count. That of `bb5fd7d8` from 700600 had shown no failure. That of `7d14ccc3` with `--reach` from 750120 had shown one late seed.
-So no whole run has the fixes of 3541, 3248 or 3280, or the leaders' accounts that `--answers --leaders` now draws.
+The 25 seeds that the last row lacks were stopped too, and one of those was late. Only that row has the fixes of 3541, 3248 and 3280. No run has the leaders' accounts that `--answers --leaders` now draws.
 
 | seeds | result | cause |
 | --- | --- | --- |
