@@ -145,9 +145,12 @@ impl<F: Fn(u32) -> f32> DecoderModel<PRECISION> for Shares<F> {
 pub struct Writer(RangeEncoder<u16, u64>);
 
 impl Writer {
+    /// It grows by whole words, and by one at most for each symbol.
+    pub const WORD_BYTES: usize = size_of::<u16>();
+
     /// The most that `into_bytes` would give.
     pub fn size(&self) -> usize {
-        2 * (self.0.pos().0 + 1)
+        Self::WORD_BYTES * (self.0.pos().0 + 1)
     }
 
     pub fn into_bytes(self) -> Vec<u8> {

@@ -580,7 +580,8 @@ impl<'a> Composer<'a> {
         match self.place(Class::Readings, &Item::Readings(bytes)) {
             Placed::InFrame => self.sent.push(Sent::Readings(devices)),
             Placed::InPieces => self.exchange.readings_in_pieces = devices,
-            Placed::NoRoom => unreachable!("readings are encoded to fit, or may go in pieces"),
+            // They are encoded to fit, or to go in pieces. Should they not, they go again, as if this frame were lost.
+            Placed::NoRoom => devices.into_iter().for_each(|device| self.exchange.telemetry.settle(now, device, false)),
         }
     }
 

@@ -127,6 +127,21 @@ pub struct Coder<'a, C> {
 /// A time, and how many ticks ago it was.
 type Moment = Option<(Time, u32)>;
 
+impl Coder<'_, Writer> {
+    /// Whether an item of entries that ends here takes at most `room` bytes.
+    ///
+    /// Its end is two symbols, which mostly take one word. The more entries there are, the less an end is expected, and
+    /// from about fifty it may take two.
+    pub fn can_end_within(&self, room: usize) -> bool {
+        let spare = room.saturating_sub(self.channel.size());
+        let fits_when_ended = || {
+            let mut ended = self.clone();
+            ended.head(None).is_ok() && ended.channel.size() <= room
+        };
+        spare >= 2 * Writer::WORD_BYTES || (spare > Writer::WORD_BYTES && fits_when_ended())
+    }
+}
+
 impl<'a, C: Channel> Coder<'a, C> {
     fn new(channel: C, catalogue: &'a Catalogue, now: Time) -> Self {
         Self {

@@ -41,8 +41,6 @@ const STALEST_MIN: usize = 96;
 const ROTATION_FLOOR: u8 = 4;
 /// A shorter item is mostly overhead, and yet would count as the readings' turn on the link.
 const CROWDED_ITEM_BYTES_MIN: usize = 64;
-/// What ending an item can add to it.
-const END_BYTES: usize = 3;
 
 /// A track with news. It repeats what the rotation needs of the cursor, as each item looks at all of them.
 #[derive(Clone, Copy)]
@@ -283,9 +281,8 @@ impl Sender {
         let mut coder = Coder::for_entries(Writer::default(), &replica.incident.settings.catalogue, now).ok()?;
         let (mut devices, mut longest_wait) = (Vec::new(), None);
         let is_crowded = self.is_crowded();
-        let fits = |coder: &Coder<Writer>| coder.channel.size() + END_BYTES <= room;
         for unit in self.summaries.due().take(ENTRIES_MAX).collect::<Vec<_>>() {
-            let goes = |coder: &Coder<Writer>| fits(coder) || (must && devices.is_empty());
+            let goes = |coder: &Coder<Writer>| coder.can_end_within(room) || (must && devices.is_empty());
             if self.summaries.write(&mut coder, unit, replica.summaries.get(&unit), goes) {
                 devices.push(unit);
             }
@@ -315,7 +312,7 @@ impl Sender {
                     }
                     Some((coder, flight))
                 };
-                let fitting = written(&run).filter(|(coder, _)| fits(coder));
+                let fitting = written(&run).filter(|(coder, _)| coder.can_end_within(room));
                 let Some((longer, flight)) = fitting.or_else(|| (must && devices.is_empty()).then(|| written(&[]))?)
                 else {
                     self.follow_cursor(id.device);

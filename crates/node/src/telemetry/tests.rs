@@ -1,14 +1,16 @@
 //! The two ends of the codec must stay in step whatever is reported, as a reader that strays reads nonsense.
 
-use echelon_crdt::{Fix, Note, Point, SECOND, Sample, Snapshot, Stat, Time, Totals, Values};
-use echelon_incident::Catalogue;
+use std::sync::Arc;
+
+use echelon_crdt::{Fix, Note, Point, SECOND, Sample, Snapshot, Stat, Time, Totals, Track, TrackId, Values};
+use echelon_incident::{Authority, Catalogue, Incident, NodeId, Settings, Tier, Tree};
 use proptest::prelude::*;
 
-use super::codec::{Base, Coder, NO_SAMPLES};
+use super::codec::{Base, Coder, Head, NO_SAMPLES, Step};
 use super::summaries::SummaryBase;
-use super::{badness, decode_samples, encode_samples};
+use super::{ENTRIES_MAX, Recent, Sender, badness, decode_samples, encode_samples};
 use crate::coding::{Coded, Reader, Writer};
-use crate::replica::Published;
+use crate::replica::{Published, Replica};
 
 const NOW: Time = 1_000 * SECOND;
 
@@ -93,7 +95,46 @@ fn an_item_that_is_coded_against_another_base_is_refused() {
     assert!(taken.iter().all(|&count| count <= 12), "{taken:?} of 1,000 were taken");
 }
 
+/// Bug 6400. The end of a long item took a byte more than there was room for, and its division panicked.
+#[test]
+fn a_crowd_s_readings_fit_whatever_room_they_are_given() {
+    let tree = Tree::from_shape("1x1x4x40".parse().unwrap());
+    let incident = Arc::new(Incident::new(tree, Settings::default(), &Authority::from_seed([1; 32])).unwrap());
+    let mut replica = Replica::new(incident.clone(), incident.tree.find("d1").unwrap(), 0);
+    let first = incident.tree.find("d1-s1-c1-u1").unwrap();
+    let tracks = Vec::from_iter((0..160).map(|place| TrackId { device: NodeId(first.0 + place), incarnation: [1; 4] }));
+    tracks.iter().for_each(|&id| _ = replica.join_track(id, &Track::default()));
+
+    let (recent, mut most_entries) = (Recent::new(Tier::Division), 0);
+    for room in 32..1_000 {
+        let mut sender = Sender::default();
+        tracks.iter().for_each(|&id| sender.mark(NOW, id));
+        let (bytes, devices) = sender.encode(&replica, &recent, |_| false, NOW, room, false).unwrap();
+        assert!(bytes.len() <= room, "{} entries take {} bytes of {room}", devices.len(), bytes.len());
+        most_entries = most_entries.max(devices.len());
+    }
+    assert_eq!(most_entries, ENTRIES_MAX);
+}
+
 proptest! {
+    #[test]
+    fn an_item_ends_within_any_room_that_it_is_said_to(
+        entries in proptest::collection::vec((1..200u32, sample()), 1..=ENTRIES_MAX),
+    ) {
+        let catalogue = Catalogue::default();
+        let (mut writer, mut device) = (Coder::for_entries(Writer::default(), &catalogue, NOW).unwrap(), 0);
+        for (gap, sample) in entries {
+            device += gap;
+            writer.head(Some(Head { device: NodeId(device), parity: false, step: Step::Run })).unwrap();
+            writer.run(&mut Base::default(), &[sample]).unwrap();
+            let mut ended = writer.clone();
+            ended.head(None).unwrap();
+            let bytes = ended.channel.into_bytes().len();
+            prop_assert!((bytes.saturating_sub(8)..bytes).all(|room| !writer.can_end_within(room)));
+            prop_assert!(writer.can_end_within(bytes + 2 * Writer::WORD_BYTES));
+        }
+    }
+
     #[test]
     fn summaries_cross_exactly(summaries in proptest::collection::vec(summary(), 1..5)) {
         let catalogue = Catalogue::default();
