@@ -196,3 +196,37 @@ impl Channel for Reader<'_> {
         self.0.decode_symbol(Shares { count, below }).map_err(|_| Malformed)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Spreads are learned from other nodes' numbers, so they may be anything.
+        #[test]
+        fn any_number_crosses_under_any_spread(
+            typical in prop_oneof![0.0..100f32, any::<u32>().prop_map(|it| it as f32), Just(0.0), Just(f32::INFINITY)],
+            doubt in 0.0..=1f32,
+        ) {
+            let (spread, mut writer) = (Spread { typical, doubt }, Writer::default());
+            let values = || (0..BUCKETS).map(|index| bucket(index).0).chain([u32::MAX]);
+            values().for_each(|value| _ = writer.unsigned(spread, value).unwrap());
+            let bytes = writer.into_bytes();
+            let mut reader = Reader::new(&bytes).unwrap();
+            prop_assert!(values().all(|value| reader.unsigned(spread, 0).ok() == Some(value)));
+        }
+
+        #[test]
+        fn a_symbol_adds_one_word_at_most(symbols in proptest::collection::vec((0.0..=1f32, 0..2u32), 1..200)) {
+            let mut writer = Writer::default();
+            for (chance, value) in symbols {
+                let before = writer.size();
+                writer.symbol(2, |_| chance.powi(8), value).unwrap();
+                prop_assert!(writer.size() <= before + Writer::WORD_BYTES);
+                prop_assert_eq!(writer.clone().into_bytes().len(), writer.size());
+            }
+        }
+    }
+}

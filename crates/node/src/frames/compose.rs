@@ -104,6 +104,10 @@ impl<'a> Composer<'a> {
         }
     }
 
+    fn room(&self) -> usize {
+        self.capacity.saturating_sub(self.payload.len())
+    }
+
     /// Whether every item either fits an empty frame, or is long enough to be cut. A short turn on a net may have to leave one.
     fn is_full_size(&self) -> bool {
         self.capacity >= capacity_within(&self.records, FRAME_BYTES)
@@ -571,7 +575,7 @@ impl<'a> Composer<'a> {
             return;
         }
         // The item's tag and length take three bytes at most.
-        let room = (self.capacity - self.payload.len()).saturating_sub(3);
+        let room = self.room().saturating_sub(3);
         let must = self.payload.is_empty() && self.is_full_size() && self.exchange.outbox.remark_count() < REMARKS_MAX;
         let Records { replica, recent, saver, now, .. } = self.records;
         let encoded = self.exchange.telemetry.encode(replica, recent, |id| saver.is_unnamed(id), now, room, must);
@@ -587,7 +591,7 @@ impl<'a> Composer<'a> {
 
     fn add_backfill(&mut self) {
         let catalogue = &self.records.replica.incident.settings.catalogue;
-        while self.capacity - self.payload.len() > BACKFILL_ROOM_MIN_BYTES
+        while self.room() > BACKFILL_ROOM_MIN_BYTES
             && self.exchange.outbox.has_room_for_backfill()
             && let Some((track, first, samples)) = self.exchange.telemetry.take_backfill(self.records.recent)
         {

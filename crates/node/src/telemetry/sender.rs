@@ -289,9 +289,14 @@ impl Sender {
         }
         for (id, is_in_rotation) in self.turn(ENTRIES_MAX.saturating_sub(devices.len())) {
             let Some(&News { since, is_free: true, .. }) = self.news.get(&id) else { continue };
+            let Some(track) = replica.tracks().get(&id) else {
+                // It has left memory, and a comparison brings it from the disk.
+                self.withdraw(id);
+                continue;
+            };
             longest_wait = longest_wait.max(is_in_rotation.then_some(now - since));
             let is_behind = self.is_behind || is_crowded || longest_wait >= Some(PATIENCE.at(self.period));
-            let (cursor, track) = (self.cursors.entry(id.device).or_default(), &replica.tracks()[&id]);
+            let cursor = self.cursors.entry(id.device).or_default();
             if cursor.turn_to(id, track, recent) {
                 self.owed.pass(id, 0..0, u32::MAX);
             } else {
