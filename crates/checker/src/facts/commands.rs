@@ -1,11 +1,11 @@
 //! Commands as clients issued them, and as nodes listed them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use echelon_api::{self as api, Command, CommandKind, CommandState, NewCommand, Partial};
+use echelon_api::{self as api, Answer, Command, CommandKind, CommandState, NewCommand, Partial};
 use echelon_incident::NodeId;
 
-use super::{Call, Read, Setup, Write};
+use super::{Call, Fate, Read, Setup, Write};
 use crate::findings::Findings;
 use crate::history::{Micros, RollCallChange, RollList};
 use crate::report::Promise;
@@ -26,6 +26,8 @@ pub struct Issue {
     pub by: Option<String>,
     /// From the reply.
     pub id: Option<Id>,
+    /// From a stolen relay's reply, which does not prove that the order counts anywhere else.
+    pub thiefs_id: Option<Id>,
     /// It is the notice that tells a device of its mayday's clearing, so the node writes its text.
     pub is_clearing: bool,
     /// The earlier orders of its evacuation. The first began it.
@@ -47,6 +49,7 @@ impl Issue {
             due,
             label: None,
             id: None,
+            thiefs_id: None,
             is_clearing: false,
             by: None,
             replaces: Vec::new(),
@@ -147,9 +150,11 @@ impl Commands {
 
     /// A replacement is for those whom the orders that it names are for. `None` if no call was answered with their ids.
     pub fn replacement(&self, command: &NewCommand, due: Micros) -> Option<Issue> {
-        let find = |name: &String| self.issues.iter().find(|old| old.value.id.is_some_and(|id| self.name(id) == name));
+        let id_of = |issue: &Issue| issue.id.or(issue.thiefs_id);
+        let find =
+            |name: &String| self.issues.iter().find(|old| id_of(&old.value).is_some_and(|id| self.name(id) == name));
         let olds = command.replaces.iter().map(|name| Some(&find(name)?.value)).collect::<Option<Vec<_>>>()?;
-        let replaces = olds.iter().flat_map(|old| old.replaces.iter().copied().chain(old.id)).collect();
+        let replaces = olds.iter().flat_map(|old| old.replaces.iter().copied().chain(id_of(old))).collect();
         let Issue { command: old, target, list, .. } = olds.first()?;
         let (targets, area) = (old.targets.clone(), old.area.clone());
         let command = NewCommand { target: old.target.clone(), targets, area, ..command.clone() };
@@ -160,10 +165,31 @@ impl Commands {
             due,
             label: None,
             id: None,
+            thiefs_id: None,
             is_clearing: false,
             by: None,
             replaces,
         })
+    }
+
+    /// A radio whose holder says `unable` takes back their `safe` on every other evacuation that it holds. A history doesn't say which
+    /// those are, so each such answer may or may not have been given.
+    pub fn spread_unables(&mut self) {
+        let mut said_safe = BTreeMap::<NodeId, BTreeSet<Id>>::new();
+        for write in std::mem::take(&mut self.answers) {
+            let (call, (id, answer)) = (write.call, write.value.clone());
+            let orders = said_safe.entry(call.node).or_default();
+            self.answers.push(write);
+            match answer.reply {
+                _ if call.fate == Fate::Refused => {}
+                Answer::Safe => _ = orders.insert(id),
+                Answer::Accepted => {}
+                Answer::Unable => {
+                    let (call, others) = (Call { fate: Fate::Unknown, ..call }, orders.iter().filter(|&&it| it != id));
+                    self.answers.extend(others.map(|&other| Write { call, value: (other, answer.clone()) }));
+                }
+            }
+        }
     }
 
     /// Each time that a list or a roll call showed a command.

@@ -324,6 +324,7 @@ impl Facts {
     /// Judges what had to wait for replies that were still to come.
     pub fn settle(&mut self, findings: &mut Findings) {
         self.distrust_stolen_relays();
+        self.commands.spread_unables();
         self.shown.settle(&self.setup, &mut self.events, findings);
     }
 }

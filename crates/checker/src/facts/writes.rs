@@ -146,6 +146,7 @@ impl Facts {
                     due,
                     label: None,
                     id: None,
+                    thiefs_id: None,
                     is_clearing: true,
                     by: None,
                     replaces: Vec::new(),
@@ -188,7 +189,12 @@ impl Facts {
         let pending = self.pending.remove(&id).ok_or_else(|| HistoryError(format!("call {id} is not in flight")))?;
         let fate = match outcome {
             // What a stolen relay has saved may or may not count anywhere else.
-            Outcome::Reply(_) if pending.call.is_stolen => return Ok(()),
+            Outcome::Reply(reply) if pending.call.is_stolen => {
+                if let (Reply::Issued(issued), Some((Kind::Issue, slot))) = (reply, pending.slot) {
+                    self.commands.issues[slot].value.thiefs_id = Some(self.commands.id(&issued.id));
+                }
+                return Ok(());
+            }
             Outcome::Reply(_) => Fate::Saved,
             Outcome::Refused(error) if error.code == ErrorCode::OutcomeUnknown => {
                 if !pending.is_leaders {

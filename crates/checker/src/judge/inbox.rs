@@ -197,6 +197,8 @@ impl<'a> Replay<'a> {
         let before = self.taken.insert(entry.id, entry);
         // A repeat may follow an entry that went with a lost disk, even if a later restore brings that entry back.
         let twice = if is_applied { before.map(|before| before.seen) } else { entry.already_there };
+        let stands_again = !is_applied && before.is_some_and(|before| self.has_thiefs_route_since(order, before));
+        let twice = twice.filter(|_| !stands_again);
         findings.check(Promise::OnceInOrder, twice.is_none(), || {
             format!("{}, which was in its inbox at {}", what(), Secs(twice.unwrap_or_default()))
         });
@@ -216,13 +218,20 @@ impl<'a> Replay<'a> {
         });
 
         if !is_applied {
-            let is_needless = self.is_needless(entry, order);
+            let is_needless = !stands_again && self.is_needless(entry, order);
             self.repeats.all += 1;
             self.repeats.needless += u64::from(is_needless);
             findings.check_as(Breach::Late, Promise::OnceInOrder, !is_needless, || {
                 format!("{}, needlessly: it had been ready and in touch, and no one had started or moved", what())
             });
         }
+    }
+
+    /// A route that a thief's had replaced in the inbox enters it once more when the theft is known.
+    fn has_thiefs_route_since(&self, order: &Order, shown: &Appearance) -> bool {
+        let routes = self.truth.orders.other_routes(order);
+        let mut thiefs = routes.filter(|other| other.call.is_stolen && other.issue.replaces.contains(&order.id));
+        thiefs.any(|thiefs| self.taken.get(&thiefs.id).is_some_and(|entry| entry.seen >= shown.seen))
     }
 
     /// Whether `later` could not be applied without `earlier`, which had bound the device all along. Once a repeat

@@ -27,6 +27,25 @@ struct Calls<'a> {
     accounts: Vec<(Call, &'a Account)>,
 }
 
+/// Bad news of a device on the evacuation's other routes, which counts on this one too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Setback {
+    Accepted,
+    Unable,
+    Removal,
+}
+
+impl Calls<'_> {
+    fn setbacks(&self) -> impl Iterator<Item = (Call, Setback)> {
+        let answers = self.answers.iter().filter_map(|&(call, answer)| match answer.reply {
+            Answer::Accepted => Some((call, Setback::Accepted)),
+            Answer::Unable => Some((call, Setback::Unable)),
+            Answer::Safe => None,
+        });
+        answers.chain(self.accounts.iter().filter(|it| it.1.is_removal).map(|it| (it.0, Setback::Removal)))
+    }
+}
+
 /// How often a device is in each list.
 #[derive(Clone, Copy, Default)]
 struct Shown([i8; RollList::COUNT]);
@@ -56,6 +75,7 @@ struct Case<'a> {
     reader: NodeId,
     device: NodeId,
     calls: &'a Calls<'a>,
+    elsewhere: Vec<(Call, Setback)>,
     rolls: &'a [Roll],
     /// How it was shown, by the places of the reads in `rolls`.
     stretches: Vec<(Range<usize>, Shown)>,
@@ -83,8 +103,10 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
             safety.details.iter().for_each(|shown| details.entry(&shown.device).or_default().push((roll, shown)));
         }
         for (device, stretches) in replay(truth, order, rolls, findings) {
+            let others = truth.orders.other_routes(order).filter_map(|other| calls.get(&(other.id, device)));
+            let elsewhere = others.flat_map(Calls::setbacks).collect();
             let (calls, has_called_mayday) = (calls.get(&(id, device)).unwrap_or(&no_calls), callers.contains(&device));
-            let case = Case { truth, order, reader, device, calls, rolls, stretches, has_called_mayday };
+            let case = Case { truth, order, reader, device, calls, elsewhere, rolls, stretches, has_called_mayday };
             case.judge_causes(findings);
             case.judge_answers(findings);
             case.judge_accounts(findings);
@@ -244,8 +266,13 @@ impl Case<'_> {
     /// Whether a "safe" can end with no later answer: by a mayday, by a move inside the area, or by what a lost disk had said.
     fn may_not_hold(&self) -> bool {
         let has_lost_disk = !self.truth.facts.faults.of(self.device).losses.is_empty();
-        let has_others = self.calls.answers.iter().any(|(_, answer)| answer.reply != Answer::Safe);
+        let has_others = self.calls.answers.iter().any(|(_, answer)| answer.reply != Answer::Safe)
+            || self.elsewhere_but(Setback::Removal).next().is_some();
         self.has_called_mayday || self.order.issue.command.area.is_some() || (has_lost_disk && has_others)
+    }
+
+    fn elsewhere_but(&self, kind: Setback) -> impl Iterator<Item = Call> {
+        self.elsewhere.iter().filter(move |it| it.1 != kind).map(|it| it.0)
     }
 
     fn judge_answers(&self, findings: &mut Findings) {
@@ -260,6 +287,8 @@ impl Case<'_> {
                     findings,
                 );
             } else if !self.may_not_hold() {
+                let later = self.elsewhere_but(Setback::Removal).filter(|other| other.done >= call.sent);
+                let until = later.map(|other| other.sent).fold(until, u64::min);
                 let lacks_it = |shown: Shown| shown.has(RollList::NotSafe) || shown.has(RollList::Accounted);
                 self.expect((call, until), lacks_it, "as not safe despite that answer", findings);
                 let is_bare = |shown: Shown| shown.has(RollList::Safe) && !shown.has(RollList::Detailed);
@@ -289,7 +318,9 @@ impl Case<'_> {
                 let next = accounts[place..].iter().find(|later| self.may_override(later, call));
                 self.expect((call, sent_of(next)), is_accounted, "as accounted for despite the removal", findings);
             } else if !self.has_called_mayday {
-                let (until, lacks_it) = (first_unable.min(first_removal), |shown: Shown| shown.has(RollList::NotSafe));
+                let elsewhere = self.elsewhere_but(Setback::Accepted).map(|other| other.sent);
+                let until = elsewhere.fold(first_unable.min(first_removal), u64::min);
+                let lacks_it = |shown: Shown| shown.has(RollList::NotSafe);
                 self.expect((call, until), lacks_it, "as not safe despite the account", findings);
             }
         }

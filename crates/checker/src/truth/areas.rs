@@ -70,14 +70,15 @@ impl Truth<'_> {
         let [may_be_out, may_be_in, has_fix] =
             [may_be_out, may_be_in, has_fix].map(|all| Spans::from_iter(all.into_iter().rev()));
         let starting: Spans = faults.starts.iter().map(|&start| (start, start + FIRST_FIX_WITHIN + SLACK)).collect();
-        // One who has left the area by the old route is still bound.
+        // One who has left the area by another route is still bound.
         let since_old = self
             .orders
             .replaced_by(order)
-            .filter_map(|old| self.in_area(old, device).maybe.within(old.sent, NEVER).first());
+            .filter_map(|old| self.in_area(old, device).maybe.within(old.sent, NEVER).first())
+            .fold(self.showed_other_route_from(order, device), u64::min);
         InArea {
             surely: may_be_out.or(&starting.minus(&has_fix)).complement(),
-            maybe: may_be_in.or(&has_fix.complement()).or(&Spans::of(since_old.min().unwrap_or(NEVER), NEVER)),
+            maybe: may_be_in.or(&has_fix.complement()).or(&Spans::of(since_old, NEVER)),
         }
     }
 }

@@ -56,11 +56,26 @@ impl Truth<'_> {
         unproved.map(|moved| moved.call.sent).fold(self.may_have_old_route_from(order, device), u64::min)
     }
 
-    /// From when a radio may have shown an order that this one replaces, or been followed by one. Or else [`NEVER`].
+    /// From when a radio may have shown another route of the evacuation, or been followed by one that this replaces. Or else [`NEVER`].
     pub(super) fn may_have_old_route_from(&self, order: &Order, device: NodeId) -> Micros {
         let from = |old: &Order| self.may_have_shown_from(old, device).min(self.may_be_awaited_from(old, device));
         let olds = self.orders.replaced_by(order).filter(|_| self.tree.is_device(device));
-        olds.map(from).min().unwrap_or(NEVER)
+        olds.map(from).fold(self.showed_other_route_from(order, device), u64::min)
+    }
+
+    /// When a client first saw one in its inbox. Or else [`NEVER`].
+    pub(super) fn showed_other_route_from(&self, order: &Order, device: NodeId) -> Micros {
+        let entries = &self.facts.inboxes[device.0 as usize].appearances;
+        let shown = self.orders.other_routes(order).filter_map(|other| entries.iter().find(|it| it.id == other.id));
+        shown.map(|entry| entry.earliest).min().unwrap_or(NEVER)
+    }
+
+    /// Whether another route of the evacuation can have had it on its roll by `at`, which puts it on this one's too.
+    pub fn may_be_on_other_roll(&self, order: &Order, device: NodeId, at: Micros) -> bool {
+        self.orders.other_routes(order).filter(|other| other.sent <= at).any(|other| {
+            let from = if self.listed(other, device) == Some(false) { other.sent } else { 0 };
+            self.seemed_bound(other, device).touches(from, at) || self.may_be_awaited_from(other, device) <= at
+        })
     }
 
     /// It may have shown an order and lost its disk before any client looked.

@@ -1,5 +1,7 @@
 //! Which commands exist, and when each stood.
 
+use std::collections::BTreeMap;
+
 use echelon_api::{CommandKind, CommandState, EntryType};
 use echelon_incident::NodeId;
 
@@ -62,6 +64,11 @@ impl Order<'_> {
         self.issue.command.kind == CommandKind::Reassign
     }
 
+    /// The order that began its evacuation.
+    pub fn first(&self) -> Id {
+        self.issue.replaces.first().copied().unwrap_or(self.id)
+    }
+
     /// The orders that would bind as it does, with one target each.
     pub fn parts(&self) -> impl Iterator<Item = Self> {
         let targets = self.list.iter().copied().chain(self.list.is_empty().then_some(self.target));
@@ -93,6 +100,8 @@ pub struct Orders<'a> {
     by_id: Vec<Option<Order<'a>>>,
     /// By node: the commands whose target it is.
     addressed: Vec<Vec<Id>>,
+    /// By an evacuation's first order, its later ones.
+    later_routes: BTreeMap<Id, Vec<Id>>,
 }
 
 /// Whether a node's account of a command is what this call asked for.
@@ -160,12 +169,16 @@ impl<'a> Orders<'a> {
             faults.dead.within(came, faults.gone.unwrap_or(NEVER))
         };
         let anyone_dead = tree.nodes().fold(Spans::default(), |all, node| all.or(&down(node)));
-        let mut orders = Self { facts, by_id: Vec::new(), addressed: vec![Vec::new(); tree.node_count() as usize] };
+        let addressed = vec![Vec::new(); tree.node_count() as usize];
+        let mut orders = Self { facts, by_id: Vec::new(), addressed, later_routes: BTreeMap::new() };
         for (index, call) in calls_by_id(facts).into_iter().enumerate() {
             let order =
                 call.map(|call| order(facts, Id(index as u32), call, seen[index], &cancels[index], &anyone_dead));
             if let Some(order) = &order {
                 orders.addressed[order.target.0 as usize].push(order.id);
+                if order.first() != order.id {
+                    orders.later_routes.entry(order.first()).or_default().push(order.id);
+                }
             }
             orders.by_id.push(order);
         }
@@ -207,6 +220,13 @@ impl<'a> Orders<'a> {
     /// The earlier orders of its evacuation.
     pub fn replaced_by(&self, order: &Order<'a>) -> impl Iterator<Item = &Order<'a>> {
         order.issue.replaces.iter().filter_map(|&id| self.get(id))
+    }
+
+    /// Every other order of its evacuation, whether earlier, later or a rival.
+    pub fn other_routes(&self, order: &Order) -> impl Iterator<Item = &Order<'a>> {
+        let (first, own) = (order.first(), order.id);
+        let routes = self.later_routes.get(&first).into_iter().flatten().copied().chain([first]);
+        routes.filter(move |&id| id != own).filter_map(|id| self.get(id))
     }
 
     pub fn get(&self, id: Id) -> Option<&Order<'a>> {

@@ -37,6 +37,22 @@ fn a_stolen_relays_order_is_owed_to_no_one_and_wrong_for_one_who_has_the_news() 
 }
 
 #[test]
+fn a_stolen_relay_may_change_the_route_of_its_own_order() {
+    let (mut history, first) =
+        (with_theft(), InboxEntry { issuer: "d2-s1".into(), ..entry(EntryType::Applied, "first") });
+    let command = NewCommand::new(first.kind, "d2-s1", first.text.clone());
+    let issued = serde_json::from_str(r#"{"issued": {"id": "first", "issuer": "d2-s1", "devices": 1}}"#).unwrap();
+    history.add(write(s(62), THIEF, Request::Issue { command, key: None }, Outcome::Reply(issued)));
+    let changed = InboxEntry { id: "changed".into(), text: "north".into(), replaces: vec![first.id.clone()], ..first };
+    history.deliver(WITNESS, s(65), changed.clone());
+    history.breaks(&[Promise::Saved], "which no client issued");
+
+    let command = NewCommand { replaces: changed.replaces, ..NewCommand::new(changed.kind, "", changed.text) };
+    history.add(write(s(64), THIEF, Request::Issue { command, key: None }, Outcome::Unknown));
+    history.passes();
+}
+
+#[test]
 fn a_stolen_relays_cancellation_is_wrong_for_one_who_has_the_news() {
     let cancelled_at = |at| {
         let mut history = with_theft();

@@ -370,17 +370,18 @@ impl<'a> Replay<'a> {
         self.deeds.answers.get(&(self.order.id, device)).map_or(&[], Vec::as_slice)
     }
 
+    /// An "unable" to another route of the evacuation stays in view.
+    fn unables_elsewhere(&self, device: NodeId) -> impl Iterator<Item = Call> {
+        let routes = self.truth.orders.other_routes(self.order);
+        let answers = routes.filter_map(move |other| self.deeds.answers.get(&(other.id, device))).flatten();
+        answers.filter(|(_, said)| *said == Answer::Unable).map(|&(call, _)| call)
+    }
+
     fn judge_answer(&self, roll: &Roll, device: NodeId, answer: Answer, findings: &mut Findings) {
-        // An "unable" to another route of the evacuation stays in view.
-        let first = self.order.issue.replaces.first().filter(|_| answer == Answer::Unable);
-        let is_other_route =
-            |other: &&Order| first.is_some_and(|first| other.issue.replaces.first().unwrap_or(&other.id) == first);
-        let others = self.truth.orders.iter().take_while(|_| first.is_some()).filter(is_other_route);
-        let earlier = others.filter_map(|other| self.deeds.answers.get(&(other.id, device))).flatten();
-        let said =
-            self.answers(device).iter().chain(earlier).any(|(call, said)| {
-                (*said == Answer::Unable) == (answer == Answer::Unable) && call.sent <= roll.read.at
-            });
+        let is_unable = answer == Answer::Unable;
+        let here = self.answers(device).iter().filter(|(_, said)| (*said == Answer::Unable) == is_unable);
+        let elsewhere = self.unables_elsewhere(device).filter(|_| is_unable);
+        let said = here.map(|&(call, _)| call).chain(elsewhere).any(|call| call.sent <= roll.read.at);
         findings.check(Promise::TrueAcknowledgments, said, || {
             format!("{} named {} as {answer:?}, which no one had said", self.what(roll), self.truth.name(device))
         });

@@ -67,6 +67,7 @@ impl Replay<'_> {
         let took_it_then = |entry: &&Appearance| truth.may_take(order, device).touches(entry.earliest, entry.seen);
         truth.seemed_bound(order, device).touches(from, to)
             || truth.may_be_awaited_from(order, device) <= to
+            || truth.may_be_on_other_roll(order, device, to)
             || (self.is_in(RollList::Applied, device)
                 && self.deeds.taken.get(&(order.id, device)).is_some_and(took_it_then))
     }
@@ -172,6 +173,8 @@ impl Replay<'_> {
                 // It gives way to an answer on a lost disk that it can't be proved to follow.
                 && (*last != Answer::Safe || faults.losses.is_empty())
                 && answers.iter().all(|(other, said)| said == last || other.done < call.sent)
+                // A later `unable` on another route is shown on this one too.
+                && (*last == Answer::Unable || self.unables_elsewhere(device).all(|other| other.done < call.sent))
         });
         if let Some(&(_, answer)) = last {
             let list = if answer == Answer::Unable { RollList::Unable } else { RollList::Accepted };
