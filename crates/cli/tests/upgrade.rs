@@ -3,6 +3,8 @@
 mod common;
 #[path = "upgrade/moves.rs"]
 mod moves;
+#[path = "upgrade/routes.rs"]
+mod routes;
 #[path = "upgrade/season.rs"]
 mod season;
 
@@ -18,8 +20,9 @@ const UNITS: [&str; 5] = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"];
 const THIRD_CREW: &str = "d1-s1-c3";
 /// The release never ran it.
 const NEWCOMER: &str = "d1-s1-c2-u2";
-/// These follow the clock or the links, last for one start, or are opaque.
-const FLEETING: [&str; 12] = [
+/// These follow the clock or the links, last for one start, or are opaque. `routes` compares who is not safe by name.
+const FLEETING: [&str; 13] = [
+    "not_safe",
     "targets_age_ms",
     "age_ms",
     "last_position_age_ms",
