@@ -94,7 +94,7 @@ impl Safe {
     }
 
     fn may_be_belied_in(&self, circle: Circle, area: &Ground) -> bool {
-        self.place.is_none_or(|place| circle.reach_from(place) > Self::ZONE_RADIUS_M)
+        (self.is_place_old || self.place.is_none_or(|place| circle.reach_from(place) > Self::ZONE_RADIUS_M))
             && area.distance_m(circle.centre) <= Area::MARGIN_M + circle.radius_m
     }
 }

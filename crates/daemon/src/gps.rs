@@ -27,6 +27,8 @@ use crate::handle::Handle;
 
 const USUAL_PORT: u16 = 2947;
 const PATIENCE: Duration = Duration::from_secs(5);
+/// The node judges each fix as it comes, saved or not, so a stalled disk must not keep the next from it.
+const SAVING_WAIT: Duration = Duration::from_secs(2);
 const LINE_BYTES_MAX: u64 = 256 * 1024;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -111,9 +113,12 @@ impl Follower {
             if let Some((point, made_by)) = fix.filter(|_| is_recent(asked_at)) {
                 let made_by = now.saturating_sub(since_boot.saturating_sub(made_by));
                 let (class, position, uptime_ms) = (EventClass::Telemetry, Some(point), Some(asked_at.min(made_by)));
-                let event = NewEvent { position, error_m, uptime_ms, ..NewEvent::new(class) };
-                let saved = self.node.call(Request::Emit { event, key: None }).await;
-                self.note(saved.err().map(|refusal| refusal.message));
+                let latest_uptime_ms = Some(made_by);
+                let event = NewEvent { position, error_m, uptime_ms, latest_uptime_ms, ..NewEvent::new(class) };
+                self.note(match timeout(SAVING_WAIT, self.node.call(Request::Emit { event, key: None })).await {
+                    Ok(saved) => saved.err().map(|refusal| refusal.message),
+                    Err(_) => Some("the disk is slow to save it".into()),
+                });
                 fixed_at = now;
             } else if !is_recent(fixed_at) {
                 self.note(Some(if has_receiver { "it has no new fix" } else { "gpsd has no receiver" }.into()));
@@ -134,5 +139,50 @@ pub async fn follow(GpsAddress(place): GpsAddress, node: Handle, data: PathBuf) 
         let Err(error) = follower.converse(&place).await;
         follower.note(Some(format!("can't read gpsd at {place}: {error}")));
         sleep(POLL_GAP).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::handle::Message;
+
+    /// Its receiver has moved at every poll.
+    async fn serve_as_gpsd(listener: TcpListener) {
+        let (mut stream, mut lat) = (BufReader::new(listener.accept().await.unwrap().0), 39.0);
+        while stream.read_line(&mut String::new()).await.is_ok_and(|bytes| bytes > 0) {
+            lat += 0.001;
+            let poll = json!({"class": "POLL", "tpv": [{"mode": 3, "lat": lat, "lon": -121.5}]});
+            stream.write_all(format!("{poll}\n").as_bytes()).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_fix_that_waits_for_the_disk_holds_back_no_later_one() {
+        let (listener, data) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
+        let address = format!("gpsd://{}", listener.local_addr().unwrap()).parse().unwrap();
+        let ((node, mut messages), mut unanswered) = (Handle::new(), Vec::new());
+        tokio::spawn(serve_as_gpsd(listener));
+        tokio::spawn(follow(address, node, data.path().to_owned()));
+        let status = json!({"status": {"node": "u1", "tier": "device", "state": "ready", "counters": {}, "links": []}});
+        let take_two_fixes = async {
+            while unanswered.len() < 2 {
+                match messages.recv().await.unwrap() {
+                    Message::Call(_, request, responder) if *request == Request::Status => {
+                        _ = responder.send(Ok(serde_json::from_value(status.clone()).unwrap()));
+                    }
+                    Message::Call(_, request, responder) => {
+                        // Its earliest time alone would make it look older than another source's fix.
+                        assert!(matches!(*request, Request::Emit { event, .. } if event.latest_uptime_ms.is_some()));
+                        unanswered.push(responder);
+                    }
+                    _ => {}
+                }
+            }
+        };
+        timeout(Duration::from_secs(60), take_two_fixes).await.expect("a second fix comes");
     }
 }

@@ -190,6 +190,7 @@ impl Interest {
                 None => self.has_over(tree, id.issuer()),
             }
             || self.serves_followed(replica, id)
+            || replica.may_return_into(id, entry).is_some_and(|radios| self.served().any(|it| it.meets(radios)))
             // Those whom it is for may have left the unit that gave the old route, which must not go on showing that.
             || entry.replaces().iter().any(|old| self.has_over(tree, old.issuer()))
     }

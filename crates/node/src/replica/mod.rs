@@ -20,6 +20,7 @@ mod past;
 pub(crate) mod repack;
 mod resting;
 mod retree;
+mod returns;
 mod silences;
 mod start_order;
 mod summary;

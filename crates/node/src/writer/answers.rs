@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use echelon_api::{Answer, Answered, ApiError, ErrorCode, MESSAGE_BYTES_MAX, NewAnswer, PEOPLE_MAX};
-use echelon_crdt::{Area, CommandId, Detail, IdSet, IssuedAt, Point, Receipts, SECOND, Safe, Said};
+use echelon_crdt::{Area, CommandId, Detail, GivenFix, IdSet, IssuedAt, Receipts, SECOND, Safe, Said};
 
 use super::{Draft, Drafting, Writing};
 use crate::client::{Outcome, bad_request, check_length};
@@ -94,7 +94,7 @@ impl Writing<'_> {
 
     /// For each new measured fix, and at every tick, as a lost disk's "safe" may have come back since the last fix. The withdrawal does
     /// not wait for the disk, as it is the safe side.
-    pub(super) fn withdraw_safe_if_belied(&mut self, fix: Option<Point>) {
+    pub(super) fn withdraw_safe_if_belied(&mut self, fix: Option<&GivenFix>) {
         let (replica, me, fixes) = (&*self.sync.replica, self.sync.me, &mut self.own.fixes);
         let (bare, mut belied, mut judged) = (Safe::default(), Vec::new(), BTreeSet::new());
         for (id, entry) in self.sync.is_device.then(|| replica.evacuations_in_force()).into_iter().flatten() {
@@ -109,7 +109,8 @@ impl Writing<'_> {
                 (!fixes.judged.contains(&(id, by)) && fixes.trail.may_belie(safe, &area))
                     || replica.is_back_inside(me, by, safe, &area)
             };
-            if fix.is_some_and(|fix| safe.is_belied_by(fix, &area))
+            let fix = fix.filter(|fix| by != Some(self.sync.incarnation) || !fixes.is_from_before(fix, entry, safe));
+            if fix.is_some_and(|fix| safe.is_belied_by(fix.point, &area))
                 || (by != Some(self.sync.incarnation) && was_belied())
             {
                 belied.push(id);

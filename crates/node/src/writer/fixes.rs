@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 
 use echelon_api::{ApiError, ErrorCode, EventClass, NewEvent, Request, is_mayday_kind};
 use echelon_crdt::{
-    Area, CommandId, Course, GivenFix, Incarnation, MILLISECOND, Note, Point, SECOND, Sighting, SourceId, Time, Trail,
-    fingerprint,
+    Area, CommandId, Course, Entry, GivenFix, Incarnation, MILLISECOND, Note, Point, SECOND, Safe, Sighting, SourceId,
+    Time, Trail, fingerprint,
 };
 
 use super::{Drafting, Own, Writing};
 use crate::RequestId;
 use crate::client::Lookup;
+use crate::disk::Table;
 
 /// Telemetry that was measured longer before its saving has an unknown age.
 const NEW_WITHIN_MS: u64 = 10_000;
@@ -55,6 +56,13 @@ impl Fixes {
             && self.course.is_outside(&ground, now)
             && self.unsaved.iter().all(|(_, fix)| fix.is_clear_of(&ground, 0.0))
     }
+
+    /// Whether a fix is from the way out: older than both the radio's position and an answer of this start. It then says nothing of
+    /// where the holder has gone since. An answer with no date may have come before it.
+    pub(super) fn is_from_before(&self, fix: &GivenFix, order: &Entry, safe: &Safe) -> bool {
+        let said_after = order.issued.known().zip(safe.after_s).map(|(at, after_s)| at + Time::from(after_s) * SECOND);
+        self.newest.get().min(said_after) > Some(fix.latest + MILLISECOND)
+    }
 }
 
 impl Own {
@@ -72,7 +80,7 @@ fn has_reversed_bounds(event: &NewEvent) -> bool {
     event.latest_uptime_ms.is_some() && event.latest_uptime_ms < event.uptime_ms
 }
 
-fn is_telemetry(event: &NewEvent) -> bool {
+pub(super) fn is_telemetry(event: &NewEvent) -> bool {
     event.class == EventClass::Telemetry && !event.kind.as_deref().is_some_and(is_mayday_kind)
 }
 
@@ -105,9 +113,14 @@ impl Lookup<'_> {
         GivenFix { source: source_of(event), point, error_m, is_measured: !event.estimated, earliest, latest }
     }
 
+    /// A repeat of a write that has been saved gives no fix. If the disk can't say, it counts as new.
     pub fn place_in(&self, request: &Request) -> Option<GivenFix> {
-        let Request::Emit { event, .. } = request else { return None };
-        Some(self.fix_of(event, self.parse_measured(event).ok()?.point?))
+        let Request::Emit { event, key } = request else { return None };
+        let point = self.parse_measured(event).ok()?.point?;
+        let first = key.as_ref().and_then(|key| {
+            self.saver.get::<(u64, String)>(&Table::Replies.key(blake3::hash(key.as_bytes()).as_bytes())).ok()?
+        });
+        first.is_none_or(|(first, _)| first != fingerprint(request)).then(|| self.fix_of(event, point))
     }
 }
 
@@ -169,11 +182,10 @@ impl Writing<'_> {
         self.judge_areas();
     }
 
-    /// A fix that is older than the radio's position says nothing of where it has gone since.
     fn review_safe(&mut self, fix: &GivenFix) {
-        if fix.is_measured && self.own.fixes.newest.get() <= Some(fix.latest + MILLISECOND) {
+        if fix.is_measured {
             self.own.fixes.trail.add(fix.point);
-            self.withdraw_safe_if_belied(Some(fix.point));
+            self.withdraw_safe_if_belied(Some(fix));
         }
     }
 

@@ -10,7 +10,7 @@ use crate::client::Outcome;
 
 use super::LateEntries;
 use super::alerts::Alerts;
-use super::fixes::Fixes;
+use super::fixes::{Fixes, is_telemetry};
 use super::own_card::OwnCard;
 use super::patience::Patience;
 use crate::disk::{InboxLine, LineKind};
@@ -65,7 +65,10 @@ impl Own {
     }
 
     pub fn queue(&mut self, id: RequestId, request: Request) -> Outcome<()> {
-        if self.requests.len() >= REQUESTS_MAX {
+        // Positions keep coming while a disk stalls, and must leave room for a mayday.
+        let is_routine = |request: &Request| matches!(request, Request::Emit { event, .. } if is_telemetry(event));
+        let alike = self.requests.iter().filter(|(_, other)| is_routine(other) == is_routine(&request));
+        if self.requests.len() >= REQUESTS_MAX && alike.count() >= REQUESTS_MAX {
             let message =
                 format!("{REQUESTS_MAX} writes are waiting for the disk; nothing was saved. Try again shortly");
             return Err(ApiError::new(ErrorCode::Busy, message));

@@ -5,6 +5,7 @@ mod forged;
 mod judged;
 mod leavers;
 mod lost_disks;
+mod returns;
 
 use echelon_api::WhyNotSafe::{Inside, LacksOrder, Mayday, NoAnswer, OnTheWay, Silent, Unable};
 use echelon_api::{
@@ -252,6 +253,7 @@ fn a_radio_withdraws_safe_only_for_a_measured_fix_that_is_inside_and_far_from_wh
     );
     assert_eq!(record(&mut cluster, DEVICE, &id).last().unwrap().0, Recorded::SafeWithdrawn);
 
+    cluster.at(DEVICE).emit(north(-710.0));
     cluster.call(DEVICE, answer(&id, Answer::Safe)).unwrap();
     cluster.at(DEVICE).emit(north(-720.0));
     expect_not_safe(&mut cluster, &id, &[]);

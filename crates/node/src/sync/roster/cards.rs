@@ -100,7 +100,8 @@ impl Replicating<'_> {
             self.unfold_tracks(device);
         }
         self.follow_in_roll_calls(device);
-        let bodies = self.replica.following(device).map(|id| (id, Part::Body));
+        let bodies =
+            self.replica.following(device).chain(self.replica.areas_to_keep_out_of(device)).map(|id| (id, Part::Body));
         for (id, part) in
             bodies.chain(self.replica.cancelled_for(device).map(|id| (id, Part::Cancel))).collect::<Vec<_>>()
         {
