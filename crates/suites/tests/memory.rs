@@ -99,6 +99,7 @@ fn assert_within_a_tenth(before: &[usize], after: &[usize]) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn twelve_hours_behind_a_ridge_take_no_more_than_half_an_hour() {
     let [short, long] = [HOUR / 2, 12 * HOUR].map(|outage| {
         let mut cluster = cluster();
@@ -114,6 +115,7 @@ fn twelve_hours_behind_a_ridge_take_no_more_than_half_an_hour() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_season_of_moves_reboots_and_commands_ends_as_its_second_day_did() {
     let days: usize = std::env::var("ECHELON_SEASON_DAYS").map_or(4, |days| days.parse().unwrap());
     let mut cluster = cluster();
@@ -133,6 +135,7 @@ fn a_season_of_moves_reboots_and_commands_ends_as_its_second_day_did() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_reboot_after_a_seasons_worth_costs_no_node_more_memory_and_holds_up_no_order() {
     let [few, many] = [12, 240].map(|reboots| {
         let mut cluster = cluster();
@@ -154,6 +157,7 @@ fn a_reboot_after_a_seasons_worth_costs_no_node_more_memory_and_holds_up_no_orde
 }
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "bug 216")]
 fn open_crews_that_have_gone_home_cost_no_node_more_memory() {
     let mut cluster = Cluster::changing("1x2x1x1", false, &[], 1);

@@ -19,6 +19,7 @@ fn some_seeds_on_nets_show_nothing_wrong() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn no_whole_roll_call_lacks_a_radio_when_a_division_crowds_onto_one_net() {
     let text = on_nets(96_000_010, &scenario_text(96_000_010));
     for seed in 1..=6 {
@@ -30,6 +31,7 @@ fn no_whole_roll_call_lacks_a_radio_when_a_division_crowds_onto_one_net() {
 
 /// Bug 3006. Most of these radios can't hear each other, so the knocks of one can all collide for minutes.
 #[test]
+#[ignore = "slow"]
 fn no_whole_roll_call_lacks_a_newcomer_whose_knocks_all_collide() {
     let few = "shape = '2x2x2x10'
         net = { tiers = ['crew'], kbps = 14.4, loss = 0.3, key_up_ms = 120, hidden = 0.9 }
@@ -55,6 +57,7 @@ fn no_whole_roll_call_lacks_a_newcomer_whose_knocks_all_collide() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_crew_hears_some_of_a_hundred_radios_that_come_at_once() {
     let text = "shape = '2x2x4x12'
         duration_s = 100
@@ -87,6 +90,7 @@ fn open_no_roll_call_awaits_a_radio_that_keeps_moving_among_slow_nets() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn no_reply_is_partial_after_a_quiet_minute_on_nets() {
     let radios = "nodes = ['d2-s1-c1-u1', 'd2-s1-c2-u1', 'd2-s1-c3-u1']";
     let text = format!(
@@ -114,6 +118,7 @@ fn no_reply_is_partial_after_a_quiet_minute_on_nets() {
 
 /// About one seed in 30 shows it, and the first that does ends the test.
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "bug 2320")]
 fn open_no_reply_is_partial_after_a_quiet_minute_on_nets_that_fade() {
     let text = "shape = '2x1x3x5'

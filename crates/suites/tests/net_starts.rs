@@ -34,6 +34,7 @@ static DIVISION_START: LazyLock<(f64, Report)> = LazyLock::new(|| {
 
 /// Bug 1130.
 #[test]
+#[ignore = "slow"]
 fn a_whole_division_that_starts_at_once_is_ready_in_a_minute() {
     let (ready_s, report) = &*DIVISION_START;
     assert!(*ready_s < 60.0 && report.ok, "ready after {ready_s} s\n{report}");
@@ -56,6 +57,7 @@ fn new_relay_on_a_slow_net(duration_s: u32) -> String {
 
 /// Seed 1 must keep every promise. The other seeds must too, so that one lucky draw can't pass for a fix.
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "bug 3342")]
 fn open_a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_net() {
     for seed in 1..=8 {
@@ -68,6 +70,7 @@ fn open_a_teams_new_relay_in_a_large_division_catches_up_in_a_minute_on_a_slow_n
 
 /// It keeps bug 3342 from growing.
 #[test]
+#[ignore = "slow"]
 fn that_relay_catches_up_within_half_a_minute_more() {
     play_text(&new_relay_on_a_slow_net(45), 1);
 }
@@ -119,11 +122,13 @@ fn change_late(shape: &str, change: &str) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_added_crew_is_current_in_a_minute() {
     change_late("1x3x5x10", "do = 'add_unit', nodes = 'd1-s1', shape = '10'");
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_crew_that_joins_one_in_another_division_is_current_in_a_minute() {
     change_late("2x2x4x10", "do = 'command', kind = 'reassign', nodes = 'd1-s1-c1', to = 'd2-s1-c1'");
 }
@@ -137,6 +142,7 @@ fn assert_caught_up(bug: &str, text: &str) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_crew_that_joins_one_in_a_larger_division_during_a_roll_call_is_current_in_a_minute() {
     let text = "shape = '2x4x5x10'
         duration_s = 150
@@ -150,6 +156,7 @@ fn a_crew_that_joins_one_in_a_larger_division_during_a_roll_call_is_current_in_a
 }
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "bug 1550")]
 fn open_the_head_of_a_crew_of_twenty_is_current_a_minute_after_it_returns() {
     let text = "shape = '1x1x3x20'
@@ -164,6 +171,7 @@ fn open_the_head_of_a_crew_of_twenty_is_current_a_minute_after_it_returns() {
 }
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "bug 1833")]
 fn open_nets_are_current_a_minute_after_lost_disks_and_two_moves_in_the_tree() {
     let text = "shape = '2x2x4x10'

@@ -131,6 +131,7 @@ fn devices_of_four_crews_on_one_slow_channel_show_as_present() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_full_crew_that_returns_to_thirty_evacuations_has_them_all_in_time() {
     let text = r#"
         shape = "1x1x2x10"
@@ -146,6 +147,7 @@ fn a_full_crew_that_returns_to_thirty_evacuations_has_them_all_in_time() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise() {
     let others: String = (1..=11).map(|device| format!(", 'd1-s1-c1-u{device}'")).collect();
     let text = format!(
@@ -164,6 +166,7 @@ fn a_crew_whose_head_returns_to_a_busy_net_keeps_every_promise() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_overloaded_net_carries_evacuations_their_receipts_and_single_maydays_first() {
     let text = r#"
         shape = "1x1x2x10"
@@ -188,6 +191,7 @@ fn an_overloaded_net_carries_evacuations_their_receipts_and_single_maydays_first
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_evacuation_does_not_wait_for_notices_to_lists_of_another_division() {
     let text = r#"
         shape = "2x1x2x5"

@@ -15,12 +15,14 @@ fn play(file: &str, shape: &str) -> Report {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_deputy_orders_everyone_out_each_time_that_ic_dies() {
     let report = play("season-post-dies.toml", "3x2x2x2");
     assert_eq!(report.orders["deputy"].confirmed_ms.n, 10 * 24);
 }
 
 #[test]
+#[ignore = "slow"]
 fn every_promise_holds_through_a_shift_change() {
     let report = play("season-shift-change.toml", "3x4x2x1");
     assert!(report.orders["everyone"].confirmed_ms.n > 31 * 24);

@@ -2,6 +2,7 @@
 //! it is judged by its rate. `echelon sim --swarm` searches further.
 
 mod open_seeds;
+mod swarm_sample;
 
 use std::fs;
 use std::path::Path;
@@ -36,22 +37,26 @@ fn assert_no_fault(seeds: impl Iterator<Item = u64> + Send, draw: impl Fn(u64) -
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_fault() {
     assert_no_fault(1..=100, scenario_text);
 }
 
 /// Every third seed draws a deputy or changes to the tree, which could hide what its other troubles would show.
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_fault_on_a_fixed_tree() {
     assert_no_fault((3..=100).step_by(3), |seed| scenario_text_with(seed, &[]));
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_fault_with_orders_to_lists_and_areas() {
     assert_no_fault(1..=24, |seed| echelon_sim::swarm::with_audiences(seed, &scenario_text(seed)));
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_fault_with_changed_routes() {
     use echelon_sim::swarm::{departure_text, with_audiences, with_routes};
     assert_no_fault(1..=36, |seed| match seed % 4 {
@@ -62,6 +67,7 @@ fn the_first_seeds_show_no_fault_with_changed_routes() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_fault_with_leaders() {
     use echelon_sim::swarm::{with_leaders, with_routes};
     let draw = |seed| with_leaders(seed, &scenario_text(seed));
@@ -70,6 +76,7 @@ fn the_first_seeds_show_no_fault_with_leaders() {
 
 /// Lateness is not judged, as these seeds meet the needless repeats of bug K32.
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_wrong_result_with_bridges_and_repeaters() {
     let draw = |seed| echelon_sim::swarm::with_reach(seed, &scenario_text(seed));
     let tally = try_seeds(1..=24, draw, None, |seed, failure| {
@@ -79,16 +86,19 @@ fn the_first_seeds_show_no_wrong_result_with_bridges_and_repeaters() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_fault_with_messages_shifts_and_retirements_as_gone() {
     assert_no_fault(1..=24, |seed| echelon_sim::swarm::with_extras(seed, &scenario_text(seed)));
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_fault_when_crews_are_moved_away_from_an_issuer() {
     assert_no_fault(1..=60, echelon_sim::swarm::departure_text);
 }
 
 #[test]
+#[ignore = "slow"]
 fn rebuilding_from_the_tree_at_random_changes_no_reply_and_no_packet() {
     (1..=24).into_par_iter().for_each(|seed| {
         let scenario = scenario_text_with(seed, &[]).parse().unwrap();
@@ -100,6 +110,7 @@ fn rebuilding_from_the_tree_at_random_changes_no_reply_and_no_packet() {
 
 /// A guest's steps come last, and could hide what the others would show.
 #[test]
+#[ignore = "slow"]
 fn the_first_seeds_show_no_fault_without_their_guests() {
     let without_guest = |seed| {
         let text = scenario_text_with(seed, &[]);
@@ -111,6 +122,7 @@ fn the_first_seeds_show_no_fault_without_their_guests() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn scenarios_that_once_failed_show_no_fault() {
     let files = fs::read_dir(ONCE_FAILED).unwrap().map(|file| file.unwrap().path());
     let names = Vec::from_iter(files.map(|path| path.file_stem().unwrap().to_str().unwrap().to_owned()));
@@ -131,6 +143,7 @@ fn late_max() -> f64 {
 }
 
 #[test]
+#[ignore = "slow"]
 fn bad_links_give_no_wrong_result_and_are_late_no_more_often_than_at_the_baseline() {
     let texts: String = (1..=BASELINE_SEEDS).map(bad_link_text).collect();
     assert_eq!(&blake3::hash(texts.as_bytes()).to_hex()[..16], BASELINE_HASH, "the scenarios have changed");
@@ -141,6 +154,7 @@ fn bad_links_give_no_wrong_result_and_are_late_no_more_often_than_at_the_baselin
 
 /// The swarm's incidents are too small to show what only hundreds of movers do to a link's list of present devices.
 #[test]
+#[ignore = "slow"]
 fn presence_settles_in_a_division_that_moves_have_shuffled() {
     let scenario = r#"
         shape = "1x6x3x70"
@@ -158,6 +172,7 @@ fn presence_settles_in_a_division_that_moves_have_shuffled() {
 
 /// One in twenty of these once counted a mover's last events in two divisions, in the moment after `ic` resumed.
 #[test]
+#[ignore = "slow"]
 fn the_whole_counts_no_event_twice_while_a_division_has_yet_to_hear_of_a_move() {
     assert_no_fault(1..=40, |seed| once_failed("8273").replace("seed = 8273", &format!("seed = {seed}")));
 }

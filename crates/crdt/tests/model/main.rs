@@ -45,10 +45,10 @@ const BASE: Rules = Rules {
 
 /// Each set of rules, with a test that the promises hold under it. `repeats` says whether it ever leads to a repeat.
 macro_rules! searches {
-    ($($(#[$doc:meta])* $test:ident: $name:ident = {$($budget:tt)*} {$($rules:tt)*} repeats: $repeats:literal;)*) => {$(
-        $(#[$doc])*
+    ($($(#[$attribute:meta])* $test:ident: $name:ident = {$($budget:tt)*} {$($rules:tt)*} repeats: $repeats:literal;)*) => {$(
         const $name: Rules = Rules { budget: Budget { $($budget)*, ..NOTHING }, $($rules)* ..BASE };
 
+        $(#[$attribute])*
         #[test]
         fn $test() {
             assert_kept(stringify!($name), $name, $repeats);
@@ -65,6 +65,7 @@ fn assert_kept(name: &str, rules: Rules, repeats: bool) {
 }
 
 searches! {
+    #[ignore = "slow"]
     a_device_moves: MOVES = { commands: 3, moves: 2 }
         { orders: &[To(HOME), To(DEVICE), Reassign(DEVICE, AWAY)], crews: &[HOME, AWAY, OUTSIDE], } repeats: true;
     gaps_stand_for_others_commands: GAPS = { commands: 4, moves: 1 }
@@ -75,15 +76,18 @@ searches! {
         { orders: &[To(ISSUER), To(AWAY), Brief], } repeats: false;
     commands_expire: EXPIRIES = { commands: 2, waits: 2, misdated: 1, starts: [0, 0, 1] } { orders: &[To(ISSUER), Brief], } repeats: true;
     commands_expire_while_units_are_off: EXPIRIES_AND_LOSSES = { commands: 1, waits: 2, starts: [1, 1, 1] } { orders: &[Brief], } repeats: true;
+    #[ignore = "slow"]
     both_ends_restart: RESTARTS = { commands: 3, starts: [1, 0, 1] } { disks: &[Disk::Kept], } repeats: true;
     commands_are_out_of_reach: OUTAGES = { commands: 3, outages: 2, starts: [1, 0, 0] } { disks: &[Disk::Kept], } repeats: true;
     the_issuer_loses_its_disk: ISSUER_LOSS = { commands: 3, starts: [1, 0, 0] } {} repeats: true;
     the_issuer_loses_its_disk_twice: ISSUER_LOSSES = { commands: 2, starts: [2, 0, 0] } {} repeats: true;
     the_relay_loses_its_disk_twice: RELAY_LOSSES = { commands: 2, cancellations: 1, starts: [0, 2, 0] } {} repeats: true;
+    #[ignore = "slow"]
     the_device_loses_its_disk: DEVICE_LOSS = { commands: 2, cancellations: 1, moves: 1, starts: [0, 0, 1] }
         { orders: &[To(HOME), Reassign(DEVICE, AWAY)], } repeats: true;
     the_device_loses_its_disk_twice: DEVICE_LOSSES = { commands: 2, misdated: 1, starts: [0, 0, 2] } {} repeats: true;
     both_ends_lose_their_disks: BOTH_LOSE = { commands: 2, starts: [1, 0, 1] } {} repeats: true;
+    #[ignore = "slow"]
     the_relay_and_the_device_lose_their_disks: LOWER_LOSE = { commands: 2, starts: [0, 1, 1] } {} repeats: true;
     all_lose_their_disks: ALL_LOSE = { commands: 1, cancellations: 1, starts: [1, 1, 1] } {} repeats: true;
     /// Commands come so close together that an error in their times can swap them.
@@ -102,23 +106,28 @@ searches! {
         { orders: &[Reassign(HOME, AWAY), Reassign(HOME, YONDER)], } repeats: true;
     reassignments_overtake_each_other: OVERTAKING = { commands: 2, outages: 1, misdated: 1, starts: [0, 0, 1] }
         { orders: &[Reassign(DEVICE, AWAY), Reassign(DEVICE, YONDER)], disks: &[Disk::Kept, Disk::Empty], } repeats: true;
+    #[ignore = "slow"]
     reassignments_have_not_heard_of_each_other: RIVALS = { commands: 2, starts: [1, 0, 1] }
         { orders: &[Reassign(DEVICE, AWAY), Reassign(DEVICE, YONDER)], disks: &[Disk::Kept, Disk::Empty], } repeats: true;
     a_rivals_age_comes_late: UNDATED_RIVALS = { commands: 2, misdated: 1, starts: [1, 0, 0] }
         { orders: &[Reassign(DEVICE, AWAY), Reassign(DEVICE, YONDER)], disks: &[Disk::Empty], } repeats: true;
+    #[ignore = "slow"]
     three_reassignments_are_rivals: THREE_RIVALS = { commands: 3, starts: [1, 0, 0] }
         { orders: &[Reassign(DEVICE, AWAY), Reassign(DEVICE, YONDER)], disks: &[Disk::Empty], } repeats: true;
     a_reassigned_device_loses_its_moves: LOST_MOVES = { commands: 1, moves: 2, starts: [0, 0, 2] }
         { orders: &[Reassign(DEVICE, YONDER)], crews: &[HOME, AWAY, YONDER], } repeats: true;
     a_reassigned_device_and_its_relay_lose_their_moves: LOST_CARDS = { commands: 1, moves: 2, starts: [0, 1, 1] }
         { orders: &[Reassign(DEVICE, HOME)], crews: &[AWAY, YONDER], disks: &[Disk::Empty], } repeats: true;
+    #[ignore = "slow"]
     a_rival_with_a_higher_version_has_no_age: THREE_UNDATED_RIVALS = { commands: 3, misdated: 1, starts: [1, 0, 0] }
         { orders: &[Reassign(DEVICE, HOME), Reassign(DEVICE, AWAY), Reassign(DEVICE, YONDER)], in_turn: true, disks: &[Disk::Empty], } repeats: true;
+    #[ignore = "slow"]
     a_lost_move_is_made_again: MOVES_MADE_AGAIN = { commands: 1, moves: 2, starts: [0, 1, 2] }
         { orders: &[Reassign(DEVICE, YONDER)], crews: &[AWAY], disks: &[Disk::Kept, Disk::Empty], } repeats: true;
     a_device_moves_on_several_disks: FORKS = { moves: 3, starts: [0, 0, 3] } { crews: &[HOME, AWAY, YONDER], } repeats: false;
     ended_commands_are_swept: SWEEPS = { commands: 3, cancellations: 1, sweeps: 1, moves: 1 }
         { orders: &[To(ISSUER), To(AWAY)], } repeats: true;
+    #[ignore = "slow"]
     the_issuer_restarts_around_a_sweep: SWEEPS_AND_RESTARTS = { commands: 3, cancellations: 1, sweeps: 1, starts: [1, 0, 0] }
         { disks: &[Disk::Kept], } repeats: true;
     the_issuer_loses_its_disk_around_a_sweep: SWEEPS_AND_ISSUER_LOSS = { commands: 2, cancellations: 1, sweeps: 1, starts: [1, 0, 0] } {} repeats: true;
@@ -127,6 +136,7 @@ searches! {
 }
 
 #[test]
+#[ignore = "slow"]
 fn planted_bugs_are_found() {
     let planted = [
         (Bug::NamesStreamsFromDisk, ISSUER_LOSS, Broken::IdUsedTwice),

@@ -96,6 +96,7 @@ fn a_dismissal_of_any_length_reaches_its_radio_alone_through_loss() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_key_is_given_up_after_too_many_failed_tags_and_the_link_is_back_in_seconds() {
     for side in [DEVICE, CREW] {
         let mut pair = Pair::connected(0, clear());

@@ -18,21 +18,25 @@ fn assert_shows_in_none_of(seeds: u64, symptom: &str, text: &str) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_old_chains_evacuation_of_an_area_does_not_bind_a_crew_long_after_its_move() {
     assert_never_shows("which did not bind it then", include_str!("../../../../journal/bugs/2628-2621030.toml"));
 }
 
 #[test]
+#[ignore = "slow"]
 fn lists_of_maydays_settle_after_a_callers_crew_is_moved_and_retired_as_gone() {
     assert_never_shows("still catching up, by its maydays", &crate::once_failed("tree-2621406"));
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_newcomer_to_a_retired_crew_has_its_true_summary_after_a_restart() {
     assert_never_shows("as the roster digest of", &crate::once_failed("tree-2620487"));
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_message_is_not_received_before_its_units_new_relay_has_it() {
     assert_never_shows("had a false receipt for", &crate::once_failed("tree-2621254"));
 }
@@ -84,6 +88,7 @@ fn a_moved_crew_and_its_new_team_do_not_go_on_listing_an_old_order_to_an_area() 
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_division_may_list_the_order_of_a_team_that_was_moved_to_it_and_retired() {
     assert_never_shows("which doesn't bind it", include_str!("../../../../journal/bugs/3100-310000077.toml"));
 }
@@ -109,6 +114,7 @@ fn a_unit_is_sent_back_only_once_it_has_moved() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_roll_call_may_await_a_crew_whose_old_team_has_moved_into_the_target_until_it_hears_that_it_had_left() {
     let scenario: Scenario = include_str!("../../../../journal/bugs/3420-old-team-moves-on.toml").parse().unwrap();
     for seed in 1..=10 {

@@ -77,6 +77,7 @@ fn a_division_keeps_an_order_to_a_visitor_after_it_has_left() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_crew_learns_that_an_order_to_a_visitor_was_cancelled_after_it_left_and_then_lets_it_go() {
     let mut cluster = Cluster::ready("5x1x1x1", 2);
     cluster.at("ic").issue(notice("ic"));

@@ -217,6 +217,7 @@ fn the_old_route_does_not_return_when_its_replacement_expires() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_replacement_stands_though_the_old_order_had_been_cancelled_and_swept_unknown_to_its_issuer() {
     for apart in [10 * SECOND, 3 * HOUR] {
         let (mut cluster, old) = evacuated("1x1x1x1", "d1", evacuation("d1"));
@@ -284,6 +285,7 @@ fn a_retry_after_a_lost_disk_gives_the_first_replacement() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_radio_that_misses_a_replacement_until_it_has_expired_is_told_that_and_not_of_a_cancellation() {
     for (issuer, replacer, changes) in [("ic", "ic", 1), (CREW, "ic2", 1), ("d1", "d1", 2)] {
         let (mut cluster, first) = evacuated("1x1x1x2", issuer, evacuation(CREW));

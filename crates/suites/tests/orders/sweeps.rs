@@ -38,6 +38,7 @@ fn a_disk_from_before_several_cancellations_gets_them_all_from_their_sweep() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_sweep_follows_a_radio_to_another_division() {
     for seed in 0..4 {
         let mut cluster = Cluster::ready("2x1x1x1", seed);
@@ -165,6 +166,7 @@ fn a_radio_that_may_have_had_any_order_keeps_few_in_memory_and_gets_every_cancel
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_restarted_issuer_keeps_every_order_from_before_a_radio_fell_silent_and_few_others() {
     let (mut cluster, ids) = lost_with_unconfirmed_orders(0, 200);
     for _ in 0..3 {

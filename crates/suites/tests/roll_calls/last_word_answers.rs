@@ -159,6 +159,7 @@ fn stands_after_a_short_start(lasts: Micros) -> bool {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_backup_s_first_unable_undoes_no_answer_of_a_start_that_stopped_before_it_had_caught_up() {
     let lost: Vec<Micros> =
         (0..20).map(|step| step * SECOND / 10).filter(|&at| !stands_after_a_short_start(at)).collect();

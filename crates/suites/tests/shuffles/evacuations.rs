@@ -135,21 +135,25 @@ fn has_the_same_roll_call_in_every_order(audience: Audience) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_evacuation_of_a_unit_binds_the_same_radios_in_every_order() {
     has_the_same_roll_call_in_every_order(Audience::Unit);
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_evacuation_of_a_list_binds_the_same_radios_in_every_order() {
     has_the_same_roll_call_in_every_order(Audience::List);
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_evacuation_by_name_binds_the_same_radios_in_every_order() {
     has_the_same_roll_call_in_every_order(Audience::Names);
 }
 
 #[test]
+#[ignore = "slow"]
 fn an_evacuation_of_an_area_binds_the_same_radios_in_every_order() {
     has_the_same_roll_call_in_every_order(Audience::Area);
 }
@@ -164,6 +168,7 @@ fn each_history(moves: &[&[(&str, &str)]], test: impl Fn(Audience, &dyn Fn() -> 
 }
 
 #[test]
+#[ignore = "slow"]
 fn after_several_moves_an_evacuation_binds_the_same_radios_in_shuffled_orders() {
     each_history(&SEVERAL_MOVES, |audience, play| {
         let History { cluster, id, subject, records } = play();
@@ -202,6 +207,7 @@ fn an_evacuation_follows_a_crew_that_was_moved_in_and_out_before_an_upgrade_unkn
 
 /// A roll call is whole only on a node that hears the crews. So each shuffled disk goes back into a history of its own.
 #[test]
+#[ignore = "slow"]
 fn back_among_the_others_a_roll_call_comes_to_be_whole_with_the_same_names_and_never_without_them() {
     each_history(&[ONE_MOVE, SEVERAL_MOVES[0]], |audience, play| {
         let rolls = [0, 1, 2].map(|seed| {

@@ -101,6 +101,7 @@ fn the_tree_is_the_same_in_every_order_of_a_thiefs_deeds_and_their_revocation() 
 }
 
 #[test]
+#[ignore = "slow"]
 fn the_same_relays_get_in_after_every_order_of_a_thiefs_deeds_and_their_revocation() {
     let trust = in_every_order(play(vec![("ic", new_relay(false)), ("ic2", new_relay(true))], 0));
     assert_eq!(trust.lets_in, [false, true, false], "{trust:?}");

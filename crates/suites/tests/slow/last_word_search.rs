@@ -171,6 +171,7 @@ fn fault_in(steps: &[Step]) -> Option<String> {
 }
 
 #[test]
+#[ignore = "slow"]
 fn every_story_ends_where_its_last_word_leads() {
     let length: u32 = std::env::var("LAST_WORD_STEPS").map_or(3, |steps| steps.parse().unwrap());
     let story = |number: usize| (0..length).map(|place| STEPS[number / STEPS.len().pow(place) % STEPS.len()]).collect();

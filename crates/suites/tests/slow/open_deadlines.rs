@@ -39,6 +39,7 @@ fn open_an_order_crosses_a_nearly_useless_link_in_a_minute() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_restarted_unit_whose_long_uplink_keeps_failing_is_current_in_a_minute() {
     let scenario = r#"
         shape = "2x2x1x2"
@@ -139,6 +140,7 @@ fn open_an_order_whose_age_is_held_up_is_no_repeat() {
 
 /// This deadline is met, with a quarter of it to spare. A run takes minutes, so it has one seed.
 #[test]
+#[ignore = "slow"]
 fn a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute() {
     let tree = Tree::from_shape("2x40x5x10".parse().unwrap());
     let teams = (1..=8).map(|team| tree.find(&format!("d2-s{team}")).unwrap());

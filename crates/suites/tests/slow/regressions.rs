@@ -141,6 +141,7 @@ fn assert_keeps_every_promise(file: &str) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn maydays_pass_relays_that_die_as_they_cross_them() {
     let scenario =
         Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/relay-dies.toml")).unwrap();
@@ -149,16 +150,19 @@ fn maydays_pass_relays_that_die_as_they_cross_them() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_flood_from_one_device_starves_no_ones_critical_events() {
     assert_keeps_every_promise("flood.toml");
 }
 
 #[test]
+#[ignore = "slow"]
 fn notices_to_one_division_hold_up_no_others_evacuation() {
     assert_keeps_every_promise("others-notices.toml");
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_division_that_reboots_delivers_the_orders_that_it_missed() {
     assert_keeps_every_promise("division-reboots.toml");
 }

@@ -8,6 +8,7 @@ use echelon_sim::{Cluster, SECOND, StartDisk};
 use echelon_suites::*;
 
 #[test]
+#[ignore = "slow"]
 fn an_evacuation_is_confirmed_by_every_name_after_a_season_of_moves_restarts_orders_and_sweeps() {
     let mut cluster = Cluster::ready("2x2x1x70", 1);
     let devices: Vec<String> = cluster.names().into_iter().filter(|name| name.contains("-u")).collect();

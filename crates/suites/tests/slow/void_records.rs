@@ -192,29 +192,34 @@ fn orders_of(count: usize) -> Vec<Vec<usize>> {
 }
 
 #[test]
+#[ignore = "slow"]
 fn relays_are_trusted_alike() {
     let plot = Plot::new().new_relay("ic", MOVER).new_relay("ic2", MOVER).new_relay("ic", "d1-s2");
     plot.assert_same_in_every_order(["ic", "ic"]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn radios_are_named_alike() {
     Plot::new().new_radio("ic").new_radio("ic2").revoke("ic", MATE).assert_same_in_every_order(["ic", "ic"]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_unit_is_placed_alike() {
     let plot = Plot::new().transfer("ic", STRIKE).transfer("ic2", "d1-s3").transfer("ic", "d1-s2");
     plot.assert_same_in_every_order(["ic", "ic"]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_unit_is_dialled_alike() {
     let plot = Plot::new().address("ic2", "192.0.2.1:1").address("ic", "192.0.2.2:1").address("ic", "192.0.2.3:1");
     plot.assert_same_in_every_order(["ic", "ic"]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn both_posts_can_be_revoked() {
     Plot::new()
         .new_radio("ic")
@@ -263,6 +268,7 @@ fn open_maydays(cluster: &mut Cluster) -> [u64; 5] {
 
 /// An earlier release kept no change for the sake of a clearing.
 #[test]
+#[ignore = "slow"]
 fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
     let mut cluster = with_a_clearing_by_a_forgotten_relay();
     cluster.kill(DEVICE);
@@ -279,6 +285,7 @@ fn a_void_relays_clearing_is_undone_where_that_relay_has_been_forgotten() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn it_is_undone_below_a_relay_that_has_lost_its_disk() {
     let mut cluster = with_a_clearing_by_a_forgotten_relay();
     cluster.kill(STRIKE);

@@ -241,7 +241,7 @@ fn every_promise_holds_whatever_two_posts_do() {
 }
 
 #[test]
-#[ignore = "it takes half a minute"]
+#[ignore = "slow"]
 fn every_promise_holds_through_three_changes_and_a_lost_disk() {
     assert_kept(3, 1);
 }

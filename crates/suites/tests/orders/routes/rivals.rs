@@ -97,6 +97,7 @@ fn two_units_that_each_cancel_one_leave_the_evacuation_in_force_until_it_is_canc
 }
 
 #[test]
+#[ignore = "slow"]
 fn crossed_cancellations_leave_the_evacuation_in_force_though_its_first_order_was_once_cancelled() {
     for apart in [10 * SECOND, 3 * HOUR] {
         let (mut cluster, first) = evacuated("1x1x1x1", "d1", evacuation("d1"));

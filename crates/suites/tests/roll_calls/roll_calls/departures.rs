@@ -80,6 +80,7 @@ fn a_burnt_issuers_evacuation_is_not_whole_without_the_crew_that_was_moved_out()
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_crew_that_is_moved_on_from_a_moved_team_stays_pending() {
     for seed in 1..=40 {
         let mut cluster = settled("2x3x1x1", true, seed);

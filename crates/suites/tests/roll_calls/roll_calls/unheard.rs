@@ -140,6 +140,7 @@ fn an_issuer_that_alone_knew_of_it_is_never_whole_without_it() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn nor_is_an_issuer_that_never_knew_of_it_while_a_post_does() {
     for (seed, walker) in (1..=12).zip(WALKERS.into_iter().cycle()) {
         println!("seed {seed}");

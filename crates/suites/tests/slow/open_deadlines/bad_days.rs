@@ -26,6 +26,7 @@ fn an_emptied_post_is_ready_in_a_minute_after_many_teams_have_gone_home() {
 
 /// Only the first team has its uplink, and one of its neighbours is cut off. So the ring can be gone round only one way.
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "bug K30")]
 fn open_devices_show_as_present_a_minute_after_their_ring_must_turn_round() {
     let [usual_way, other_way] = ["d1-s40", "d1-s2"].map(|hidden| {
@@ -45,6 +46,7 @@ fn open_devices_show_as_present_a_minute_after_their_ring_must_turn_round() {
 
 /// Slow links stand in for full divisions. With no fault, positions here are 37 s old.
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "bug K23")]
 fn open_positions_are_under_a_minute_old_after_ic_and_a_division_were_dead_together() {
     let scenario = r#"

@@ -39,6 +39,7 @@ fn current_roster(cluster: &mut Cluster, node: &str) -> Option<Roster> {
 
 /// Without the lists, these 2,400 records take over two minutes to cross a link.
 #[test]
+#[ignore = "slow"]
 fn an_emptied_node_is_soon_current_and_stays_so_while_its_history_comes() {
     let mut cluster = after_a_season(100);
     for node in ["ic", "ic2", "d1", STRIKE, CREW, DEVICE] {

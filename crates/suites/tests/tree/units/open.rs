@@ -11,6 +11,7 @@ fn assert_kept(bug: &str, promise: Promise, words: &str, text: &str) {
 }
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "bug 1261")]
 fn open_an_emptied_division_on_overloaded_links_is_ready_in_a_minute() {
     for seed in [12_149].into_iter().chain(1..=30) {

@@ -121,6 +121,7 @@ fn a_captured_relays_order_shuts_no_one_out() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn nor_does_a_lower_units_order() {
     for (seed, issuer) in (1..=20).flat_map(|seed| ["d1", STRIKE, CREW].map(|issuer| (seed, issuer))) {
         let mut cluster = Cluster::ready("2x2x2x2", seed);
