@@ -27,6 +27,8 @@ pub enum ErrorCode {
     Storage,
     /// The disk failed, and a write may or may not have been saved.
     OutcomeUnknown,
+    /// An answer or an account would undo what its giver had not seen, or would count for nothing. Nothing was saved.
+    Overtaken,
 }
 
 impl ErrorCode {
@@ -37,7 +39,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound | Self::OutOfView => 404,
             Self::MethodNotAllowed => 405,
-            Self::WrongTier | Self::Conflict => 409,
+            Self::WrongTier | Self::Conflict | Self::Overtaken => 409,
             Self::TooLarge => 413,
             Self::OutcomeUnknown => 500,
             Self::CatchingUp | Self::Busy => 503,

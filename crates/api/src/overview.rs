@@ -100,6 +100,10 @@ pub struct Tally {
     /// device overrules the answer of a lost disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub answer_version: Option<u32>,
+    /// On a device that has answered this order or another of its routes, a text that changes with each answer. An answer's `given`
+    /// takes it as `seen`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answer_mark: Option<String>,
     /// As in a roll call.
     #[serde(default)]
     pub targets_age_ms: Option<u64>,

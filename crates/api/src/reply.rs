@@ -616,6 +616,18 @@ pub struct Inbox {
 pub struct Answered {
     pub id: String,
     pub reply: Answer,
+    /// The order's `answer_mark` just after this answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answer_mark: Option<String>,
+    /// For a person, if the order no longer stands.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<String>,
+}
+
+impl Answered {
+    pub fn new(id: String, reply: Answer) -> Self {
+        Self { id, reply, answer_mark: None, note: None }
+    }
 }
 
 /// Each number grows when that part of the picture changes. They start again when `boot` changes.

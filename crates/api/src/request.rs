@@ -296,11 +296,14 @@ pub struct NewAnswer {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(range(min = 1, max = crate::PEOPLE_MAX))]
     pub people: Option<u32>,
+    /// With this, the answer is refused as `overtaken` if it would undo what was said later. Without it, it counts as new.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given: Option<crate::Given>,
 }
 
 impl From<Answer> for NewAnswer {
     fn from(reply: Answer) -> Self {
-        Self { reply, text: None, people: None }
+        Self { reply, text: None, people: None, given: None }
     }
 }
 

@@ -35,7 +35,7 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
         cluster.call("ic", Request::Cancel { id: doomed, key: None }).expect("the order stands");
         let answer = Request::Answer {
             id: order,
-            answer: NewAnswer { reply: Answer::Unable, text: None, people: None },
+            answer: NewAnswer { reply: Answer::Unable, text: None, people: None, given: None },
             key: None,
         };
         for request in device_writes().into_iter().chain([answer]) {

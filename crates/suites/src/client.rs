@@ -41,7 +41,7 @@ pub fn cancel(id: &str) -> Request {
 }
 
 pub fn answer(id: &str, reply: Answer) -> Request {
-    Request::Answer { id: id.to_owned(), answer: NewAnswer { reply, text: None, people: None }, key: None }
+    Request::Answer { id: id.to_owned(), answer: NewAnswer { reply, text: None, people: None, given: None }, key: None }
 }
 
 pub fn place(crew: &str) -> Request {

@@ -298,10 +298,10 @@ impl Model {
         self.issue(s(20), "o1", None, "ic");
         let request = Request::Answer {
             id: "o1".into(),
-            answer: NewAnswer { reply: Answer::Accepted, text: None, people: None },
+            answer: NewAnswer { reply: Answer::Accepted, text: None, people: None, given: None },
             key: None,
         };
-        self.write(s(25), WITNESS, request, Reply::Answered(Answered { id: "o1".into(), reply: Answer::Accepted }));
+        self.write(s(25), WITNESS, request, Reply::Answered(Answered::new("o1".into(), Answer::Accepted)));
         self.issue(s(40), "o2", None, "ic");
         self.issue(s(50), CANCELLED, None, "d2");
         let cancelled = Command { state: CommandState::Cancelled, ..self.standing.pop().unwrap() };

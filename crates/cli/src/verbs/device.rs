@@ -1,11 +1,12 @@
 //! `inbox`, `reply`, `move`, `capabilities` and `duty`
 
 use std::collections::HashSet;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use echelon_api::{
-    Answer, CommandKind, CommandState, CommandsQuery, CursorQuery, EntryType, Inbox, InboxEntry, NewAnswer, Placement,
-    RepeatReason, Request, Stale, StateFilter, Status, Tallies,
+    Answer, CommandKind, CommandState, CommandsQuery, CursorQuery, EntryType, Given, Inbox, InboxEntry, NewAnswer,
+    Placement, RepeatReason, Request, Stale, StateFilter, Status, Tallies,
 };
 
 use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_node_is_stale, warn_if_rewound};
@@ -131,15 +132,20 @@ pub struct ReplyArgs {
 }
 
 pub fn reply(args: ReplyArgs) -> Result<()> {
-    let session = args.session.open()?;
+    let (session, given_at) = (args.session.open()?, Instant::now());
+    let uptime_ms = session.status()?.uptime_ms;
+    let given = Some(Given::dated(uptime_ms, Duration::ZERO, Some(given_at.elapsed())));
     let text = Some(args.reason.text()).filter(|text| !text.is_empty());
     let request = Request::Answer {
         id: args.id,
-        answer: NewAnswer { reply: args.reply, text, people: args.people },
+        answer: NewAnswer { reply: args.reply, text, people: args.people, given },
         key: args.key.key,
     };
     let answered = call!(session, request => Answered)?;
-    session.show(&answered, |answered| line(format_args!("Answered {}: {}", answered.id, word(answered.reply))))
+    session.show(&answered, |answered| {
+        line(format_args!("Answered {}: {}", answered.id, word(answered.reply)))?;
+        answered.note.iter().try_for_each(line)
+    })
 }
 
 #[derive(clap::Args)]

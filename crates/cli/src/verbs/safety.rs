@@ -1,7 +1,8 @@
 //! Accounts for people, and shows who is safe from an evacuation.
 
-use anyhow::Result;
-use echelon_api::{Accounted, NewAccount, NotSafe, Request, RollCall, SafeAnswer, WhyNotSafe};
+use anyhow::{Result, anyhow};
+use echelon_api::{Accounted, ErrorCode, NewAccount, NotSafe, Request, RollCall, SafeAnswer, WhyNotSafe};
+use echelon_daemon::CallError;
 
 use super::KeyArg;
 use crate::output::{age, last_position, line, table};
@@ -14,7 +15,7 @@ pub struct AccountArgs {
     /// The devices whose holders are safe
     #[arg(value_name = "NAME", required_unless_present = "kind")]
     names: Vec<String>,
-    /// Every target of a kind that no one carries, such as drone
+    /// Every target of a kind that no one carries, such as drone. It leaves out any on which a person has answered
     #[arg(long)]
     kind: Option<String>,
     /// How it is known
@@ -23,6 +24,9 @@ pub struct AccountArgs {
     /// Take back every account of them
     #[arg(long)]
     remove: bool,
+    /// Cover even those of the names who have answered `unable`, once you have read why
+    #[arg(long, conflicts_with = "remove")]
+    despite_unable: bool,
     #[command(flatten)]
     key: KeyArg,
     #[command(flatten)]
@@ -30,12 +34,29 @@ pub struct AccountArgs {
 }
 
 pub fn account(args: AccountArgs) -> Result<()> {
-    let AccountArgs { id, names, kind, text, remove, key, session } = args;
-    let (session, account) = (session.open()?, NewAccount { names, kind, text: text.unwrap_or_default(), remove });
-    let saved = call!(session, Request::Account { id, account, key: key.key } => Accounted)?;
+    let AccountArgs { id, names, kind, text, remove, despite_unable, key, session } = args;
+    let (session, seen_unable) = (session.open()?, (!despite_unable && !remove).then(Default::default));
+    let account = NewAccount { names, kind, text: text.unwrap_or_default(), remove, seen_unable };
+    let saved =
+        call!(session, Request::Account { id, account, key: key.key } => Accounted).map_err(|error| {
+            match error.downcast_ref() {
+                Some(CallError::Refused(refusal)) if refusal.code == ErrorCode::Overtaken => {
+                    anyhow!("{error} (if they are safe, add --despite-unable)")
+                }
+                _ => error,
+            }
+        })?;
     session.show(&saved, |saved| {
         let deed = if saved.removed { "has taken back the accounts of" } else { "accounts for" };
         line(format_args!("{} {deed} {}.", saved.by, saved.devices.join(", ")))?;
+        for (name, reason) in &saved.unable {
+            let reason = if reason.is_empty() { String::new() } else { format!(": {reason}") };
+            line(format_args!("That covers {name}, who has answered UNABLE{reason}"))?;
+        }
+        if !saved.left_out.is_empty() {
+            let names = saved.left_out.join(", ");
+            line(format_args!("LEFT OUT, as a person has answered on each: {names}. Name any that are safe."))?;
+        }
         let warn = |name| line(format_args!("{name} has a MAYDAY open, and is not safe until that is cleared."));
         saved.maydays.iter().try_for_each(warn)
     })

@@ -6,6 +6,7 @@ mod ground;
 mod leaders;
 mod messages;
 mod names;
+mod own_answers;
 pub mod record;
 mod roll;
 mod routes;
@@ -18,6 +19,7 @@ use echelon_crdt::Time;
 use echelon_incident::Incident;
 pub use leaders::{SetbackMark, is_for_leaders};
 pub use names::{Measured, check_length, digest, parse_position, position};
+pub use own_answers::OwnAnswers;
 pub use roll::Roll;
 pub use units::NO_MEMBERS;
 

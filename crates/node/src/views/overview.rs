@@ -175,6 +175,7 @@ impl View<'_> {
                 maybe_left: roll.maybe_left.len(),
                 maybe_targets: roll.maybe_targets.len(),
                 answer_version: said.map(|said| said.version),
+                answer_mark: self.own_answers(id, &Default::default()).mark(),
                 targets_age_ms: self.targets_age_ms(id, entry).filter(|_| !stale && partial.is_none()),
                 partial,
             }

@@ -10,7 +10,7 @@ use super::View;
 use super::listing::{Lane, Read, Rows};
 use super::safety::SafetyRows;
 use super::vias::Carried;
-use crate::client::{Outcome, Roll, digest};
+use crate::client::{Lookup, Outcome, Roll, digest};
 
 /// How many of a roll call's lists, from the first, name devices that someone may have to find.
 const SOUGHT_LISTS: usize = 3;
@@ -125,9 +125,25 @@ impl View<'_> {
         released.sort_by(|a, b| a.device.cmp(&b.device));
         released
     }
+}
+
+impl Lookup<'_> {
+    /// As the roll call shows them.
+    pub fn reasons(&self, id: CommandId, entry: &Entry, roll: &Roll) -> BTreeMap<String, String> {
+        let mut reasons = self.reasons_on_route(id, roll);
+        let earlier = self.replica.unable_before(id, entry).into_iter();
+        let earlier = earlier.filter(|it| roll.unable.contains(it.device.0) && !it.reason.is_empty());
+        earlier.for_each(|it| _ = reasons.entry(self.name(it.device)).or_insert(it.reason));
+        reasons
+    }
+
+    /// The radio whose answer counts for this one: itself, or the last before it to have answered.
+    fn answering_radio(&self, receipts: &Receipts, device: NodeId) -> Option<NodeId> {
+        self.replica.amendments.with_replaced(device).filter(|&radio| receipts.answer(radio).is_some()).last()
+    }
 
     /// A reason goes with the answer that counts, which may be that of an earlier radio.
-    fn reasons(&self, id: CommandId, roll: &Roll) -> BTreeMap<String, String> {
+    fn reasons_on_route(&self, id: CommandId, roll: &Roll) -> BTreeMap<String, String> {
         let (Some(receipts), amendments) = (self.replica.receipts_of(id), &self.replica.amendments) else {
             return BTreeMap::new();
         };
@@ -145,7 +161,9 @@ impl View<'_> {
         };
         receipts.later_answers().filter_map(reason).collect()
     }
+}
 
+impl View<'_> {
     /// The pending who are targets only by where they were last heard. One that is cut off looks like one whose move is held up.
     fn may_have_moved(&self, entry: &Entry, roll: &Roll) -> IdSet {
         let (replica, tree) = (self.replica, &self.incident.tree);
@@ -201,10 +219,7 @@ impl View<'_> {
         let has_all_names = query.names.unwrap_or(false);
         let safety = (query.safety != Some(false)).then(|| self.safety(id, entry, &roll)).flatten();
         let safe = safety.as_ref().map(|safety| safety.safe.clone()).unwrap_or_default();
-        let (released, mut reasons) = (self.show_released(id, &roll, &safe), self.reasons(id, &roll));
-        let earlier = self.replica.unable_before(id, entry).into_iter();
-        let earlier = earlier.filter(|it| roll.unable.contains(it.device.0) && !it.reason.is_empty());
-        earlier.for_each(|it| _ = reasons.entry(self.name(it.device)).or_insert(it.reason));
+        let (released, reasons) = (self.show_released(id, &roll, &safe), self.reasons(id, entry, &roll));
         let details = safety.as_ref().and_then(|_| self.replica.receipts_of(id)).map(|all| {
             let accounts = Vec::from_iter(all.accounts().iter().map(|account| account.id()));
             (

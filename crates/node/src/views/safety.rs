@@ -107,11 +107,6 @@ impl View<'_> {
         device == self.me || self.incident.tree.contains(self.me, self.replica.crew_of(device))
     }
 
-    /// The radio whose answer counts for this one: itself, or the last before it to have answered.
-    pub(super) fn answering_radio(&self, receipts: &Receipts, device: NodeId) -> Option<NodeId> {
-        self.replica.amendments.with_replaced(device).filter(|&radio| receipts.answer(radio).is_some()).last()
-    }
-
     /// For each of these devices that has one, the account that holds.
     fn accounts<'a>(&self, id: CommandId, receipts: &'a Receipts, devices: &IdSet) -> Vec<(NodeId, &'a Account)> {
         let (replica, mut naming) = (self.replica, BTreeMap::<NodeId, Vec<&Account>>::new());

@@ -57,8 +57,8 @@ impl Drafting<'_> {
         }
         let mut known = self.replica.receipts_of(id).unwrap_or_default();
         draft.receipts.get(&id).into_iter().for_each(|drafted| _ = known.to_mut().join(drafted));
-        let devices = self.named_in_account(id, entry, &known, asked)?;
-        let account = Arc::new(self.signed_account(id, &known, devices, asked, leader)?);
+        let cover = self.cover(draft, (id, entry), asked, |asked| self.named_in_account(id, entry, &known, asked))?;
+        let account = Arc::new(self.signed_account(id, &known, cover.devices, asked, leader)?);
 
         let receipts =
             draft.receipts.entry(id).or_insert_with(|| self.replica.receipts.get(&id).cloned().unwrap_or_default());
@@ -73,6 +73,8 @@ impl Drafting<'_> {
             devices: self.sorted_names(&account.devices),
             removed: asked.remove,
             maydays: self.sorted_names(&callers),
+            unable: cover.unable,
+            left_out: cover.left_out,
         })
     }
 

@@ -12,7 +12,7 @@ use crate::disk::{Effect, put_receipts};
 impl Drafting<'_> {
     pub(super) fn draft_answer(&self, draft: &mut Draft, name: &str, answer: &NewAnswer) -> Outcome<Answered> {
         self.require_device("answers commands")?;
-        let NewAnswer { reply, text, people } = answer;
+        let NewAnswer { reply, text, people, .. } = answer;
         check_length("text", text.as_deref().unwrap_or_default(), MESSAGE_BYTES_MAX)?;
         if people.is_some() && *reply != Answer::Safe {
             return Err(bad_request("only `safe` takes a count of people; leave it out"));
@@ -40,7 +40,7 @@ impl Drafting<'_> {
             .filter(|&new| *reply == Answer::Unable && self.own.inbox.has(new))
             .collect::<Vec<_>>();
         twins.chain([id]).chain(later).for_each(|id| self.draft_said(draft, id, answer));
-        Ok(Answered { id: self.command_name(id), reply: *reply })
+        Ok(Answered::new(self.command_name(id), *reply))
     }
 
     /// At least, so that nothing that is dated by it looks fresher than it is. `None` if this node does not know the order's age.
@@ -66,7 +66,7 @@ impl Drafting<'_> {
     fn draft_said(&self, draft: &mut Draft, id: CommandId, answer: &NewAnswer) {
         let (is_unable, reason) = (answer.reply == Answer::Unable, answer.text.clone().unwrap_or_default());
         let detail = match answer.reply {
-            Answer::Safe => Detail::Safe(self.safe_here(draft, id, answer.people).into()),
+            Answer::Safe => Detail::Safe(self.safe_as_given(draft, self.safe_here(draft, id, answer.people)).into()),
             Answer::Accepted | Answer::Unable => Detail::None,
         };
         let receipts =

@@ -8,6 +8,7 @@ use echelon_api::{ApiError, ErrorCode, EventClass, Reply, Request, is_mayday_kin
 use echelon_crdt::{Card, CommandId, Receipts, Track, fingerprint};
 
 use super::Drafting;
+use super::conditions::Condition;
 use super::enrol::without_secret;
 use super::own_card::retag;
 use crate::Write;
@@ -39,7 +40,12 @@ pub(super) struct Draft {
     pub(super) write: Vec<u8>,
     /// The leader who has asked for it.
     pub(super) leader: Option<crate::leading::Asker>,
+    pub(super) condition: Condition,
     keys: BTreeSet<KeyHash>,
+}
+
+pub(super) fn hash_of(key: &str) -> KeyHash {
+    blake3::hash(key.as_bytes()).into()
 }
 
 fn key_of(request: &Request) -> Option<&str> {
@@ -61,7 +67,7 @@ fn key_of(request: &Request) -> Option<&str> {
 }
 
 impl Draft {
-    /// A retry waits for the batch that has its first try. A change to the roster or the tree waits for one that has an order, as it
+    /// A retry waits for the batch that has its first try, and an answer for that of any which it follows. A change to the roster or the tree waits for one that has an order, as it
     /// keeps names only on the roll calls that the replica holds.
     fn can_take(&self, request: &Request, key: Option<KeyHash>) -> bool {
         use Request::{AddUnit, ChangeUnit, Enrol, RetireUnit, Revoke, Warrant};
@@ -69,7 +75,9 @@ impl Draft {
             request,
             Enrol { .. } | Revoke { .. } | AddUnit { .. } | ChangeUnit { .. } | RetireUnit { .. } | Warrant(_)
         );
-        !(self.amends || (amends && self.last_issued.is_some()) || key.is_some_and(|key| self.keys.contains(&key)))
+        let given = if let Request::Answer { answer, .. } = request { answer.given.as_ref() } else { None };
+        let mut awaited = given.iter().flat_map(|it| &it.follows).map(|key| hash_of(key)).chain(key);
+        !(self.amends || (amends && self.last_issued.is_some()) || awaited.any(|key| self.keys.contains(&key)))
     }
 }
 
@@ -115,12 +123,13 @@ impl Drafting<'_> {
         if std::mem::take(&mut self.own.reviews_revocations) {
             self.review_open_revocations(&mut draft);
         }
-        let hash = |request: &Request| key_of(request).map(|key| KeyHash::from(blake3::hash(key.as_bytes())));
+        let hash = |request: &Request| key_of(request).map(hash_of);
         while draft.own.acknowledgments.len() < BATCH_WRITES_MAX
-            && let Some((id, request)) =
+            && let Some((id, mut request)) =
                 self.own.requests.pop_front_if(|(_, request)| draft.can_take(request, hash(request)))
         {
             draft.leader = self.own.leaders.get(&id).copied();
+            draft.condition = Condition::take_from(&mut request);
             match self.first_reply(&request, hash(&request)).transpose() {
                 Some(outcome) => replies.push((id, outcome)),
                 None => match self.draft_keyed(&mut draft, &request, hash(&request)) {
@@ -177,7 +186,7 @@ impl Drafting<'_> {
 
     fn draft_keyed(&self, draft: &mut Draft, request: &Request, key: Option<KeyHash>) -> Outcome<Reply> {
         draft.write = key.map(|key| recall::write_of(request, key)).unwrap_or_default();
-        let Some(key) = key else { return self.draft_write(draft, request) };
+        let Some(key) = key else { return self.draft_on_condition(draft, request) };
         let count = draft.own.ledger.counts.replies;
         let is_telemetry = matches!(request, Request::Emit { event, .. }
             if event.class == EventClass::Telemetry && !event.kind.as_deref().is_some_and(is_mayday_kind));
@@ -185,7 +194,7 @@ impl Drafting<'_> {
         let expired_key: Option<KeyHash> = expired.as_ref().map(|order| self.saver.get(order)).transpose()?.flatten();
 
         draft.mark = recall::mark_of(request, key);
-        let reply = self.draft_write(draft, request);
+        let reply = self.draft_on_condition(draft, request);
         draft.mark.clear();
         let reply = reply?;
         let json = serde_json::to_string(&without_secret(draft, &reply)).expect("a reply serialises");

@@ -11,6 +11,7 @@ mod areas;
 mod bans;
 mod cancellations;
 mod clearings;
+mod conditions;
 mod draft;
 mod duty;
 mod enrol;

@@ -31,6 +31,7 @@ pub struct Own {
     pub inbox: Inbox,
     pub(super) alerts: Alerts,
     pub(super) patience: Patience,
+    pub(super) spoken: super::conditions::Spoken,
     pub(super) fixes: Fixes,
     /// For each standing order to an area whose target the device is in, whether it is bound.
     pub(super) area_verdicts: BTreeMap<CommandId, bool>,

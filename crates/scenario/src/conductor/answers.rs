@@ -36,7 +36,7 @@ pub(super) struct DueAnswer {
 fn answer_with(reply: Answer, crew: NodeId, rng: &mut Generator) -> NewAnswer {
     let zone = (reply == Answer::Safe).then(|| (format!("Zone {}", 1 + crew.0 % 3), rng.random_range(1..=20)));
     let (text, people) = zone.unzip();
-    NewAnswer { reply, text, people }
+    NewAnswer { reply, text, people, given: None }
 }
 
 impl Conductor {
@@ -107,7 +107,8 @@ impl Conductor {
         }
         for (id, names) in by_order {
             for names in names.chunks(TARGETS_MAX) {
-                let account = NewAccount { names: names.to_vec(), kind: None, text: "by voice".to_owned(), remove };
+                let account =
+                    NewAccount { names: names.to_vec(), text: "by voice".to_owned(), remove, ..NewAccount::default() };
                 self.write(due, by, Request::Account { id: id.clone(), account, key: None }, None, Write::Plain);
             }
         }

@@ -200,7 +200,7 @@ fn a_reason_goes_with_its_answer_and_outlives_a_lost_disk() {
     cluster.expect_delivery(DEVICE, &id);
     let because = |reply, text: Option<&str>| Request::Answer {
         id: id.clone(),
-        answer: NewAnswer { reply, text: text.map(str::to_owned), people: None },
+        answer: NewAnswer { reply, text: text.map(str::to_owned), people: None, given: None },
         key: None,
     };
     for (reply, text) in

@@ -1,6 +1,7 @@
 //! Who is safe from an evacuation, who is accounted for, and why the rest are not.
 
 mod accounts;
+mod conditions;
 mod forged;
 mod judged;
 mod leavers;
@@ -30,7 +31,7 @@ fn north(metres: f64) -> NewEvent {
 }
 
 fn safe_at(id: &str, text: &str, people: Option<u32>) -> Request {
-    let answer = NewAnswer { reply: Answer::Safe, text: Some(text.to_owned()), people };
+    let answer = NewAnswer { reply: Answer::Safe, text: Some(text.to_owned()), people, given: None };
     Request::Answer { id: id.to_owned(), answer, key: None }
 }
 

@@ -120,7 +120,10 @@ pub async fn save(
         }
     }
     let (id, key) = (order.id.clone(), Some(waiting.key.clone()));
-    gateway.node.call(Request::Answer { id, answer: NewAnswer { reply, text, people: None }, key }).await?;
+    gateway
+        .node
+        .call(Request::Answer { id, answer: NewAnswer { reply, text, people: None, given: None }, key })
+        .await?;
     // Its key saves nothing if it was saved before, and has been replaced.
     if waiting.has_waited() && at_node(order, reply, attempt).await?.differs {
         return refuse();

@@ -3,7 +3,7 @@
 use super::*;
 
 pub fn account(id: &str, name: &str, remove: bool) -> Request {
-    let account = NewAccount { names: vec![name.into()], text: "by voice".into(), remove, kind: None };
+    let account = NewAccount { names: vec![name.into()], text: "by voice".into(), remove, ..NewAccount::default() };
     Request::Account { id: id.to_owned(), account, key: None }
 }
 

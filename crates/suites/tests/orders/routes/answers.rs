@@ -5,7 +5,7 @@ use echelon_api::{Answer, NewAccount, NewAnswer, WhyNotSafe};
 use super::*;
 
 fn say(cluster: &mut Cluster, device: &str, id: &str, reply: Answer, text: &str) {
-    let answer = NewAnswer { reply, text: Some(text.to_owned()), people: None };
+    let answer = NewAnswer { reply, text: Some(text.to_owned()), people: None, given: None };
     cluster.call(device, Request::Answer { id: id.to_owned(), answer, key: None }).unwrap();
     cluster.run_for(10 * SECOND);
 }
