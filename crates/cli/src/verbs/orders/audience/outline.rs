@@ -4,6 +4,8 @@
 //! a margin, its parts are joined by strips, and it is simplified by less than that margin. The least margin that fits is used, and
 //! the result is checked to cover the whole shape, as leaving anyone out is the one thing that it must not do.
 
+mod ground;
+
 use anyhow::{Context, Result, ensure};
 use echelon_api::Area;
 use geo::{
@@ -108,12 +110,11 @@ pub fn covering(mut parts: Vec<Area>) -> Result<Outline> {
         given.coords_iter().all(|Coord { x, y }| x.abs() <= 180.0 && y.abs() <= 90.0),
         "it has a point that is not on Earth; give degrees of WGS 84, with the longitude first"
     );
-    let bounds = given.bounding_rect().context("it is empty")?;
+    // A polygon's own bounds are those of its first ring.
+    let bounds = LineString::from_iter(given.coords_iter()).bounding_rect().context("it is empty")?;
     ensure!(bounds.width() < 180.0, "it crosses the 180th meridian; give an order for each side of it");
     let plane = Plane::around(bounds.center());
-    // Published shapes may wind either way, cross themselves, and overlap.
-    let mend = |part: &Polygon| part.map_coords(|at| plane.flatten(at)).union(&MultiPolygon::empty());
-    let shape = unary_union(&Vec::from_iter(given.iter().map(mend)));
+    let shape = unary_union(&Vec::from_iter(given.map_coords(|at| plane.flatten(at)).iter().map(ground::of)));
     ensure!(shape.unsigned_area() >= 1.0, "it is empty; give at least three points that are not in one line");
 
     let widest = (bounds.width().hypot(bounds.height()) * METRES_PER_DEGREE).max(MARGIN_MIN_M);
@@ -211,6 +212,40 @@ mod tests {
         let specks = middles.iter().map(|&middle| Area { coordinates: vec![blob(&mut rng, middle, 0.0001, 5)] });
         let outline = polygon(&covering(specks.collect()).unwrap().area);
         assert!(middles.into_iter().all(|middle| outline.contains(&Point::from(middle))));
+    }
+
+    fn covers(rings: Vec<Vec<[f64; 2]>>, points: &[[f64; 2]]) -> Vec<bool> {
+        let outline = polygon(&covering(vec![Area { coordinates: rings }]).unwrap().area);
+        points.iter().map(|&at| outline.contains(&Point::from(at))).collect()
+    }
+
+    #[test]
+    fn a_ring_that_laps_itself_in_either_direction_keeps_its_middle() {
+        let (mut rng, middle) = (rand::rngs::StdRng::seed_from_u64(3), [-120.9, 39.1]);
+        for turns_back in [false, true] {
+            let [first, mut second] = [(); 2].map(|()| blob(&mut rng, middle, 0.02, 100));
+            if turns_back {
+                second.reverse();
+            }
+            assert_eq!(covers(vec![[first, second].concat()], &[middle]), [true], "{turns_back}");
+        }
+    }
+
+    #[test]
+    fn rings_that_are_parts_are_covered_in_any_order_and_where_they_overlap() {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(4);
+        let (spot, main, beside, overlap) = ([-120.98, 39.1], [-120.9, 39.1], [-120.85, 39.1], [-120.875, 39.1]);
+        let mut rings = Vec::from(
+            [(spot, 0.0001, 8), (main, 0.04, 900), (beside, 0.04, 200)]
+                .map(|(middle, radius, points)| blob(&mut rng, middle, radius, points)),
+        );
+        for _ in 0..3 {
+            assert_eq!(
+                covers(rings.clone(), &[spot, main, beside, overlap, [-120.9, 39.3]]),
+                [true, true, true, true, false]
+            );
+            rings.rotate_left(1);
+        }
     }
 
     #[test]
