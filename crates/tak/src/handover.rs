@@ -19,7 +19,6 @@ pub fn adopt(gateway: &Gateway) {
     gateway.feeds.orders.send_replace(Default::default());
     gateway.feeds.maydays.send_replace(Default::default());
     gateway.uplink.calls.0.send_replace(Vec::new());
-    gateway.uplink.accepted.0.send_replace(Default::default());
     gateway.uplink.errands.drop_words(gateway, &format!("It was for another radio, {former}."));
     gateway.post.write_off_ends(&format!(
         "This is another radio now, {}. The orders and maydays that {former} showed you are no longer followed, and may \

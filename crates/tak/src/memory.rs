@@ -2,7 +2,7 @@
 //!
 //! The gateway runs on while its node's folder is restored, so that handsets can still call. It then writes its file into the new folder.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -49,8 +49,8 @@ pub struct Kept {
     pub placing: Placing,
     #[serde(default)]
     pub givers: Vec<String>,
-    #[serde(default)]
-    pub accepted: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
     #[serde(default)]
     pub duty_version: Option<u32>,
 }
@@ -101,7 +101,7 @@ impl Memory {
         let (mut reports, mut addressees) = (uplink.reports.0.subscribe(), gateway.post.0.subscribe());
         let (mut owner, mut callers) = (self.owner.subscribe(), uplink.callers.0.subscribe());
         let mut receptions = gateway.histories.receptions.subscribe();
-        let (mut carrier, mut accepted) = (uplink.positions.carrier.subscribe(), uplink.accepted.0.subscribe());
+        let mut carrier = uplink.positions.carrier.subscribe();
         let (mut placing, mut givers) = (uplink.positions.placing.subscribe(), uplink.positions.givers.subscribe());
         let (mut presence, mut duty_version) = (uplink.positions.presence.subscribe(), uplink.duty_version.subscribe());
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
@@ -115,7 +115,6 @@ impl Memory {
                 _ = presence.changed() => {}
                 _ = placing.changed() => {}
                 _ = givers.changed() => {}
-                _ = accepted.changed() => {}
                 _ = duty_version.changed() => {}
                 _ = owner.changed() => {}
                 _ = callers.changed() => {}
@@ -149,7 +148,7 @@ impl Memory {
                 presence: *presence.borrow_and_update(),
                 placing: *placing.borrow_and_update(),
                 givers: givers.borrow_and_update().clone(),
-                accepted: accepted.borrow_and_update().clone(),
+                source: Some(uplink.source.clone()),
                 duty_version: *duty_version.borrow_and_update(),
                 // They change only with the errands.
                 marks: gateway.marks.borrow().clone(),
@@ -241,7 +240,10 @@ mod tests {
         let mut written = serde_json::to_value(serde_json::from_str::<Kept>(released).unwrap()).unwrap();
         written.as_object_mut().unwrap().remove("duty_version");
         // The call is also marked as passed on, which is all that now matters of it.
-        let released: serde_json::Value = serde_json::from_str(&released.replace(r#","has_left":true"#, "")).unwrap();
+        let released = released.replace(r#","has_left":true"#, "");
+        // The node now puts answers in order.
+        let released = released.replace(r#","follows_accept":false"#, "").replace(r#","accepted":[]"#, "");
+        let released: serde_json::Value = serde_json::from_str(&released).unwrap();
         assert_eq!((&written, released["format"].as_u64()), (&released, Some(FORMAT.into())));
     }
 }

@@ -122,7 +122,7 @@ async fn serve(options: Options) -> Result<()> {
         memory::inherit(former, folder, &label, &node);
     }
     let (memory, mut kept) = Memory::open(folder.as_deref(), label);
-    let uplink = Uplink::new(&mut kept);
+    let uplink = Uplink::new(&mut kept, listen.port());
     let Kept { orders, maydays, addressees, marks, receptions, .. } = kept;
     let gateway = Arc::new(Gateway {
         node,
@@ -253,7 +253,7 @@ impl Gateway {
                 self.revocations.follow(&self.node, certificates).await;
             }
         };
-        tokio::join!(self.feeds.follow(self, unit.clone()), exchange, self.uplink.accepted.follow(self));
+        tokio::join!(self.feeds.follow(self, unit.clone()), exchange, self.uplink.answers.follow(self));
         Ok(())
     }
 

@@ -9,6 +9,15 @@ pub fn number(order: &Command) -> String {
     number_of(&order.id)
 }
 
+/// The node's words, in which each order that the book has goes by its number.
+pub fn with_numbers(text: &str, book: &Book) -> String {
+    let word = |word: &str| {
+        let id = word.trim_end_matches([',', '.', ';']);
+        book.find(id).map_or(word.to_owned(), |_| word.replace(id, &format!("order {}", number_of(id))))
+    };
+    Vec::from_iter(text.split(' ').map(word)).join(" ")
+}
+
 fn number_of(id: &str) -> String {
     let hash = blake3::hash(id.as_bytes());
     let head = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");

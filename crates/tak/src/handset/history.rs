@@ -129,6 +129,16 @@ impl History {
         self.clock.now().duration_since(time).try_into().unwrap_or_default()
     }
 
+    /// How late an event of this time is, by the handset's clock as it is now believed to run.
+    pub fn lateness(&self, time: Timestamp) -> Option<Duration> {
+        (!self.may_be_held_up()).then(|| self.age_of(time))
+    }
+
+    /// Its point, unless its last report had none that counts.
+    pub fn position(&self) -> Option<Position> {
+        self.counted.filter(|_| !self.is_in_trouble)
+    }
+
     /// How old the last event's point was when it came, if that is known. A clock that is a little slow looks the same.
     pub fn lag(&self) -> Option<Duration> {
         (!self.may_be_held_up()).then_some(self.lag)

@@ -11,12 +11,12 @@ use tokio::time::{Instant, timeout_at};
 use tracing::info;
 
 use super::Handset;
-use super::history::Trouble;
+use super::history::{History, Trouble};
 use super::sequence::{Line, Mark};
 use crate::cot::{self, Alert, Evidence, Frame, Framer, Incoming, Item, ItemClass, Message, Report, Sender, Source};
 use crate::revocations::Standing;
 use crate::server::Gateway;
-use crate::uplink::{self, Caller, Emergency, Errand, Fix, Refusal, Sample};
+use crate::uplink::{self, Caller, Emergency, Errand, Fix, Giver, Origin, Refusal, Sample};
 use crate::words;
 
 /// How long the end of an event, or of a comment with events in it, is waited for.
@@ -177,7 +177,7 @@ impl<'a> Listener<'a> {
                         .into(),
                 ),
                 Message::Cancel(uids) => self.send(Errand::Cancel(uids)),
-                Message::Chat { room, text } => self.chat(&room, &text, mark, now),
+                Message::Chat { room, text } => self.chat(&room, &text, mark, now, self.origin(mark, time)),
             }
         }
     }
@@ -202,14 +202,22 @@ impl<'a> Listener<'a> {
     }
 
     fn send(&self, errand: Errand) {
+        self.send_from(Origin::default(), errand);
+    }
+
+    fn send_from(&self, origin: Origin, errand: Errand) {
         let unchecked = self.handset.certificate.clone().filter(|_| self.standing() != Standing::Good);
-        self.gateway.uplink.errands.add(
-            self.gateway,
-            errand,
-            self.handset.uid(),
-            self.handset.notes.clone(),
-            unchecked,
-        );
+        let giver = Giver { handset: self.handset.uid(), notes: self.handset.notes.clone(), unchecked, origin };
+        self.gateway.uplink.errands.add(self.gateway, errand, giver);
+    }
+
+    /// For a chat. Its connection allows for a clock that is slow, and its handset's history for one that has been set back.
+    fn origin(&self, mark: Mark, time: Option<Timestamp>) -> Origin {
+        let of_handset = |past: &mut History| (time.and_then(|time| past.lateness(time)), past.position());
+        let (lateness, position) =
+            self.handset.uid().map(|uid| self.gateway.histories.with(&uid, of_handset)).unwrap_or_default();
+        let delay = mark.delay().into_iter().chain(lateness).min().unwrap_or_default();
+        Origin { delay, position, ..Origin::default() }
     }
 
     fn standing(&self) -> Standing {
@@ -330,7 +338,7 @@ impl<'a> Listener<'a> {
         self.handset.notes.refuse(&item.uid, &format!("{label}. {why}"));
     }
 
-    fn chat(&self, room: &str, text: &str, mark: Mark, now: Timestamp) {
+    fn chat(&self, room: &str, text: &str, mark: Mark, now: Timestamp, origin: Origin) {
         let unit = super::chat::addressee(self.gateway, room);
         let message = match unit.map(|to| Errand::Say(echelon_api::NewMessage { to, text: text.to_owned() })) {
             None if room != self.gateway.contact().uid => return self.handset.notes.say(words::NO_SUCH_ROOM),
@@ -350,7 +358,7 @@ impl<'a> Listener<'a> {
                 return self.post("NOT PASSED ON: word of your shift came late. Your newer one stands.".into());
             }
             self.gateway.marks.send_modify(|marks| marks.note(&subject, mark, now));
-            return self.send(Errand::SetDuty(duty));
+            return self.send_from(origin, Errand::SetDuty(duty));
         }
         let orders = self.gateway.feeds.orders.borrow();
         let (text, reason) = words::split_reason(text);
@@ -367,7 +375,7 @@ impl<'a> Listener<'a> {
                         .post(format!("NOT PASSED ON: an answer to order {number} came late. Your newer one stands."));
                 }
                 self.gateway.marks.send_modify(|marks| marks.note(&subject, mark, now));
-                self.send(Errand::Answer(order.clone(), reply, reason.map(str::to_owned)));
+                self.send_from(origin, Errand::Answer(order.clone(), reply, reason.map(str::to_owned)));
                 message.into_iter().for_each(|message| self.send(message));
             }
             Err(refusal) => match message {

@@ -62,6 +62,11 @@ impl Line {
 }
 
 impl Mark {
+    /// How long it was held up at least, if its connection shows that. A clock that has been set back looks the same.
+    pub fn delay(self) -> Option<Duration> {
+        self.delay.map(|(delay, _)| delay)
+    }
+
     /// Whether it was made before `other`, which arrived first. `now` is by the handset's clock.
     fn precedes(self, other: Self, now: Timestamp) -> bool {
         match self.time_ms.zip(other.time_ms) {

@@ -12,7 +12,7 @@ use tracing::info;
 
 use super::calls::{Call, Heard, Repeat, State};
 use super::errands::Attempt;
-use super::{SOURCE, coordinates, fitted};
+use super::{coordinates, fitted};
 use crate::cot::Alert;
 use crate::feeds::End;
 use crate::fingerprint;
@@ -193,7 +193,8 @@ impl Emergency {
             (_, position) => (position, format!(" {tag}")),
         };
         let text = format!("{words}{ending}");
-        let (error_m, source) = (position.and(self.alert.error_m), (!self.is_passed_on).then(|| SOURCE.to_owned()));
+        let (error_m, source) =
+            (position.and(self.alert.error_m), (!self.is_passed_on).then(|| gateway.uplink.source.clone()));
         // An alert carries whatever point the app has.
         let event = NewEvent { error_m, estimated: true, source, ..NewEvent::mayday(text.clone(), position) };
         let write = self.emit(attempt, event);

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use echelon_api::{Answer, ApiError, Command, Duty, ErrorCode, NewMessage, Request, Tallies};
+use echelon_api::{Answer, ApiError, Command, Duty, ErrorCode, Given, NewMessage, Position, Request, Tallies};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
@@ -21,6 +21,8 @@ use crate::server::Gateway;
 use crate::words;
 
 const WAITING_MAX: usize = 256;
+/// What takes longer to come from a handset has been held up.
+const DELAY_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Errand {
@@ -92,6 +94,37 @@ impl Errand {
     }
 }
 
+/// When and where a handset's holder said something, and after what.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// How long it took to reach the gateway, as far as the handset's clock shows.
+    pub delay: Duration,
+    pub position: Option<Position>,
+    /// This and the next are as in an answer's `given`.
+    pub seen: Option<String>,
+    pub follows: Vec<String>,
+}
+
+impl Origin {
+    fn is_blank(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn was_held_up(&self) -> bool {
+        self.delay > DELAY_MAX
+    }
+}
+
+/// Whom an errand is from.
+#[derive(Default)]
+pub struct Giver {
+    pub handset: Option<String>,
+    pub notes: Notes,
+    /// Its certificate, if that has not been checked.
+    pub unchecked: Option<String>,
+    pub origin: Origin,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Waiting {
     /// Its place among all that have come.
@@ -106,10 +139,9 @@ pub struct Waiting {
     /// Whether it has been sent again while it waited, and whether from another place.
     pub is_repeated: bool,
     pub has_moved: bool,
-    /// For an answer, whether an ACCEPT of its order stood when it came, or may have.
-    #[serde(default)]
-    pub follows_accept: bool,
-    /// The version of the node's answer then, if that was known and no other answer waited. For a change of duty, that of its duty.
+    #[serde(default, skip_serializing_if = "Origin::is_blank")]
+    pub origin: Origin,
+    /// For a change of duty, the version of the node's duty when it came.
     #[serde(default)]
     pub follows_version: Option<u32>,
     /// Whether a going off shift waited when it came, and so may have been saved since.
@@ -144,9 +176,20 @@ impl Waiting {
         self.is_from_disk || self.retry_at.is_some()
     }
 
+    /// Whether it was surely said after something of this age.
+    fn is_newer_than(&self, age_ms: u64) -> bool {
+        Duration::from_millis(age_ms)
+            .checked_sub(self.origin.delay)
+            .is_some_and(|age| self.heard_at.is_surely_within(age))
+    }
+
     /// Tells the handset how it has ended.
     fn say(&self, gateway: &Gateway, text: String) {
-        if self.has_waited() || self.is_late { self.post(gateway, text) } else { self.notes.say(text) }
+        if self.has_waited() || self.origin.was_held_up() || self.is_late {
+            self.post(gateway, text)
+        } else {
+            self.notes.say(text)
+        }
     }
 
     pub fn refuse(&self, gateway: &Gateway, subject: &str, why: &str) {
@@ -193,16 +236,8 @@ impl Queue {
 pub struct Errands(pub Sender<Queue>);
 
 impl Errands {
-    /// `unchecked` is the handset's certificate, if that has not been checked.
-    pub fn add(
-        &self,
-        gateway: &Gateway,
-        errand: Errand,
-        handset: Option<String>,
-        notes: Notes,
-        unchecked: Option<String>,
-    ) {
-        self.insert(gateway, errand, handset, notes, unchecked, None);
+    pub fn add(&self, gateway: &Gateway, errand: Errand, giver: Giver) {
+        self.insert(gateway, errand, giver, None);
     }
 
     pub fn raise_again(
@@ -213,38 +248,28 @@ impl Errands {
         notes: Notes,
         heard_at: Moment,
     ) {
-        self.insert(gateway, Errand::Raise(emergency), handset, notes, None, Some(heard_at));
+        self.insert(gateway, Errand::Raise(emergency), Giver { handset, notes, ..Giver::default() }, Some(heard_at));
     }
 
     /// `earlier` is when it was heard, if that is not now.
-    fn insert(
-        &self,
-        gateway: &Gateway,
-        errand: Errand,
-        handset: Option<String>,
-        notes: Notes,
-        unchecked: Option<String>,
-        earlier: Option<Moment>,
-    ) {
-        let heard_at = earlier.unwrap_or_else(Moment::now);
+    fn insert(&self, gateway: &Gateway, errand: Errand, giver: Giver, earlier: Option<Moment>) {
+        let Giver { handset, notes, unchecked, mut origin } = giver;
+        let (heard_at, key) = (earlier.unwrap_or_else(Moment::now), new_key());
         self.0.send_modify(|Queue { waiting: queue, count }| {
-            let (mut follows_accept, mut follows_version) = (false, None);
             if let Errand::Answer(order, ..) = &errand {
-                follows_accept = gateway.uplink.accepted.0.borrow().contains(&order.id)
-                    || queue.iter().filter(|earlier| earlier.errand.is_related(&errand)).any(|earlier| {
-                        earlier.follows_accept
-                            || matches!(earlier.errand, Errand::Answer(_, Answer::Accepted | Answer::Safe, _))
-                    });
-                if !queue.iter().any(|earlier| earlier.errand.is_related(&errand)) {
-                    follows_version = gateway.uplink.accepted.version(&order.id);
-                }
-                // One from the disk may wait for the radio to catch up, and this one replaces it, unless it may be a thief's.
-                let is_replaced = |earlier: &Waiting| earlier.is_from_disk && earlier.errand.is_related(&errand);
-                queue.retain(|earlier| unchecked.is_some() || !is_replaced(earlier));
+                gateway.uplink.answers.note(&order.id, &handset, &key, &mut origin);
+                // One from the disk may wait for the radio to catch up, and this one replaces it, unless it may be a thief's or the older.
+                let is_replaced = |earlier: &mut Waiting| {
+                    unchecked.is_none()
+                        && !origin.was_held_up()
+                        && earlier.is_from_disk
+                        && earlier.errand.is_related(&errand)
+                };
+                let replaced = Vec::from_iter(queue.extract_if(.., is_replaced).map(|earlier| earlier.key));
+                origin.follows = replaced.into_iter().chain(origin.follows).take(Given::FOLLOWS_MAX).collect();
             }
-            if let Errand::SetDuty(_) = errand {
-                follows_version = *gateway.uplink.duty_version.borrow();
-            }
+            let is_prompt_duty = matches!(errand, Errand::SetDuty(_)) && !origin.was_held_up();
+            let follows_version = gateway.uplink.duty_version.borrow().filter(|_| is_prompt_duty);
             match queue.iter_mut().rfind(|earlier| earlier.errand.is_related(&errand)) {
                 Some(last) if earlier.is_none() && last.errand.repeats(&errand) && last.notes.is_same(&notes) => {
                     if let (Errand::Raise(before), Errand::Raise(Emergency { alert, .. })) = (&last.errand, &errand) {
@@ -269,13 +294,13 @@ impl Errands {
                     queue.push(Waiting {
                         follows_own,
                         serial: *count,
-                        key: new_key(),
+                        key,
                         errand,
                         handset,
                         unchecked,
                         is_repeated: false,
                         has_moved: false,
-                        follows_accept,
+                        origin,
                         follows_version,
                         notes,
                         heard_at,
@@ -307,9 +332,12 @@ impl Errands {
     }
 
     /// Whether a related one has come after it, with the same certificate or one that had been checked.
-    pub fn is_followed(&self, Waiting { serial, errand, unchecked, .. }: &Waiting) -> bool {
-        let is_later =
-            |other: &Waiting| other.serial > *serial && (other.unchecked.is_none() || other.unchecked == *unchecked);
+    pub fn is_followed(&self, Waiting { serial, errand, unchecked, handset, .. }: &Waiting) -> bool {
+        let is_later = |other: &Waiting| {
+            other.serial > *serial
+                && (other.unchecked.is_none() || other.unchecked == *unchecked)
+                && (other.handset == *handset || !other.origin.was_held_up())
+        };
         self.0.borrow().waiting.iter().any(|other| is_later(other) && other.errand.is_related(errand))
     }
 
@@ -421,9 +449,16 @@ pub fn lateness(heard_at: Moment) -> String {
 /// Only the version or the age of the node's duty can show that an `off` is the earlier.
 async fn may_have_gone_off_since(Attempt { gateway, waiting, .. }: &Attempt<'_>) -> Result<bool, CallError> {
     let Tallies { duty_version, duty_age_ms, .. } = answers::tallies(&gateway.node).await?;
-    let is_earlier = duty_version == waiting.follows_version
-        || duty_age_ms.is_some_and(|age_ms| waiting.heard_at.is_surely_within(Duration::from_millis(age_ms)));
+    let is_earlier =
+        duty_version == waiting.follows_version || duty_age_ms.is_some_and(|age_ms| waiting.is_newer_than(age_ms));
     Ok(!is_earlier && !waiting.follows_own && ask!(gateway.node, Request::Status => Status)?.off_shift)
+}
+
+/// For a change of duty that was held up on its way here, or lay unread. The node's age of its duty is of its present start.
+async fn is_duty_overtaken(duty: Duty, Attempt { gateway, waiting, .. }: &Attempt<'_>) -> Result<bool, CallError> {
+    let age_ms = answers::tallies(&gateway.node).await?.duty_age_ms;
+    let status = ask!(gateway.node, Request::Status => Status)?;
+    Ok(status.off_shift == duty.on && !waiting.is_newer_than(age_ms.unwrap_or(status.uptime_ms)))
 }
 
 async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
@@ -459,6 +494,13 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
             attempt.say(
                 "NOT SENT: your going on shift had to wait, and the radio may have been put off shift since. If you are on shift, say it again.".into(),
             );
+            Ok(())
+        }
+        Errand::SetDuty(duty) if waiting.origin.was_held_up() && is_duty_overtaken(*duty, &attempt).await? => {
+            attempt.say(format!(
+                "NOT SENT: your going {} came late, and the radio may have been told otherwise since. If it still holds, say it again.",
+                words::shift(*duty)
+            ));
             Ok(())
         }
         Errand::SetDuty(duty) => {

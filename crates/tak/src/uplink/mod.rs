@@ -17,7 +17,7 @@ use tokio::sync::watch::Sender;
 pub use callers::{Caller, Claim, Right};
 pub use calls::Call;
 pub use emergencies::{Emergency, clear};
-pub use errands::{Errand, Queue};
+pub use errands::{Errand, Giver, Origin, Queue};
 pub use other_point::raise_other_point;
 pub use positions::{Fix, Placing, Presence, Refusal, Sample};
 pub use reports::SavedReport;
@@ -26,8 +26,8 @@ use crate::memory::Kept;
 use crate::server::Gateway;
 use crate::sight::Listing;
 
-/// The source of every position that the gateway gives. One handset gives them at a time, and that is the caller's while its mayday is open.
-const SOURCE: &str = "tak";
+/// What the maydays follow that are in a memory with no source.
+const OLD_SOURCE: &str = "tak";
 
 pub struct Uplink {
     pub positions: positions::Positions,
@@ -35,15 +35,20 @@ pub struct Uplink {
     pub calls: calls::Calls,
     pub callers: callers::Callers,
     pub reports: reports::Reports,
-    pub accepted: answers::Accepted,
+    pub answers: answers::Known,
+    /// Of every position that it gives. One handset gives them at a time, and that is the caller's while its mayday is open. Each
+    /// gateway has its own, so that another on the same radio moves none of its maydays.
+    pub source: String,
     /// As last read from the node.
     pub duty_version: Sender<Option<u32>>,
 }
 
 impl Uplink {
     /// Takes its part of the memory.
-    pub fn new(kept: &mut Kept) -> Self {
+    pub fn new(kept: &mut Kept, port: u16) -> Self {
         let (errands, calls) = (take(&mut kept.errands), take(&mut kept.calls));
+        let has_called = !calls.is_empty() || errands.emergencies().next().is_some();
+        let source = kept.source.take().or(has_called.then(|| OLD_SOURCE.to_owned())).unwrap_or(format!("tak {port}"));
         let callers = callers::Callers(Sender::new(take(&mut kept.callers)));
         // A memory from before there were claims names the callers in its calls and errands.
         let named = calls.iter().map(|call| (&call.uid, &call.caller));
@@ -64,12 +69,17 @@ impl Uplink {
             errands: errands::Errands(Sender::new(errands)),
             calls: calls::Calls(Sender::new(calls)),
             reports: reports::Reports(Sender::new(take(&mut kept.reports))),
-            accepted: answers::Accepted(Sender::new(take(&mut kept.accepted)), Sender::default()),
+            answers: answers::Known::default(),
+            source,
         }
     }
 
     pub async fn carry(&self, gateway: &Gateway) {
-        tokio::join!(self.positions.carry(&gateway.node), self.errands.carry(gateway), self.calls.watch(gateway));
+        tokio::join!(
+            self.positions.carry(&gateway.node, &self.source),
+            self.errands.carry(gateway),
+            self.calls.watch(gateway)
+        );
     }
 
     /// The right is with whoever called last, of those whose emergencies wait or whose maydays are open.

@@ -37,7 +37,7 @@ pub fn raise_other_point(gateway: &Gateway, handset: &Contact, point: Position, 
     };
     let emergency = Emergency { alert, caller: Some(handset.uid.clone()), first_part: None, is_passed_on: true };
     // The handset has not called, so it is told nothing of how a call has fared.
-    uplink.errands.add(gateway, Errand::Raise(emergency), None, Notes::default(), None);
+    uplink.errands.add(gateway, Errand::Raise(emergency), super::Giver::default());
     notes.say(TOLD);
 }
 

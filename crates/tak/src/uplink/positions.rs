@@ -14,7 +14,7 @@ use tracing::{debug, warn};
 pub use self::presence::Presence;
 pub use self::standing::Placing;
 use self::standing::{Standing, Verdict};
-use super::{Right, SOURCE};
+use super::Right;
 use crate::feeds::publish;
 use crate::handset::Notes;
 use crate::moment::Moment;
@@ -221,7 +221,7 @@ impl Positions {
         }
     }
 
-    pub async fn carry(&self, node: &Node) {
+    pub async fn carry(&self, node: &Node, source: &str) {
         let (mut changes, mut takes_battery, mut standing) = (self.unsaved.subscribe(), true, Standing::default());
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
             let Unsaved { mut position, error_m, is_estimated, is_new, lag, is_callers, battery_pct } =
@@ -262,7 +262,7 @@ impl Positions {
                     position: at,
                     error_m,
                     estimated: is_estimated,
-                    source: Some(SOURCE.to_owned()),
+                    source: Some(source.to_owned()),
                     uptime_ms,
                     latest_uptime_ms,
                     readings,
