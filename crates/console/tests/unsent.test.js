@@ -79,8 +79,8 @@ for (const said of ["unable", "mayday"]) {
   test(`a waiting acceptance is dropped after the radio's own ${said}`, async () => {
     const { page, card, rollCall, id } = await answerInVain("Accepted");
     rig.run(...(said === "unable" ? ["reply", id, "unable"] : ["mayday", "Trapped"]), "--node", "Ortiz");
-    await see(card, "has said something else since");
     await page.unroute("**/reply");
+    await see(card, "has said something else since");
     await page.reload();
     await card.getByRole("button", { name: /^Accepted$/, pressed: false }).waitFor();
     assert.equal(rollCall().accepted, 0);

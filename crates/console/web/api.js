@@ -66,10 +66,18 @@ export const get = (path, query = {}) => call(`${path}?${new URLSearchParams(que
 
 /**
  * For a read that a leader's radio passes to its relay, and answers itself if that takes 19 s.
- * @type {typeof get}
+ * @template T
+ * @param {string} path
+ * @param {Record<string, string>} query
+ * @param {AbortSignal} [stop]
+ * @returns {Promise<T>}
  */
-export const getByAir = (path, query = {}) =>
-  call(`${path}?${new URLSearchParams(query)}`, { priority: "low", signal: AbortSignal.timeout(3 * PATIENCE_MS) });
+export function getByAir(path, query = {}, stop = undefined) {
+  const either = new AbortController();
+  for (const signal of [stop, AbortSignal.timeout(3 * PATIENCE_MS)])
+    signal?.addEventListener("abort", () => either.abort(signal.reason));
+  return call(`${path}?${new URLSearchParams(query)}`, { priority: "low", signal: either.signal });
+}
 
 /**
  * @param {string} path

@@ -69,6 +69,11 @@ export class Contact {
     return Boolean(this.status.revoked || this.#retirement);
   }
 
+  /** The node's uptime now, or a little less, unless it has restarted since it was last read. */
+  get uptime() {
+    return this.status.uptime_ms + this.#feed.at.elapsed;
+  }
+
   get isLost() {
     return this.#feed.at.elapsed > LOST_AFTER_MS;
   }

@@ -44,6 +44,7 @@
  * @property {number} age_ms
  *
  * @typedef {object} Status
+ * @property {number} uptime_ms
  * @property {string[]} [leads]
  * @property {Request[]} [requests]
  * @property {string} node
@@ -117,7 +118,7 @@
  * @property {number} applied
  * @property {number} accepted
  *
- * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, released?: number, maybe_left?: number, maybe_targets?: number, answer_version?: number, accounted?: number, not_safe?: number, withdrawn?: boolean, partial?: Sight}} Tally
+ * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, released?: number, maybe_left?: number, maybe_targets?: number, answer_version?: number, answer_mark?: string, accounted?: number, not_safe?: number, withdrawn?: boolean, partial?: Sight}} Tally
  * @typedef {{tallies: Tally[], total: number, standing: number} & Caveats} Tallies
  *
  * @typedef {{device: string, had_order: boolean, reply: "accepted" | "unable" | "safe" | null, had_cancellation?: boolean, was_outside?: boolean}} Released

@@ -1,53 +1,68 @@
 // Saves a person's answers to orders, so that the last one given is the one that stands.
 
-import { commandPath, explain, get, Refusal } from "../api.js";
+import { Alarm } from "../alarm.js";
+import { commandPath, explain, get } from "../api.js";
 import { Unsent } from "./unsent.js";
 
-/** @import { Status, Tallies, Tally } from "../types.js" */
+/** @import { Status, Tally } from "../types.js" */
 /** @import { Order } from "./cards.js" */
 /** @import { Write } from "./unsent.js" */
 
 /** @param {string} id */
 const replyPath = (id) => `${commandPath(id)}/reply`;
 
-/**
- * A reassuring answer that has waited must not cover up what was said meanwhile in another way, as on a handset.
- * @param {Write} write
- */
-async function unlessOvertaken({ path, fields, answerVersion, at }) {
-  if (fields.reply === "unable") return fields;
-  /** @type {[Tallies, import("../types.js").Maydays, Status]} */
-  const [{ tallies }, { maydays }, { node }] = await Promise.all([
-    get("/v1/tallies", { stale: "ok" }),
-    get("/v1/maydays"),
-    get("/v1/status"),
-  ]);
-  const order = tallies.find(({ id }) => replyPath(id) === path);
-  const hasCalled = maydays.some(({ device, age_ms }) => device === node && (age_ms ?? 0) < Date.now() - at);
-  if (!hasCalled && (!order || order.answer_version === answerVersion)) return fields;
-  const message = "your answer waited, and this radio has said something else since. Tap again if it still holds.";
-  throw new Refusal({ code: "overtaken", message });
-}
+/** As many keys as the node takes. */
+const FOLLOWS_MAX = 16;
+/** An older fix does not show where an answer was given. */
+const FIX_LASTS_MS = 10_000;
+
+/** @typedef {{why: string, fields?: Write["fields"]}} Problem */
 
 export class Answers {
-  /** @type {Map<string, {why: string, answer?: string}>} By path, why the last answer was not saved. */
+  /** @type {Map<string, Problem>} By path, why the last answer was not saved. */
   #problems = new Map();
-  /** @type {Map<string, Write["fields"] & {at: number}>} By path, the last answer that this page has seen saved. */
+  /** @type {Map<string, Write["fields"] & {at: number, key: string}>} By path, the last answer that this page has seen saved. */
   #saved = new Map();
   /** @type {Unsent} */
   #unsent;
+  #alarm = new Alarm();
+  #contact;
+  #fix;
 
   /**
-   * @param {Status} status
+   * @param {import("../contact.js").Contact} contact
+   * @param {import("./own-fix.js").OwnFix} fix
    * @param {() => void} onSaved
    */
-  constructor(status, onSaved) {
-    this.#unsent = new Unsent("answers", status, unlessOvertaken, ({ path, fields }, refusal) => {
-      if (refusal && !this.#unsent.all.some((later) => later.path === path))
-        this.#problems.set(path, { why: explain(refusal), answer: fields.reply });
-      if (!refusal) this.#saved.set(path, { ...fields, at: performance.now() });
+  constructor(contact, fix, onSaved) {
+    this.#contact = contact;
+    this.#fix = fix;
+    this.#alarm.check([]);
+    const withOrigin = this.#withOrigin.bind(this);
+    this.#unsent = new Unsent("answers", contact.status, withOrigin, ({ path, fields, key }, refusal) => {
+      if (refusal && !this.#unsent.all.some((later) => later.path === path)) {
+        this.#problems.set(path, { why: explain(refusal), fields });
+        this.#alarm.check([key]);
+      }
+      if (!refusal) this.#saved.set(path, { ...fields, key, at: performance.now() });
       onSaved();
     });
+  }
+
+  /**
+   * The radio refuses an answer that would cover up what was said later in another way, as on a handset. A first try waits for no read.
+   * @param {Write} write
+   * @param {boolean} waited
+   */
+  async #withOrigin({ fields, at, origin, follows = [] }, waited) {
+    const least = Date.now() - at;
+    const uptime = waited ? /** @type {Status} */ (await get("/v1/status")).uptime_ms : this.#contact.uptime;
+    // If the phone's clock has been set back, the age is unknown.
+    const dates = least >= 0 && {
+      earliest_ms: Math.floor(uptime - (Date.now() - at)),
+      latest_ms: waited ? Math.ceil(uptime - least) : null,
+    };
+    return { ...fields, given: { ...origin, ...dates, waited, follows: follows.slice(-FOLLOWS_MAX) } };
   }
 
   /** @param {string} id */
@@ -108,15 +123,16 @@ export class Answers {
   }
 
   /**
-   * An answer whose reply was lost is no problem once the node shows that it stands.
-   * @param {string} id
+   * An answer whose reply was lost is no problem once the node shows that it stands, with its reason.
+   * @param {Order} order
    * @param {string | undefined} standing
    */
-  problem(id, standing) {
-    const { trouble, fields } = this.#waiting(id) ?? {};
+  problem(order, standing) {
+    const { trouble, fields } = this.#waiting(order.id) ?? {};
     const why = `Your radio has not confirmed this answer: ${trouble}. This page keeps trying.`;
-    const problem = this.#problems.get(replyPath(id)) ?? (trouble ? { why, answer: fields?.reply } : undefined);
-    return standing && problem?.answer === standing ? undefined : problem?.why;
+    const problem = this.#problems.get(replyPath(order.id)) ?? (trouble ? { why, fields } : undefined);
+    const { reply, text } = problem?.fields ?? {};
+    return standing && reply === standing && (!text || text === this.said(order)?.text) ? undefined : problem?.why;
   }
 
   /**
@@ -132,8 +148,11 @@ export class Answers {
    * @param {Tally} order
    * @param {Write["fields"]} fields
    */
-  give({ id, answer_version: answerVersion }, fields) {
-    this.#problems.delete(replyPath(id));
-    return this.#unsent.send({ path: replyPath(id), fields, answerVersion });
+  give({ id, answer_mark: seen }, fields) {
+    const [path, fix] = [replyPath(id), this.#fix.now];
+    const position = (fix?.age ?? Infinity) <= FIX_LASTS_MS ? fix?.position : undefined;
+    const last = this.#saved.get(path);
+    this.#problems.delete(path);
+    return this.#unsent.send({ path, fields, origin: { seen, position }, follows: last ? [last.key] : [] });
   }
 }

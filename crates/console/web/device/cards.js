@@ -68,7 +68,7 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
   // While its holder has a mayday open, a `safe` counts only as an acceptance, and its place is no reason.
   const why = given !== "safe" && given !== "accepted" && said?.text;
   const mayAnswer = isStanding && !awaits && !status.revoked;
-  const problem = isStanding && answers.problem(id, given);
+  const problem = isStanding && answers.problem(order, given);
   const repeat = isStanding && !unmoved && !former && reason && REPEATS[reason];
   const channel = status.nets?.find(({ head }) => head === order.to)?.channel;
   const isGrave = kind === "evacuate" && !former;

@@ -29,17 +29,25 @@ export class Leader {
   #order;
   /** @type {{unit: string, list: Tallies, at: number} | undefined} */
   #listed;
+  /** @type {Set<string>} The evacuations that this page has heard of, from the radio or from the relay. */
+  #known = new Set();
+  /** @type {RollCall | undefined} A roll call that was read for another unit or evacuation than the one that is now wanted. */
+  #outdated;
+  /** Gives up the read that is under way. */
+  #interrupt = () => {};
   /** @type {Feed<RollCall>} */
   #feed = new Feed(
-    (last) => this.#read(last),
+    (last) => this.#readUnlessInterrupted(last),
     () => (this.#isOpen ? 1000 : 10_000),
   );
 
   /**
    * @param {import("../contact.js").Contact} contact
    * @param {import("./own-fix.js").OwnFix} fix
+   * @param {import("./orders.js").Orders} orders
    */
-  constructor(contact, fix) {
+  constructor(contact, fix, orders) {
+    this.orders = orders;
     this.contact = contact;
     this.fix = fix;
   }
@@ -54,29 +62,58 @@ export class Leader {
     return this.#listed?.unit === this.unit ? (this.#listed?.list.tallies.filter(isLiveEvacuation) ?? []) : [];
   }
 
+  get #call() {
+    return this.#feed.value === this.#outdated ? undefined : this.#feed.value;
+  }
+
   /** @param {RollCall | undefined} last */
-  async #read(last) {
+  #readUnlessInterrupted(last) {
+    const stop = new AbortController();
+    this.#interrupt = () => stop.abort();
+    const read = this.#read(last === this.#outdated ? undefined : last, stop.signal);
+    return read.catch((error) => (stop.signal.aborted ? undefined : Promise.reject(error)));
+  }
+
+  /**
+   * Says whether any of these is an evacuation that is new to this page.
+   * @param {string[]} ids
+   */
+  #learn(ids) {
+    const isNews = ids.some((id) => !this.#known.has(id));
+    for (const id of ids) this.#known.add(id);
+    return isNews;
+  }
+
+  /**
+   * @param {RollCall | undefined} last
+   * @param {AbortSignal} signal
+   */
+  async #read(last, signal) {
     const { unit } = this;
     if (!unit || !this.#isOpen || document.hidden) return undefined;
     const isListOld = this.#listed?.unit !== unit || performance.now() - this.#listed.at > LIST_LASTS_MS;
     // The roll call of an order that has just been given does not wait for the list.
     if (isListOld && (!this.#order || this.#order === last?.id)) {
       /** @type {Tallies | undefined} With no relay in reach, the radio's own orders are all that it has. */
-      const list = await getByAir("/v1/tallies", { unit, stale: "ok" }).catch(() =>
+      const list = await getByAir("/v1/tallies", { unit, stale: "ok" }, signal).catch(() =>
         get("/v1/tallies", { stale: "ok" }),
       );
+      signal.throwIfAborted();
       this.#listed = list && { unit, list, at: performance.now() };
+      // The newest is first. An older one's all-clear must not pass for its count.
+      if (this.#learn(this.#evacuations.slice(0, 1).map(({ id }) => id))) this.#order = undefined;
+      this.#learn(this.#evacuations.map(({ id }) => id));
     }
     const id = this.#order ?? this.#evacuations[0]?.id;
     if (!id) return undefined;
     const after = last?.id === id ? last.next : "";
+    const query = { after, wait: after && HOLD_BY_AIR_S, last_seen: "true", stale: "ok" };
+    if (last && last.id !== id) this.#outdated = last;
     /** @type {RollCall | undefined} */
-    const call = await getByAir(commandPath(id), {
-      after,
-      wait: after && HOLD_BY_AIR_S,
-      last_seen: "true",
-      stale: "ok",
-    }).catch((error) => (isNotFound(error) ? undefined : Promise.reject(error)));
+    const call = await getByAir(commandPath(id), query, signal).catch((error) =>
+      isNotFound(error) ? undefined : Promise.reject(error),
+    );
+    signal.throwIfAborted();
     this.#isRelayLost = call !== undefined && lacksRelay(call, unit);
     // The radio's own part counts only its holder, and must not pass for the unit.
     if (call && isLiveEvacuation(call)) return !this.#isRelayLost ? call : last?.id === id ? last : undefined;
@@ -87,6 +124,7 @@ export class Leader {
 
   /** To be called after each read of the status. */
   note() {
+    if (this.#learn(this.orders.evacuations)) this.#turnTo(undefined);
     if (!this.#awaitsRelay || this.#isHeld()) return;
     this.#awaitsRelay = false;
     if (this.contact.status.requests?.[0]?.state === "given") this.#show();
@@ -94,12 +132,20 @@ export class Leader {
 
   /** @param {string} [id] */
   #show(id) {
-    [this.#order, this.#listed, this.#isOpen] = [id, undefined, true];
+    this.#isOpen = true;
+    this.#turnTo(id);
+  }
+
+  /** @param {string | undefined} id Without one, it is the unit's newest evacuation. */
+  #turnTo(id) {
+    if (id) this.#known.add(id);
+    [this.#order, this.#listed, this.#outdated] = [id, undefined, this.#feed.value];
+    this.#interrupt();
     this.#feed.refresh();
   }
 
-  #zoneField(/** @type {RollCall["zone"]} */ first = undefined) {
-    return zoneField("Where I am", (take) => take(this.fix.now?.position), first);
+  #zoneField() {
+    return zoneField("Where I am", (take) => take(this.fix.now?.position));
   }
 
   /** @param {string} unit */
@@ -146,6 +192,7 @@ export class Leader {
       );
     };
     const [names, isRelayed] = [not_safe.map(({ device }) => device), this.#isHeld];
+    const [by, latest] = [this.contact.status.node, () => this.#call];
     const whenSent = (/** @type {string} */ id) => this.#show(id);
     return [
       h("p", {}, title(call)),
@@ -156,16 +203,13 @@ export class Leader {
       h("ol.nearby", {}, not_safe.slice(0, ROWS_MAX).map(row)),
       not_safe.length > ROWS_MAX && h("p", { key: "more" }, `${number(not_safe.length - ROWS_MAX)} more are not safe.`),
       names.length > 0 &&
-        button("", "Account for…", () => askToAccount(call, names, { by: this.contact.status.node, isRelayed }), {
+        button("", "Account for…", () => askToAccount(call, names, { by, latest, isRelayed }), {
           key: "account",
         }),
       this.#mayChange(call) &&
-        button(
-          "",
-          "Change route…",
-          () => changeRoute(call, { zone: () => this.#zoneField(call.zone), whenSent, isRelayed }),
-          { key: "change" },
-        ),
+        button("", "Change route…", () => changeRoute(call, { zone: () => this.#zoneField(), whenSent, isRelayed }), {
+          key: "change",
+        }),
       this.#mayChange(call) &&
         button("", "Cancel order…", () => askToCancel(call, text, { isRelayed }), { key: "cancel" }),
     ];
@@ -192,7 +236,7 @@ export class Leader {
     const { unit } = this;
     const { leads = [], revoked } = this.contact.status;
     if (!unit || revoked) return null;
-    const call = this.#feed.value;
+    const call = this.#call;
     const ontoggle = (/** @type {Event} */ event) => {
       this.#isOpen = /** @type {HTMLDetailsElement} */ (event.target).open;
       if (!this.#isOpen) this.#listed = undefined;
@@ -200,6 +244,7 @@ export class Leader {
     };
     const evacuate = (/** @type {string} */ led) => () => {
       this.#unit = led;
+      if (led !== unit) this.#turnTo(undefined);
       this.#evacuate(led);
     };
     const others = this.#evacuations.filter(({ id }) => call && id !== call.id);

@@ -73,7 +73,7 @@ export class Orders {
     this.#fix = fix;
     this.contact = contact;
     this.device = contact.status.node;
-    this.#answers = new Answers(contact.status, () => this.#feed.refresh());
+    this.#answers = new Answers(contact, fix, () => this.#feed.refresh());
     const touched = () => {
       const mute = this.#feed.value?.filter(({ awaits }) => awaits || contact.status.revoked || onlyReads());
       this.#silenced = new Set(mute?.map(soundKey));
@@ -142,6 +142,11 @@ export class Orders {
   /** @param {Order[]} orders */
   #mustLeave(orders = []) {
     return orders.some((order) => rank(order) === 0) || this.contact.doubtedEvacuations.length > 0;
+  }
+
+  /** The ids of the evacuations that stand for this radio. */
+  get evacuations() {
+    return (this.#feed.value ?? []).filter((order) => rank(order) === 0).map(({ id }) => id);
   }
 
   get isEvacuating() {

@@ -22,7 +22,7 @@ export function devicePage(contact) {
   const maydays = new TeamMaydays(contact, fix);
   const news = new News(contact.status);
   const [messages, mates] = [new MessageCards(contact), new Mates(contact.status.node)];
-  const [leader, requests] = [new Leader(contact, fix), new Requests()];
+  const [leader, requests] = [new Leader(contact, fix, orders), new Requests()];
   contact.afterEachRead = () => {
     requests.note(contact.status);
     leader.note();

@@ -12,11 +12,12 @@ import { inBrowser } from "../storage.js";
  * @property {string} key Every try has it, so the radio saves one at most.
  * @property {number} at When it was tapped, by the phone's clock.
  * @property {string[]} earlier The keys of the answers that this one replaces, which may still be on their way.
- * @property {number} [answerVersion] Of the answer that the radio had when this was tapped.
+ * @property {string[]} [follows] The keys of this page's earlier answers, saved or not.
+ * @property {{seen?: string, position?: import("../types.js").Position}} [origin] What the page knew when an answer was tapped.
  * @property {string} [trouble] Why the last try failed.
  * @property {boolean} [isGivenUp] Such an answer is kept only for its keys.
  *
- * @typedef {(write: Write) => Write["fields"] | Promise<Write["fields"]>} Reviser
+ * @typedef {(write: Write, isRetry: boolean) => object | Promise<object>} Reviser
  */
 
 const RETRY_MS = 1000;
@@ -45,7 +46,7 @@ export class Unsent {
   /**
    * @param {string} kind
    * @param {import("../types.js").Status} status
-   * @param {Reviser} revise What a later try sends. It throws a refusal to give the write up.
+   * @param {Reviser} revise What a try sends.
    * @param {(write: Write, refusal?: unknown) => void} onEnd
    */
   constructor(kind, { fingerprint, node }, revise, onEnd) {
@@ -75,44 +76,45 @@ export class Unsent {
 
   /**
    * Keeps a write, and tries it once. An answer takes the place of the one before it, and never overtakes that.
-   * @param {Pick<Write, "path" | "fields" | "answerVersion">} wish
+   * @param {Pick<Write, "path" | "fields" | "origin" | "follows">} wish
    * @returns {Promise<unknown>} The refusal, if it was refused for good.
    */
   send(wish) {
     const replaced = this.#kept.find(({ path, fields }) => path === wish.path && fields.reply);
     const earlier = replaced ? [...replaced.earlier, replaced.key] : [];
-    const write = { ...wish, key: newKey(), at: Date.now(), earlier };
+    const follows = [...new Set([...(replaced?.follows ?? []), ...(wish.follows ?? []), ...earlier])];
+    const write = { ...wish, key: newKey(), at: Date.now(), earlier, follows };
     this.#keep([...this.#kept.filter(({ key }) => key !== replaced?.key), write]);
     const ahead = this.#out.get(replaced?.key ?? "");
-    return this.#start(write.key, Promise.resolve(ahead), ({ fields }) => fields);
+    return this.#start(write.key, Promise.resolve(ahead), false);
   }
 
   #tryAgain() {
-    for (const { key } of this.all) if (!this.#out.has(key)) this.#start(key, Promise.resolve(), this.#revise);
+    for (const { key } of this.all) if (!this.#out.has(key)) this.#start(key, Promise.resolve(), true);
   }
 
   /**
    * @param {string} key
    * @param {Promise<unknown>} turn
-   * @param {Reviser} fieldsOf
+   * @param {boolean} isRetry
    */
-  #start(key, turn, fieldsOf) {
-    const attempt = turn.then(() => this.#try(key, fieldsOf)).finally(() => this.#out.delete(key));
+  #start(key, turn, isRetry) {
+    const attempt = turn.then(() => this.#try(key, isRetry)).finally(() => this.#out.delete(key));
     this.#out.set(key, attempt);
     return attempt;
   }
 
   /**
    * @param {string} key
-   * @param {Reviser} fieldsOf
+   * @param {boolean} isRetry
    */
-  async #try(key, fieldsOf) {
+  async #try(key, isRetry) {
     const write = this.all.find((it) => it.key === key);
     if (!write) return undefined;
     /** @param {Partial<Write>} news */
     const note = (news) => this.#keep(this.#kept.map((it) => (it.key === key ? { ...it, ...news } : it)));
     try {
-      const fields = await fieldsOf(write);
+      const fields = await this.#revise(write, isRetry);
       // A key that has been used can't bring an earlier answer in behind this one.
       for (const spent of write.earlier) await post(write.path, fields, spent).catch(unlessConflict);
       await post(write.path, fields, key);

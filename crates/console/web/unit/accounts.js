@@ -16,15 +16,32 @@ const NAMES_MAX = 200;
 const accountPath = ({ id }) => `${commandPath(id)}/accounted`;
 
 /**
- * Among several, no one is ticked at first, so that each is a person's own choice.
+ * By name, the reason of each who has answered "unable", or an empty one.
+ * @param {RollCall} call
+ */
+const unableIn = ({ unable, reasons = {} }) =>
+  new Map(unable.map((name) => [name, Object.hasOwn(reasons, name) ? (reasons[name] ?? "") : ""]));
+
+/**
+ * Among several, no one is ticked at first, so that each is a person's own choice. A tick goes when its person answers "unable"
+ * anew, and the node refuses an account that would cover an "unable" which this question has yet to show.
  * @param {RollCall} call
  * @param {string[]} names
- * @param {{by: string, picture?: import("./picture.js").Picture, isRelayed?: () => boolean}} page
+ * @param {{by: string, latest: () => RollCall | undefined, picture?: import("./picture.js").Picture, isRelayed?: () => boolean}} page
  */
-export function askToAccount(call, names, { by, picture, isRelayed }) {
+export function askToAccount(call, names, { by, latest, picture, isRelayed }) {
   const calling = new Set(call.not_safe?.filter(({ why }) => why === "mayday").map(({ device }) => device));
   const offered = [...new Set(names)].filter((name) => !calling.has(name)).slice(0, NAMES_MAX);
   const ticked = new Set(names.length === 1 ? offered : []);
+  let [shown, unable] = [call, unableIn(call)];
+  const catchUp = () => {
+    const now = latest();
+    if (now?.id !== call.id || now === shown) return;
+    const before = unable;
+    [shown, unable] = [now, unableIn(now)];
+    for (const [name, why] of unable) if (before.get(name) !== why) ticked.delete(name);
+  };
+  const tickedUnable = () => [...unable].filter(([name]) => ticked.has(name));
   const { name = [], kind = [] } = picture?.devices ?? {};
   const sought = new Set(names);
   const kinds = names.length > 1 ? [...new Set(kind.filter((it, at) => it && sought.has(name[at] ?? "")))] : [];
@@ -33,12 +50,22 @@ export function askToAccount(call, names, { by, picture, isRelayed }) {
       if (!ticked.delete(name)) ticked.add(name);
       redraw();
     };
+    const why = unable.get(name);
     return h(
       "label",
-      { key: name },
+      { key: JSON.stringify([name, why]), class: why !== undefined && "wide" },
       h("input", { type: "checkbox", checked: ticked.has(name), onchange }),
-      quoted(name),
+      h("span", {}, quoted(name), why !== undefined && h("b.problem", {}, " Unable", why && [": ", quoted(why)])),
     );
+  };
+  const boxes = () => {
+    catchUp();
+    return offered.map(box);
+  };
+  const unableNote = () => {
+    const names = tickedUnable().map(([name]) => name);
+    const words = [quoted(names.join(", ")), " answered Unable. Make sure that they are safe."];
+    return names.length > 0 && h("p.problem", { key: "unable" }, words);
   };
   /** @param {(name: string) => boolean} isMeant */
   const tick = (isMeant) => () => {
@@ -59,7 +86,8 @@ export function askToAccount(call, names, { by, picture, isRelayed }) {
         quoted(by),
         "'s word, and not their own.",
       ),
-      h("div.ticks", { role: "group", "aria-label": "Those who are safe" }, offered.map(box)),
+      h("div.ticks", { role: "group", "aria-label": "Those who are safe" }, boxes()),
+      unableNote(),
       offered.length > 1 &&
         h(
           "div.chips",
@@ -86,14 +114,15 @@ export function askToAccount(call, names, { by, picture, isRelayed }) {
     isRelayed,
     act: async (writer, field) => {
       if (ticked.size === 0) throw new Refusal({ code: "bad_request", message: "no one is ticked." });
-      await writer.post(accountPath(call), { names: [...ticked], text: field("text") });
+      const seen_unable = Object.fromEntries(tickedUnable());
+      await writer.post(accountPath(call), { names: [...ticked], text: field("text"), seen_unable });
     },
   });
 }
 
 /** @type {(desk: Desk, call: RollCall, names: string[]) => void} */
-export const askOnDesk = ({ contact, picture }, call, names) =>
-  askToAccount(call, names, { by: contact.status.node, picture: picture.value });
+export const askOnDesk = (desk, call, names) =>
+  askToAccount(call, names, { by: desk.contact.status.node, latest: () => desk.rollCall, picture: desk.picture.value });
 
 /**
  * For those of the chosen unit.

@@ -3,7 +3,7 @@
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
-import { addressee, age, count, heard, number, whom } from "../words.js";
+import { addressee, age, count, heard, number, place, whom } from "../words.js";
 import { audienceOf, audienceView, noOne, outOfContact } from "./audience.js";
 import { zoneIn, zoneOnMap } from "./zone.js";
 
@@ -231,6 +231,17 @@ export function changeRoute(call, { zone, whenSent, isRelayed }) {
         rivals.length > 0 && h("p.bad", {}, `It also takes the place of ${count(rivals.length, "other route")}.`),
       ),
       textField("The new route", { required: true, autofocus: true }),
+      call.zone &&
+        h(
+          "div.ticks",
+          { key: "old zone" },
+          h(
+            "label.wide",
+            {},
+            h("input", { type: "checkbox", name: "keep" }),
+            `The zone at ${place(call.zone)} still holds. Unless you tick this, phones stop pointing to it.`,
+          ),
+        ),
       zone(),
       h(
         "p.note",
@@ -242,7 +253,8 @@ export function changeRoute(call, { zone, whenSent, isRelayed }) {
     isRelayed,
     isGrave: true,
     act: async (writer, field) => {
-      const order = { kind: "evacuate", replaces: [id, ...rivals], text: field("text"), zone: zoneIn(field("zone")) };
+      const zone = zoneIn(field("zone")) ?? (field("keep") ? call.zone : undefined);
+      const order = { kind: "evacuate", replaces: [id, ...rivals], text: field("text"), zone };
       /** @type {{id: string}} */
       const issued = await writer.post("/v1/commands", order);
       whenSent(issued.id);

@@ -10,13 +10,14 @@ import { Lapsed } from "../lapsed.js";
 import { byCaller, callerPosition, MAYDAYS_AT_ONCE, readMaydays } from "../maydays.js";
 import { endBesideLive, News } from "../news.js";
 import { inTab } from "../storage.js";
+import { addressee } from "../words.js";
 import { BANNERS_MAX, FormerEvacuations, storyOf } from "./above.js";
 import { tellOfUnlisted } from "./maydays.js";
 import { endedBadly } from "./orders.js";
 import { nameOf, Picture } from "./picture.js";
 import { remembered } from "./remembered.js";
 import { Reports } from "./reports.js";
-import { isLiveEvacuation } from "./safety.js";
+import { isLiveEvacuation, isOldRoute } from "./safety.js";
 import { Silent } from "./silent.js";
 import { identify, needsSightings } from "./sought.js";
 import { Unable } from "./unable.js";
@@ -355,11 +356,15 @@ export class Desk {
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
     const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
+    const ownLive = all.tallies.filter((order) => isLiveEvacuation(order) && !above.includes(order.issuer));
+    const covers = (/** @type {Tally} */ ended) => (/** @type {Tally} */ live) =>
+      this.bindsAll(live) || addressee(live) === addressee(ended);
     this.#stories = all.tallies.flatMap((order) => {
       const { id, kind, state, issuer } = order;
       const from = above.includes(issuer) ? "above" : issuer === own.node && !order.by ? "here" : "elsewhere";
       const story = storyOf(order, from);
-      const isBesideLive = kind === "evacuate" && state === "cancelled" && this.fromAbove.length > 0;
+      const isBesideLive =
+        kind === "evacuate" && state === "cancelled" && (this.fromAbove.length > 0 || ownLive.some(covers(order)));
       return story ? { ...story, ...(isBesideLive && endBesideLive(order)), id } : [];
     });
     this.#alarms.orders.check(this.#stories.filter((story) => this.news.isUnread(story)).map(({ key }) => key));
@@ -400,6 +405,14 @@ export class Desk {
         get(commandPath(order), { names: String(names), last_seen, ...EVEN_IF_STALE });
       /** @type {RollCall} */
       let call = await read(["silent", "accepted", "outside", "safe"].includes(part));
+      if (isOldRoute(call)) {
+        // Whoever was watching the evacuation goes on watching it.
+        const [next] = [...(call.replaced_by ?? []), ...(call.rivals ?? [])];
+        const wasWatched = last?.id === order ? last.state === "standing" : part.endsWith("safe");
+        if (next && wasWatched && this.order === order) this.openOrder(next, "not_safe");
+        else if (this.order === order && this.part === "safe") this.part = "pending";
+        call = { ...call, safe: undefined, accounted: undefined, not_safe: undefined, safe_answers: undefined };
+      }
       // Once an evacuation has ended, what matters is who has yet to hear of that.
       if (this.order === order && this.part === "not_safe" && !(call.not_safe && call.state !== "cancelled"))
         this.part = "pending";

@@ -13,7 +13,15 @@ import { People } from "./people.js";
 import { meter, title } from "./progress.js";
 import { remembered } from "./remembered.js";
 import { retiredCrews } from "./retired.js";
-import { countSafe, isLiveEvacuation, isSurelyWhole, notSafeList, safeList, safetyFigure } from "./safety.js";
+import {
+  countSafe,
+  isLiveEvacuation,
+  isOldRoute,
+  isSurelyWhole,
+  notSafeList,
+  safeList,
+  safetyFigure,
+} from "./safety.js";
 import { carriers } from "./via.js";
 import { zoneOnMap } from "./zone.js";
 
@@ -156,7 +164,7 @@ export function rollCall(desk, picture) {
             "Change route…",
             () =>
               changeRoute(call, {
-                zone: () => zoneOnMap(desk, call.zone),
+                zone: () => zoneOnMap(desk),
                 whenSent: (id) => desk.showOrder(id, "not_safe"),
               }),
             { key: "change" },
@@ -184,6 +192,8 @@ export function rollCall(desk, picture) {
         ),
       call.note && h("p", { key: "note" }, h("b", {}, call.note)),
       doubtsOf({ doubts: ofRoute }),
+      isOldRoute(call) &&
+        h("p.problem", { key: "old route" }, h("b", {}, "This is an old route. It does not show who is safe.")),
       call.replaced_by?.map((id) =>
         button("small", "Show the route that replaced it", () => desk.showOrder(id), { key: id }),
       ),
@@ -325,7 +335,7 @@ function figure(call, untold, isSure) {
   const limit = call.partial?.whole_on ? " here" : !isSure && ", as far as this node knows";
   return [
     h("p.figure.reached", {}, h("b", {}, number(amount)), ` of ${count(targets, "device")} ${words}`, limit),
-    meter({ all: targets, ...counts }, isSure),
+    state !== "replaced" && meter({ all: targets, ...counts }, isSure),
   ];
 }
 

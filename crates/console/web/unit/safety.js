@@ -35,6 +35,12 @@ const lists = { not_safe: new LongList("not-safe", "listbox", 37), safe: new Lon
  */
 export const isLiveEvacuation = ({ kind, state }) => kind === "evacuate" && state === "standing";
 
+/**
+ * Whether it has ended, and its evacuation goes on by another route. No one is safe by an answer to this one.
+ * @param {import("../types.js").Command} order
+ */
+export const isOldRoute = ({ state, rivals }) => state === "replaced" || (state !== "standing" && rivals !== undefined);
+
 /** @param {RollCall} call */
 export const isSurelyWhole = (call) => isWhole(call) && !call.maybe_left && !call.maybe_targets;
 
@@ -126,12 +132,13 @@ export function notSafeList(desk, picture, call) {
  */
 export function safeList(desk, picture, call) {
   const { names, byKey } = safeRows(call, picture);
+  const unable = new Set(call.unable);
   const draw = (/** @type {string} */ key) => {
     const word = /** @type {NonNullable<ReturnType<typeof byKey.get>>} */ (byKey.get(key));
     const when = ago(desk.rollCallAt.aged(word.age_ms));
     const state =
       "by" in word
-        ? h("b.why", {}, "Accounted for by ", quoted(word.by))
+        ? h("b.why", {}, "Accounted for by ", quoted(word.by), unable.has(word.device) && " · had answered Unable")
         : h("b.why.good", {}, "✓ Safe", word.people ? ` · ${people(word.people)}` : null);
     const isSilent = picture.device(key)?.present === false;
     return row(key, state, [

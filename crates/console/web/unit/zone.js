@@ -18,11 +18,8 @@ export function zoneIn(text) {
   return text ? { lat, lon } : undefined;
 }
 
-/**
- * @param {Desk} desk
- * @param {Position} [first]
- */
-export function zoneOnMap(desk, first) {
+/** @param {Desk} desk */
+export function zoneOnMap(desk) {
   /** @type {Parameters<typeof zoneField>[1]} */
   const pick = (take) => {
     const resume = setAside();
@@ -36,22 +33,20 @@ export function zoneOnMap(desk, first) {
       /** @type {HTMLElement | null} */ (document.querySelector(".ground > canvas"))?.focus(),
     );
   };
-  return zoneField("Choose on the map", pick, first);
+  return zoneField("Choose on the map", pick);
 }
 
 /**
  * @param {string} label Of the button that spares typing it.
  * @param {(take: (point: Position | undefined) => void) => void} pick
- * @param {Position} [first]
  */
-export function zoneField(label, pick, first) {
+export function zoneField(label, pick) {
   const take = (/** @type {Position | undefined} */ point) => {
     const field = document.querySelector("dialog [name=zone]");
     if (point && field instanceof HTMLInputElement) field.value = place(point);
   };
   const input = h("input", {
     name: "zone",
-    value: first && place(first),
     pattern: `${DEGREES},${DEGREES}`,
     title: "A latitude and a longitude in degrees, such as 39.81, -121.52",
     placeholder: "Latitude, longitude",
@@ -60,7 +55,7 @@ export function zoneField(label, pick, first) {
   });
   return h(
     "details.others",
-    { key: "zone", open: first !== undefined },
+    { key: "zone" },
     h("summary", {}, "Give a zone to make for"),
     h(
       "div",
