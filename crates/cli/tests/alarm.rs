@@ -108,6 +108,25 @@ fn a_program_that_hangs_holds_up_nothing_and_is_ended_with_its_children() {
 }
 
 #[test]
+fn a_run_that_is_under_way_at_the_answer_finishes_and_what_it_has_started_is_ended_later() {
+    let incident =
+        with_alarm(Some("sleep 600 & echo $! >>runs; until [ -e go ]; do sleep 0.1; done; sleep 2; echo off >>runs"));
+    let id = evacuate(&incident);
+    let child = eventually(|| runs(&incident).pop());
+    incident.ok(&format!("reply {id} accepted --node {DEVICE}"));
+    fs::write(incident.path("go"), "").unwrap();
+    eventually(|| runs(&incident).contains(&"off".to_owned()).then_some(()));
+    eventually(|| has_ended(&child).then_some(()));
+}
+
+#[test]
+fn the_service_lets_an_alarm_reach_a_sound_server() {
+    let unit = include_str!("../../../packaging/echelon@.service");
+    let families = unit.lines().filter_map(|line| line.strip_prefix("RestrictAddressFamilies="));
+    assert!(families.flat_map(str::split_whitespace).any(|family| family == "AF_UNIX"));
+}
+
+#[test]
 fn a_unit_or_a_command_that_cannot_be_read_is_refused() {
     let incident = Incident::new();
     incident.refused("node incident/nodes/ic --alarm true", "this node is a unit");

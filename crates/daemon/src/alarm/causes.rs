@@ -54,8 +54,8 @@ impl Causes {
         let unanswered = unanswered.map(|order| cause("evacuate", &order.id, &order.issuer, &order.text));
         let early = alerts.iter().rev().map(|alert| cause("evacuate", &alert.id, &alert.issuer, &alert.text));
         let unanswered = early.chain(unanswered);
-        // A revoked radio takes no answer.
-        let mut evacuations = Vec::from_iter(unanswered.filter(|cause| !status.revoked || is_new(cause)));
+        let takes_answers = !status.revoked && !status.cannot_save;
+        let mut evacuations = Vec::from_iter(unanswered.filter(|cause| takes_answers || is_new(cause)));
         let withheld = status.doubts.iter().filter(|doubt| doubt.code == "withheld_evacuation");
         let withheld = withheld.map(|doubt| cause("evacuate", &doubt.names.concat(), "", &doubt.text));
         evacuations.extend(withheld.filter(&mut is_new));
@@ -124,7 +124,8 @@ mod tests {
     fn an_evacuation_that_cannot_be_answered_sounds_for_a_minute() {
         let withheld = echelon_api::Doubt::new("withheld_evacuation", "Go east.").about(["e".to_owned()]);
         let (revoked, doubting) = (Status { revoked: true, ..status() }, Status { doubts: vec![withheld], ..status() });
-        for (status, orders) in [(revoked, vec![order("e", "evacuate", None)]), (doubting, vec![])] {
+        let (failing, open) = (Status { cannot_save: true, ..status() }, vec![order("e", "evacuate", None)]);
+        for (status, orders) in [(revoked, open.clone()), (failing, open), (doubting, vec![])] {
             let mut causes = Causes::default();
             assert_eq!(ids(causes.at(5, &status, &[], &orders, &[])), ["e"]);
             assert!(causes.at(5 + NEW_FOR, &status, &[], &orders, &[]).is_empty());

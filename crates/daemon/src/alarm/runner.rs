@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use echelon_api::Doubt;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use tracing::{info, warn};
 
 use super::AlarmCommand;
@@ -75,7 +75,8 @@ pub struct Runner {
 impl Runner {
     pub fn start(command: AlarmCommand, node_folder: PathBuf, fault: Fault) -> io::Result<Self> {
         let ((remote, wishes), (ending, ended)) = (mpsc::channel(), mpsc::channel());
-        let runs = Runs { command, node_folder, fault, wishes, causes: Vec::new(), is_ending: false };
+        let runs =
+            Runs { command, node_folder, fault, wishes, causes: Vec::new(), groups: Vec::new(), is_ending: false };
         thread::Builder::new().name("alarm".into()).spawn(move || {
             runs.go();
             drop::<Sender<()>>(ending);
@@ -97,6 +98,8 @@ struct Runs {
     fault: Fault,
     wishes: Receiver<Wish>,
     causes: Vec<Cause>,
+    /// The runs whose children may be left.
+    groups: Vec<Group>,
     is_ending: bool,
 }
 
@@ -113,7 +116,7 @@ impl Runs {
             let next = self.causes.iter().find(|cause| cause.kind != last_kind).or(self.causes.first()).cloned();
             let Some(cause) = next else {
                 last_kind = "";
-                self.wait(CHECK_EVERY, |causes| !causes.is_empty());
+                self.wait(if self.groups.is_empty() { CHECK_EVERY } else { GRACE }, |causes| !causes.is_empty());
                 continue;
             };
             last_kind = cause.kind;
@@ -123,10 +126,15 @@ impl Runs {
             }
             self.wait(PAUSE, |_| false);
         }
+        while !self.groups.is_empty() {
+            self.end_groups();
+            thread::sleep(POLL_GAP);
+        }
     }
 
     /// Takes in wishes for this long, or until the causes are as awaited.
     fn wait(&mut self, time: Duration, is_awaited: impl Fn(&[Cause]) -> bool) {
+        self.end_groups();
         let end = Instant::now() + time;
         while !self.is_ending && !is_awaited(&self.causes) {
             match self.wishes.recv_timeout(end.saturating_duration_since(Instant::now())) {
@@ -137,24 +145,29 @@ impl Runs {
         }
     }
 
-    /// A run that is cut short, as it is no longer needed, has no outcome.
+    /// It is left to finish even if it is no longer needed, as only it can switch its buzzer off. It has no outcome if the node stops.
     fn run(&mut self, cause: &Cause) -> Option<Result<(), String>> {
         let name = self.command.program.display().to_string();
-        let mut child = match self.spawn(cause) {
-            Ok(child) => child,
+        let group = match self.spawn(cause) {
+            Ok(leader) => Group { leader, began: Instant::now(), asked_at: None },
             Err(error) => return Some(Err(format!("{name} can't be started: {error}"))),
         };
-        let began = Instant::now();
-        while !self.is_ending && !self.causes.is_empty() && began.elapsed() < RUN_MAX {
-            match child.try_wait() {
-                Ok(Some(end)) if end.success() => return Some(Ok(())),
-                Ok(Some(end)) => return Some(Err(format!("{name} failed ({end})"))),
-                Ok(None) | Err(_) => self.wait(POLL_GAP, <[Cause]>::is_empty),
+        let outcome = loop {
+            match group.leaders_end() {
+                Some(end) => break Some(end.map_err(|how| format!("{name} failed ({how})"))),
+                None if self.is_ending => break None,
+                None if group.began.elapsed() >= RUN_MAX => {
+                    break Some(Err(format!("{name} did not end within {} s", RUN_MAX.as_secs())));
+                }
+                None => self.wait(POLL_GAP, |_| false),
             }
-        }
-        let has_hung = began.elapsed() >= RUN_MAX;
-        end(child);
-        has_hung.then(|| Err(format!("{name} did not end within {} s", RUN_MAX.as_secs())))
+        };
+        self.groups.push(group);
+        outcome
+    }
+
+    fn end_groups(&mut self) {
+        self.groups.retain_mut(|group| !group.wind_up(self.is_ending));
     }
 
     fn spawn(&self, Cause { kind, id, from, text }: &Cause) -> io::Result<Child> {
@@ -167,14 +180,39 @@ impl Runs {
     }
 }
 
-/// Ends a program, and all that it has started.
-fn end(mut child: Child) {
-    let (group, began) = (Pid::from_child(&child), Instant::now());
-    // The group may have ended by itself.
-    _ = kill_process_group(group, Signal::TERM);
-    while began.elapsed() < GRACE && matches!(child.try_wait(), Ok(None)) {
-        thread::sleep(POLL_GAP);
+/// One run's program, and all that it has started, which may sound on after it has ended.
+struct Group {
+    /// It is reaped last, so that no other group can have its id.
+    leader: Child,
+    began: Instant,
+    /// When they were asked to end.
+    asked_at: Option<Instant>,
+}
+
+impl Group {
+    /// `None` while it runs.
+    fn leaders_end(&self) -> Option<Result<(), String>> {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let end = waitid(WaitId::Pid(Pid::from_child(&self.leader)), options).ok()??;
+        Some(match end.exit_status() {
+            Some(0) => Ok(()),
+            Some(code) => Err(format!("exit status: {code}")),
+            None => Err(format!("signal: {}", end.terminating_signal().unwrap_or_default())),
+        })
     }
-    _ = kill_process_group(group, Signal::KILL);
-    _ = child.wait();
+
+    /// Sends the signal that is due, and returns whether they have all ended.
+    fn wind_up(&mut self, is_cut_short: bool) -> bool {
+        let group = Pid::from_child(&self.leader);
+        if self.asked_at.is_none() && (is_cut_short || self.began.elapsed() >= RUN_MAX) {
+            _ = kill_process_group(group, Signal::TERM);
+            self.asked_at = Some(Instant::now());
+        }
+        let is_over = self.asked_at.is_some_and(|at| at.elapsed() >= GRACE);
+        if is_over {
+            _ = kill_process_group(group, Signal::KILL);
+            _ = self.leader.wait();
+        }
+        is_over
+    }
 }
