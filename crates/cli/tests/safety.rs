@@ -42,3 +42,29 @@ fn a_wait_for_safety_succeeds_only_once_the_last_person_is_safe_or_accounted_for
     incident.ok(&format!("cancel {id}"));
     assert_eq!(incident.run(&now).code, Some(3));
 }
+
+#[test]
+fn no_verb_covers_an_unable_unseen_or_takes_an_old_route_or_a_spare_for_the_present_one() {
+    let mut incident = Incident::whole();
+    let old = incident.json("order --wait evacuate d1-s1-c1 south")["id"].as_str().unwrap().to_owned();
+    incident.ok(&format!("reply {old} unable Stuck --node {DEVICE}"));
+    incident.until(&format!("orders {old}"), |call| call["reasons"][DEVICE] == "Stuck");
+    let account = format!("account {old} {DEVICE} {MATE} --text voice");
+    incident.refused(&account, "Stuck");
+    assert!(incident.ok(&format!("{account} --despite-unable")).contains("UNABLE: Stuck"));
+
+    let new =
+        incident.json(&format!("order --wait evacuate --replaces {old} north"))["id"].as_str().unwrap().to_owned();
+    incident.refused(&format!("reply {old} safe --node {MATE}"), &new);
+    assert!(incident.ok(&format!("reply {old} accepted --node {MATE}")).contains(&new));
+    assert!(!incident.ok(&format!("orders {old}")).contains("accounted for"));
+
+    incident.ok(&format!("emit --position 39.75,-121.5 --node {DEVICE}"));
+    incident.ok(&format!("emit --position 39.753,-121.5 --node {MATE}"));
+    incident.ok(&format!("mayday Struck --node {MATE}"));
+    incident.until("positions", |all| all["features"].as_array().is_some_and(|all| all.len() == 2));
+    incident.until("maydays", |all| all["total"] == 1);
+    incident.stop(MATE, Signal::KILL);
+    incident.ok(&format!("enrol {MATE} --replace"));
+    assert_eq!(incident.json(&format!("nearest --to {MATE}"))["devices"][0]["distance_m"], 334);
+}

@@ -87,7 +87,8 @@ fn row(entry: &InboxEntry, held: Option<&Tallies>, status: Option<&Status>) -> [
 fn fate<'a>(entry: &InboxEntry, held: &'a Tallies) -> Option<&'a str> {
     let Some(order) = held.tallies.iter().map(|tally| &tally.command).find(|order| order.id == entry.id) else {
         let listed = held.tallies.iter().filter(|tally| tally.command.state == CommandState::Standing).count();
-        return (!held.stale && held.standing == listed as u64)
+        // An alert is not listed until it has entered.
+        return (entry.entry_type != EntryType::Alert && !held.stale && held.standing == listed as u64)
             .then_some("This radio no longer holds it: it has ended, or is for a unit that you have left.");
     };
     match order.state {
@@ -204,4 +205,19 @@ pub fn duty(args: DutyArgs) -> Result<()> {
 /// For a table's column of who is present.
 pub fn presence(is_present: bool, is_off_shift: bool) -> String {
     yes_or_no(is_present) + if is_off_shift { ", off shift" } else { "" }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn an_evacuation_that_waits_for_earlier_orders_is_not_said_to_have_ended() {
+        let held = from_value(json!({"tallies": [], "total": 0, "stale": false})).unwrap();
+        let alert = json!({"type": "alert", "id": "a", "issuer": "ic", "kind": "evacuate", "text": "Go"});
+        let [.., text] = row(&from_value(alert).unwrap(), Some(&held), None);
+        assert!(text.contains("Act on it now"), "{text}");
+    }
 }

@@ -1,7 +1,9 @@
 //! `nearest`
 
 use anyhow::{Context, Result, ensure};
-use echelon_api::{NEAREST_DEFAULT, NEAREST_MAX, Nearby, NearestQuery, Position, Request, Stale, UnitQuery};
+use echelon_api::{
+    MaydaysQuery, NEAREST_DEFAULT, NEAREST_MAX, Nearby, NearestQuery, Position, Request, Stale, UnitQuery,
+};
 use echelon_incident::name;
 
 use super::StaleArg;
@@ -43,6 +45,19 @@ fn locate(session: &Session, device: &str) -> Result<(String, Position)> {
         "several radios are named {device:?}, in {}; find the one that you mean with `positions`, and give --position",
         crews.join(" and ")
     );
+    // A caller is where its mayday is, which a spare radio or another's handset may not be.
+    let calls = call!(session, Request::Maydays(MaydaysQuery::default()) => Maydays)?.maydays;
+    let calls = name::matching(device, calls.iter().map(|call| (call, call.device.as_str())));
+    if let Some((call, at)) = calls.into_iter().find_map(|call| Some((call, call.last_position.or(call.position)?))) {
+        let age_ms = if call.last_position.is_some() { call.last_position_age_ms } else { call.age_ms };
+        if !session.json {
+            line(format_args!(
+                "From the last position of {device}, whose age is {}. That is of its MAYDAY.",
+                age(age_ms)
+            ))?;
+        }
+        return Ok((call.device.clone(), at));
+    }
     let found = found
         .pop()
         .with_context(|| format!("this node has no position of a device named {device:?}; give --position"))?;

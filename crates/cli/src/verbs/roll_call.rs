@@ -153,7 +153,7 @@ pub fn follow(session: &Session, id: &str, goal: Goal, args: &WaitArgs) -> Resul
         let left_s = deadline.saturating_duration_since(Instant::now()).as_secs_f64();
         if !session.json {
             progress.show(&roll_call)?;
-            progress.show_safety(safety::counts(&roll_call).filter(|_| goal == Goal::Safety))?;
+            progress.show_safety(safety::counts(&roll_call).filter(|_| goal == Goal::Safety && !has_ended))?;
         }
         if (goal.is_settled(&roll_call) && !goal.awaits_answers(&roll_call)) || has_ended || left_s == 0.0 {
             // The names are shown even if the node fails in between.
@@ -324,7 +324,7 @@ fn report_for(goal: Goal, roll_call: &RollCall, status: &Status) -> Result<()> {
     } else {
         line(format_args!("{applied} of {targets} devices{known} {have} {deed}the order; {accepted} accepted."))?;
     }
-    let shows_safety = *targets > 0 && command.state != CommandState::Cancelled;
+    let shows_safety = *targets > 0 && ![CommandState::Cancelled, CommandState::Replaced].contains(&command.state);
     safety::counts(roll_call).filter(|_| shows_safety).map_or(Ok(()), line)?;
     tell_of_outsiders(roll_call.outside_age_ms.as_deref().unwrap_or_default())?;
     match command.state {

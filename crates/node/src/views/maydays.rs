@@ -300,7 +300,7 @@ impl View<'_> {
     }
 
     /// A source that has given no point is looked for at its radio.
-    fn fix_of_caller(&self, id: EventId) -> Option<Fix> {
+    pub(super) fn fix_of_caller(&self, id: EventId) -> Option<Fix> {
         Some(self.replica.location(self.replica.maydays.caller(id)).or_else(|| self.replica.location(id.device()))?.fix)
     }
 

@@ -7,6 +7,7 @@ mod given;
 mod health;
 mod held;
 mod history;
+mod holders;
 mod link_rates;
 mod listing;
 mod maydays;

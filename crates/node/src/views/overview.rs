@@ -54,12 +54,6 @@ impl Rows for WhereaboutsRows {
 }
 
 impl View<'_> {
-    /// With its age.
-    pub(super) fn last_position(&self, device: NodeId) -> (Option<Position>, Option<u64>) {
-        let fix = self.replica.latest(device).1.fix;
-        (fix.map(|fix| position(fix.point)), self.age_ms(fix.and_then(|fix| fix.at)))
-    }
-
     pub(super) fn summaries(&self, query: &UnitQuery) -> Outcome<Summaries> {
         let mut summaries = vec![self.summary(query)?];
         let unit = query.unit.as_deref().map_or(Ok(self.replica.unit_of(self.me)), |name| self.find_near(name))?;

@@ -215,6 +215,7 @@ impl View<'_> {
         let mut command = self.show_command((id, entry, body));
         let earlier_radios = self.replica.amendments.predecessors_of(&roll.targets);
         command.doubts.extend(self.clash_doubts(&IdSet::union([&roll.targets, &earlier_radios])));
+        command.doubts.extend(entry.is_evacuation().then(|| self.doubt_of_spares(&earlier_radios)).flatten());
         let (stale, unheard) = self.staleness_of_order(id, entry);
         let has_all_names = query.names.unwrap_or(false);
         let safety = (query.safety != Some(false)).then(|| self.safety(id, entry, &roll)).flatten();

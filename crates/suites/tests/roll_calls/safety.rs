@@ -7,6 +7,7 @@ mod judged;
 mod leavers;
 mod lost_disks;
 mod returns;
+mod spares;
 
 use echelon_api::WhyNotSafe::{Inside, LacksOrder, Mayday, NoAnswer, OnTheWay, Silent, Unable};
 use echelon_api::{
