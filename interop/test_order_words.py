@@ -22,6 +22,16 @@ class OrderWordsTest(GatewayCase):
         self.run_verb("order", "evacuate", CREW, "--and", DEVICE, "Leave", "now", "--expires", "600")
         self.assertEqual([it["text"] for it in self.read("orders", "--stale")["commands"]], ["Leave now"])
 
+    def test_a_second_file_of_an_area_does_not_pass_for_words(self) -> None:
+        self.start("ic")
+        for name in ["a.geojson", "b"]:
+            (self.home / name).write_text(
+                '{"type": "Polygon", "coordinates": [[[1, 1], [2, 1], [2, 2], [1, 1]]]}'
+            )
+        for second in ["b", "missing.GeoJSON"]:
+            said = self.attempt("order", "evacuate", CREW, "--area", "a.geojson", second, "Leave now").stderr
+            self.assertIn("looks like another file", said)
+
     def test_a_name_with_a_joint_in_it_does_not_pass_for_words(self) -> None:
         self.start_all()
         for number, name in enumerate(["Search & Rescue", "Fish And Game", "Parks and Rec"]):

@@ -66,6 +66,9 @@ pub fn order(mut args: OrderArgs) -> Result<ExitCode> {
     let command =
         NewCommand { to: args.to, expires_s: args.expires, replaces, zone, ..NewCommand::new(kind, &target, text) };
     let command = args.audience.narrow(command)?;
+    if command.area.is_some() {
+        stray_names::refuse_more_areas(&args.text.words)?;
+    }
     stray_names::refuse(&session, &command, &args.text.words)?;
     if args.audience.preview {
         let preview = call!(session, Request::Preview(command.clone()) => Preview)?;

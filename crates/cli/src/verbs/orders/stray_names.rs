@@ -58,6 +58,20 @@ pub fn refuse_misplaced(layout: &Layout, words: &[String]) -> Result<()> {
     )
 }
 
+/// A shell makes several words of `--area zones/*.geojson`, and all but the first would pass for the order's.
+pub fn refuse_more_areas(words: &[String]) -> Result<()> {
+    let is_file = |word: &&String| {
+        let path = std::path::Path::new(word);
+        let is_named_so = |end: &std::ffi::OsStr| ["geojson", "json"].iter().any(|it| end.eq_ignore_ascii_case(it));
+        path.is_file() || (!word.contains(' ') && path.extension().is_some_and(is_named_so))
+    };
+    let Some(file) = words.iter().find(is_file) else { return Ok(()) };
+    bail!(
+        "no order was given, as {file:?} looks like another file, and --area takes one. Give an order for each, or put the zones in one \
+         file. If it is part of what the order says, put all the words in one pair of quotes, and end them with a full stop"
+    )
+}
+
 /// No failure to find out holds up an order.
 fn is_name(session: &Session, word: &str) -> bool {
     match session.try_call(Request::Preview(NewCommand::new(CommandKind::Notice, word, String::new()))) {
