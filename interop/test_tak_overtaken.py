@@ -50,6 +50,20 @@ class OvertakenTest(GatewayCase):
         self.assertRegex(outcome(handset), "NOT SENT: your ACCEPT .* SAFE stands")
         self.assertEqual(self.standing(order), "safe")
 
+    def test_an_accept_that_is_said_twice_while_it_waits_ends_the_safe_before_it(self) -> None:
+        handset = self.in_contact()
+        order = self.order("evacuate", "ic", "South road")
+        chat = handset.expect_chat("South road")
+        handset.send(handset.answer(chat, f"SAFE {number(chat)}: at the ranch"))
+        handset.expect_chat("Saved on the radio")
+        self.stop(DEVICE)
+        for _ in range(2):
+            handset.send(handset.answer(chat, f"ACCEPT {number(chat)}: moving on"))
+            handset.expect_chat("NOT SENT YET")
+        self.start(DEVICE)
+        self.assertIn("Saved on the radio: ACCEPTED", outcome(handset))
+        self.assertEqual(self.standing(order), "on_the_way")
+
     def test_a_safe_that_has_waited_does_not_outlast_a_return_into_the_area(self) -> None:
         handset = self.in_contact()
         ring = [[-121, 39.05], [-120.8, 39.05], [-120.8, 39.2], [-121, 39.2], [-121, 39.05]]

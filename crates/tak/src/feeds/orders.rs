@@ -270,6 +270,7 @@ impl Inbox {
         entries.extend(alerts);
         // A new order waits for nothing, and those before it in the inbox go before it.
         book.is_open |= status.state == NodeState::Ready || (arrived_in.is_some() && !entries.is_empty());
+        book.is_open = book.is_open || has_fresh_evacuation(node).await?;
         for (index, entry) in entries.iter().enumerate() {
             let is_its_end = |later: &InboxEntry| later.id == entry.id && later.entry_type == EntryType::Cancelled;
             if !entries[index + 1..].iter().any(is_its_end)
@@ -304,6 +305,13 @@ impl Inbox {
             }
         }
     }
+}
+
+/// Whether an evacuation stands that is not just from the disk. A start knows an order's age only once a neighbour has told it.
+async fn has_fresh_evacuation(node: &Node) -> Result<bool, CallError> {
+    let query = CommandsQuery { unit: None, state: None, stale: Some(Stale::Ok) };
+    let standing = ask!(node, Request::Tallies(query) => Tallies)?.tallies;
+    Ok(standing.iter().any(|order| order.command.kind == CommandKind::Evacuate && order.age_ms.is_some()))
 }
 
 async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Result<Option<Command>, CallError> {
