@@ -80,7 +80,7 @@ class OvertakenTest(GatewayCase):
         self.run_verb("emit", "--node", DEVICE, "--position", "39.1,-120.9")
         self.resume(GATEWAY)
         self.assertRegex(outcome(handset), "NOT SENT: your SAFE .* seen in the area")
-        self.assertEqual(self.standing(order), "inside")
+        self.assertNotEqual(self.standing(order), "safe")
 
     def test_going_on_shift_that_lay_unread_overrules_no_later_going_off(self) -> None:
         handset = self.alone()

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::{
-    Command, CommandKind, CommandsQuery, DeviceColumns, Position, Reply, StateFilter, Summaries, Tallies, Tally,
-    UnitQuery, UnitRow, Whereabouts,
+    Command, CommandKind, CommandsQuery, DeviceColumns, Reply, StateFilter, Summaries, Tallies, Tally, UnitQuery,
+    UnitRow, Whereabouts,
 };
 use echelon_crdt::{Action, Body, CommandId, Detail, Entry};
 use echelon_incident::NodeId;
@@ -12,7 +12,6 @@ use echelon_incident::NodeId;
 use super::View;
 use super::listing::{Lane, Read, Rows};
 use crate::client::Outcome;
-use crate::client::position;
 use crate::replica::cleared_by;
 use echelon_crdt::IdSet;
 
