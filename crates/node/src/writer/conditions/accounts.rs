@@ -57,7 +57,9 @@ impl Drafting<'_> {
             names.into_iter().map(|name| (name.clone(), reasons.remove(&name).unwrap_or_default())),
         );
         let is_unseen = |&(name, why): &(&String, &String)| {
-            draft.condition.seen_unable.as_ref().is_some_and(|seen| seen.get(name) != Some(why))
+            // A leader's roll call may have had no room for the reason, and its radio says which answers it has read.
+            let is_it = |seen: &String| seen == why || (seen.is_empty() && draft.leader.is_some());
+            draft.condition.seen_unable.as_ref().is_some_and(|seen| !seen.get(name).is_some_and(is_it))
         };
         let show =
             |(name, why): (&String, &String)| if why.is_empty() { name.clone() } else { format!("{name} (\"{why}\")") };
