@@ -1,4 +1,4 @@
-//! Searches, fuzzers and long scenarios, which take over 20 s each.
+//! Searches, fuzzers and long scenarios.
 
 mod hostile_disk;
 mod hostile_wire;
