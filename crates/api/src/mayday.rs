@@ -130,6 +130,9 @@ pub struct MaydaysQuery {
     /// Lists only this mayday, and says whether it is cleared.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<String>,
+    /// No client gives this. A relay sets it for a leader's read, to about the bytes that a page may take on the air.
+    #[serde(skip)]
+    pub air_bytes: Option<usize>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -378,6 +378,9 @@ pub struct RollCallQuery {
     /// On a leader's radio: give the radio's own part, and don't ask the relay for the unit's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub own: Option<bool>,
+    /// On a leader's radio, if the roll call has the doubt `abridged`: the name from which it gives positions, ages and words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
     /// With `false`, an evacuation's roll call leaves out who is safe and who is not, and no read waits for a change in that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub safety: Option<bool>,

@@ -9,7 +9,7 @@ use crate::marks::Mark;
 use crate::{MILLISECOND, Time};
 
 /// Goes into every handshake, so that nodes of different wire formats can't misread each other.
-pub const WIRE_VERSION: u8 = 9;
+pub const WIRE_VERSION: u8 = 10;
 
 const LONG: u8 = 0x80;
 const LONG_END: u8 = 0xa0;

@@ -199,6 +199,12 @@ pub fn token<const N: usize>(key: &SigningKey, write: &[u8]) -> [u8; N] {
     secret_hash(key, "echelon 4 token", write)
 }
 
+/// For a write that a leader has asked for. `write` names the leader, and every relay gives it the same token.
+pub fn leaders_token<const N: usize>(write: &[u8]) -> [u8; N] {
+    let hash = blake3::derive_key("echelon 10 leader's token", write);
+    std::array::from_fn(|place| hash[place])
+}
+
 /// With which a radio clears its own mayday. Every try of one call has the same.
 pub fn proof_of(key: &SigningKey, id: EventId, token: Option<EventToken>) -> Proof {
     let call = token

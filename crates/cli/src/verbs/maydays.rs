@@ -10,6 +10,8 @@ use super::{KeyArg, TextArg, may_be_blank, remarked};
 use crate::output::{age, line, place, table};
 use crate::session::{Session, SessionArgs, call};
 
+const HEAD: [&str; 7] = ["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"];
+
 #[derive(clap::Args)]
 #[command(mut_arg("key", may_be_blank))]
 pub struct MaydayArgs {
@@ -43,14 +45,21 @@ pub struct MaydaysArgs {
 
 pub fn maydays(args: MaydaysArgs) -> Result<()> {
     let session = args.session.open()?;
-    session.show(&read_all(&session, super::leaders::or_unit_led(&session, args.unit.clone())?)?, |list| {
-        // The list is shown even if the node fails in between.
-        let status = session.status().ok();
+    let unit = super::leaders::or_unit_led(&session, args.unit.clone())?;
+    let first = read_page(&session, &unit, None)?;
+    // The list is shown even if the node fails in between.
+    let status = session.status().ok();
+    // The rest may take minutes to cross the air, and the newest calls must not wait for that.
+    let is_early = first.rest.is_some() && !session.json && status.as_ref().is_some_and(|it| !it.leads.is_empty());
+    let shown = if is_early { first.maydays.len() } else { 0 };
+    if is_early {
+        table(HEAD, first.maydays.iter().map(row))?;
+        line(format_args!("These came last, of {} that are open. The rest follow by radio.", first.total))?;
+    }
+    session.show(&read_on(&session, &unit, first), |list| {
         let within = within("in", &list.unit);
         match &list.partial {
-            _ if list.total > 0 => {
-                table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;
-            }
+            _ if list.total > 0 => table(HEAD, list.maydays[shown..].iter().map(row))?,
             None if !list.stale => line(format_args!("No mayday is open{within}."))?,
             Some(partial)
                 if !list.stale
@@ -76,17 +85,19 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
     })
 }
 
+fn read_page(session: &Session, unit: &Option<String>, from: Option<String>) -> Result<Maydays> {
+    call!(session, Request::Maydays(MaydaysQuery { unit: unit.clone(), from, ..MaydaysQuery::default() }) => Maydays)
+}
+
 /// Every page, as one list in the node's order. What a later page fails to give is left to `total` and `rest` to show.
-fn read_all(session: &Session, unit: Option<String>) -> Result<Maydays> {
-    let read = |from| call!(session, Request::Maydays(MaydaysQuery { unit: unit.clone(), from, ..MaydaysQuery::default() }) => Maydays);
-    let mut list = read(None)?;
+fn read_on(session: &Session, unit: &Option<String>, mut list: Maydays) -> Maydays {
     let mut ids: HashSet<String> = list.maydays.iter().map(|mayday| mayday.id.clone()).collect();
-    while let Some(Ok(page)) = list.rest.clone().map(|from| read(Some(from))) {
+    while let Some(Ok(page)) = list.rest.clone().map(|from| read_page(session, unit, Some(from))) {
         list.maydays.extend(page.maydays.into_iter().filter(|mayday| ids.insert(mayday.id.clone())));
         (list.rest, list.stale) = (page.rest, list.stale || page.stale);
     }
     list.total = list.total.max(list.maydays.len() as u64);
-    Ok(list)
+    list
 }
 
 fn row(mayday: &Mayday) -> [String; 7] {

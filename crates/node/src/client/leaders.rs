@@ -40,38 +40,64 @@ impl Lookup<'_> {
         named.into_iter().filter(|&unit| self.may_lead(self.me, unit)).collect()
     }
 
-    /// The unit whose relay is to answer a call that this radio has been given. It is the lowest that can, as that is the nearest.
-    pub fn relay_for(&self, request: &Request) -> Outcome<Option<NodeId>> {
-        let (tree, issuer) = (&self.incident.tree, |id: &str| Some(self.parse_command_id(id)?.issuer()));
+    /// The units whose relays are to answer a call that this radio has been given. With none, it answers that itself. Only a roll call
+    /// may have several.
+    pub fn relays_for(&self, request: &Request) -> Outcome<Vec<NodeId>> {
+        let (tree, led) = (&self.incident.tree, self.units_led());
+        let issuer = |id: &str| Some(self.parse_command_id(id)?.issuer());
         let unit = |name: &str| Some(self.replica.unit_of(self.find(name).ok()?));
-        let (about, needs_all): (Vec<Option<NodeId>>, _) = match request {
+        let chosen = match request {
+            _ if led.is_empty() => None,
             Request::Issue { command, .. } => {
                 let names = command.targets.iter().chain([&command.target]).filter(|name| !name.is_empty());
-                (names.map(|name| unit(name)).chain(command.replaces.iter().map(|id| issuer(id))).collect(), false)
+                let about = names.map(|name| unit(name)).chain(command.replaces.iter().map(|id| issuer(id)));
+                self.lowest_over(&led, about).or(led.first().copied())
             }
-            Request::RollCall { query, .. } if query.own == Some(true) => return Ok(None),
-            Request::Cancel { id, .. } | Request::Account { id, .. } | Request::RollCall { id, .. } => {
-                (vec![issuer(id)], false)
+            Request::Cancel { id, .. } => self.lowest_over(&led, [issuer(id)]).or(led.first().copied()),
+            Request::RollCall { query, .. } if query.own == Some(true) => None,
+            Request::RollCall { id, .. } => return Ok(self.relays_of_roll_call(&led, id)),
+            // It goes where its roll call is read, as it names what was read there.
+            Request::Account { id, account, .. } => {
+                let (read_at, crews) =
+                    (self.relays_of_roll_call(&led, id), account.names.iter().map(|name| unit(name)));
+                let is_issuers = self.lowest_over(&led, [issuer(id)]);
+                let chosen = is_issuers.or(self.lowest_over(&read_at, crews.clone())).or(self.lowest_over(&led, crews));
+                chosen.or(read_at.first().copied())
             }
-            Request::Commands(query) | Request::Tallies(query) => (vec![query.unit.as_deref().and_then(unit)], true),
+            Request::Commands(query) | Request::Tallies(query) => {
+                self.lowest_over(&led, [query.unit.as_deref().and_then(unit)])
+            }
             // The radio has those of its own strike team.
             Request::Maydays(query) => {
                 let is_far = |&unit: &NodeId| !tree.contains(tree.team_of(self.replica.unit_of(self.me)), unit);
-                (vec![query.unit.as_deref().and_then(unit).filter(is_far)], true)
+                self.lowest_over(&led, [query.unit.as_deref().and_then(unit).filter(is_far)])
             }
-            _ => return Ok(None),
+            _ => None,
         };
-        let led = self.units_led();
-        let covers =
-            |&&led: &&NodeId| !about.is_empty() && about.iter().all(|it| it.is_some_and(|it| tree.contains(led, it)));
-        let chosen = led.iter().rfind(covers).or(led.first().filter(|_| !needs_all)).copied();
         match chosen {
             Some(unit) if !is_for_leaders(request) => {
                 let message = format!("a leader can't reassign anyone; call the node of {}", self.name(unit));
                 Err(ApiError::new(ErrorCode::Forbidden, message))
             }
-            chosen => Ok(chosen),
+            chosen => Ok(chosen.into_iter().collect()),
         }
+    }
+
+    /// The lowest of `among` that has all these units, as that is the nearest. None has one that is unknown.
+    fn lowest_over(&self, among: &[NodeId], units: impl IntoIterator<Item = Option<NodeId>>) -> Option<NodeId> {
+        let units = Option::<Vec<_>>::from_iter(units).filter(|units| !units.is_empty())?;
+        among.iter().copied().rfind(|&top| units.iter().all(|&unit| self.incident.tree.contains(top, unit)))
+    }
+
+    /// An order from above them may be for any of the units that this radio leads, and the radio may not hold it.
+    fn relays_of_roll_call(&self, led: &[NodeId], order: &str) -> Vec<NodeId> {
+        let (tree, id) = (&self.incident.tree, self.parse_command_id(order));
+        let is_top = |&unit: &NodeId| led.iter().all(|&other| other == unit || !tree.contains(other, unit));
+        let tops = Vec::from_iter(led.iter().copied().filter(is_top));
+        let target = id.and_then(|id| self.replica.commands().get(&id)).map(|entry| entry.header.target);
+        let only = self.lowest_over(led, [id.map(|id| id.issuer())]);
+        let only = only.or(self.lowest_over(&tops, [target.filter(|&target| tree.is_unit(target))]));
+        only.map_or(tops, |unit| vec![unit])
     }
 
     /// `known` is the order's receipts. There is no mark while an account would have nothing to override.

@@ -10,14 +10,22 @@
 mod allowance;
 mod asking;
 mod coding;
+mod folding;
+mod parts;
+mod people;
+mod seen;
 mod serving;
+
+use std::collections::BTreeMap;
 
 pub use allowance::Allowances;
 pub use asking::{Asking, Ended};
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
-pub use serving::{Caller, Serving, Taken};
+pub use parts::Parts;
+pub use serving::{Caller, Due, Serving, Taken};
 
+use crate::RequestId;
 use crate::client::SetbackMark;
 
 /// How long a radio goes on sending a write.
@@ -37,6 +45,8 @@ pub struct Asker {
 #[derive(Default)]
 pub struct Leading {
     pub asking: Asking,
+    /// The roll calls that are being read from several relays, by client.
+    pub parts: BTreeMap<RequestId, Parts>,
     pub serving: Serving,
     pub allowances: Allowances,
 }

@@ -1,4 +1,6 @@
 //! The relay's side: the calls that it has taken, until their deadlines.
+//!
+//! A radio sends the writes of a lane in turn, so a new one ends all before it, even those of an earlier start. Only the last is kept.
 
 use std::collections::BTreeMap;
 
@@ -6,14 +8,22 @@ use echelon_api::{ApiError, ErrorCode, Reply, Request};
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 
-use super::coding::{key_of, pack_outcome, unpack_request};
+use super::coding::{Aside, Told, deflate, key_of, lane_of, pack_outcome, unpack_request};
+use super::folding::Folding;
 use super::{Asker, SetbackMark, TRIES_FOR, WAIT_S_MAX};
 use crate::RequestId;
 use crate::client::{Outcome, is_for_leaders};
-use crate::wire::{Age, Call, CallId, RelayTime};
+use crate::replica::Replica;
+use crate::wire::{Age, Call, CallId, Lane, RelayTime};
 
-/// For each leader. Any more are dropped, and their radio sends them again.
-const CALLS_MAX: usize = 256;
+/// For each leader, within their deadlines.
+const READS_MAX: usize = 256;
+/// Each link takes a reply whole before the next begins. A page is cut to take so long on all of them, if none loses anything.
+const PAGE_TAKES_S: f64 = 2.0;
+/// A crew's roll call is never cut.
+const PAGE_BYTES_MIN: usize = 1_500;
+/// It is far within what an item holds.
+const PAGE_BYTES_MAX: usize = 16 << 10;
 /// Clocks drift, and the radio may have last asked the time days ago.
 const DEADLINE_SLACK: Time = 60 * SECOND;
 /// A leader's reads take a quarter of the air at most.
@@ -27,7 +37,15 @@ pub struct Caller {
     pub id: CallId,
     /// From the radio to the relay's neighbour.
     pub path: Vec<NodeId>,
-    pub is_urgent: bool,
+    pub lane: Lane,
+    /// The rate of the slowest radio on the way.
+    pub kbps: f64,
+}
+
+impl Caller {
+    fn page_bytes(&self) -> usize {
+        ((self.kbps * 125.0 * PAGE_TAKES_S) as usize / self.path.len()).clamp(PAGE_BYTES_MIN, PAGE_BYTES_MAX)
+    }
 }
 
 enum Stage {
@@ -40,16 +58,20 @@ enum Stage {
 
 struct Held {
     caller: Caller,
-    is_write: bool,
+    unit: NodeId,
+    aside: Aside,
+    /// For a roll call, whose details are to come first.
+    from: Option<String>,
+    /// Such a read is charged like any other, but waits only for those of its kind. They have half of the share at most.
+    is_of_newest_maydays: bool,
     came_at: Time,
     until: Time,
-    /// For a roll call. It is taken before the reply is made, so it stands for nothing that the reply lacks.
     mark: Option<SetbackMark>,
     stage: Stage,
 }
 
 pub enum Taken {
-    /// It has no deadline that holds here.
+    /// It has no deadline or turn that holds here.
     NeedsTime,
     Again(Vec<u8>),
     Nothing,
@@ -57,29 +79,49 @@ pub enum Taken {
     Refused(RequestId, ApiError),
 }
 
+/// A request for the node to take as a client's.
+pub struct Due {
+    pub id: RequestId,
+    pub asker: Asker,
+    pub request: Request,
+}
+
+#[derive(Default)]
+struct Turns {
+    given: u64,
+    /// That of each lane's last write.
+    taken: BTreeMap<Lane, u64>,
+}
+
 #[derive(Default)]
 pub struct Serving {
     /// Those of the leaders that have called in this start.
     pub keys: BTreeMap<NodeId, [u8; 32]>,
     calls: BTreeMap<(NodeId, CallId), Held>,
-    rests_until: BTreeMap<NodeId, Time>,
+    turns: BTreeMap<NodeId, Turns>,
+    /// By leader, and whether it is the rest for the newest maydays.
+    rests_until: BTreeMap<(NodeId, bool), Time>,
     ids_given: u64,
 }
 
-fn parse(call: &Call) -> Outcome<(Request, Option<SetbackMark>)> {
+fn parse(call: &Call, caller: &Caller) -> Outcome<(Request, Aside)> {
     let request = unpack_request(&call.request).filter(|(request, _)| is_for_leaders(request));
-    let (mut request, has_read) =
+    let (mut request, aside) =
         request.ok_or_else(|| ApiError::new(ErrorCode::Forbidden, "a leader can't ask that of a relay"))?;
     if let Some(key) = key_of(&mut request) {
         *key = Some(format!("leader {} {}", call.leader.0, hex::encode(call.key.unwrap_or(call.id))));
     }
     let wait = match &mut request {
         Request::RollCall { query, .. } => query.wait.as_mut(),
-        Request::Maydays(query) => query.wait.as_mut(),
+        Request::Maydays(query) => {
+            // The next call must not wait long behind a first page.
+            query.air_bytes = Some(caller.page_bytes() / if query.from.is_none() { 2 } else { 1 });
+            query.wait.as_mut()
+        }
         _ => None,
     };
     wait.into_iter().for_each(|wait| *wait = wait.min(WAIT_S_MAX));
-    Ok((request, has_read))
+    Ok((request, aside))
 }
 
 impl Serving {
@@ -102,41 +144,68 @@ impl Serving {
                 Taken::Nothing
             };
         }
-        if self.calls.range((call.leader, [0; 8])..=(call.leader, [u8::MAX; 8])).count() >= CALLS_MAX {
+        let (request, leader, lane) = (parse(call, &caller), call.leader, caller.lane);
+        // Its lane is not signed, and a relay on the way that changes that has withheld it.
+        if request.as_ref().is_ok_and(|(request, _)| lane_of(request) != lane) {
             return Taken::Nothing;
         }
-        let mut request = parse(call);
-        let is_write = request.as_mut().map_or(true, |(request, _)| key_of(request).is_some());
+        let is_alike = |key: &(NodeId, CallId), held: &Held| (key.0, held.caller.lane) == (leader, lane);
+        if lane != Lane::Reads {
+            let turns = self.turns.entry(leader).or_default();
+            if turns.taken.get(&lane) >= Some(&call.turn) {
+                return Taken::NeedsTime;
+            }
+            turns.taken.insert(lane, call.turn);
+            turns.given = turns.given.max(call.turn);
+            self.calls.retain(|key, held| !is_alike(key, held));
+        } else if self.calls.iter().filter(|(key, held)| is_alike(key, held)).count() >= READS_MAX {
+            let message = "the relay has too many of this radio's reads; try again shortly";
+            return Taken::Again(pack_outcome(&Err(ApiError::new(ErrorCode::Busy, message)).into()));
+        }
+        let is_of_newest_maydays = matches!(&request, Ok((Request::Maydays(query), _)) if query.from.is_none());
+        let (mut aside, mut from) = Default::default();
         let (stage, taken) = match right.and(request) {
-            Ok((request, has_read)) => {
+            Ok((request, beside)) => {
                 // A write's deadline is `TRIES_FOR` after it was asked, and the clock is read to the second.
                 let asked_at = (now + left - TRIES_FOR - SECOND).min(now);
-                (Stage::Resting(request.into(), Asker { leader: call.leader, asked_at, has_read }), Taken::Nothing)
+                let asker = Asker { leader, asked_at, has_read: beside.mark };
+                from = if let Request::RollCall { query, .. } = &request { query.from.clone() } else { None };
+                aside = beside;
+                (Stage::Resting(request.into(), asker), Taken::Nothing)
             }
             Err(error) => {
                 let id = self.next_id();
                 (Stage::Running(id), Taken::Refused(id, error))
             }
         };
-        self.calls.insert(
-            (call.leader, call.id),
-            Held { caller, is_write, came_at: now, until: now + left + SECOND, mark: None, stage },
-        );
+        let until = now + left + SECOND;
+        let held =
+            Held { caller, unit: call.unit, aside, from, is_of_newest_maydays, came_at: now, until, mark: None, stage };
+        self.calls.insert((leader, call.id), held);
         taken
     }
 
-    /// The next request for the node to take as a client's, with the leader who makes it.
-    pub fn next_due(&mut self, now: Time) -> Option<(RequestId, Asker, Request)> {
+    /// For a response. Only one that lets a write follow needs a new one, and a low one takes fewer bytes.
+    pub fn turn_for(&mut self, leader: NodeId, is_new: bool) -> u64 {
+        let turns = self.turns.entry(leader).or_default();
+        turns.given = turns.given.saturating_add(is_new.into());
+        turns.given
+    }
+
+    pub fn next_due(&mut self, now: Time) -> Option<Due> {
         self.calls.retain(|_, held| held.until > now || matches!(held.stage, Stage::Running(_)));
         self.rests_until.retain(|_, until| *until > now);
         let is_due = |(leader, _): &(NodeId, CallId), held: &Held| {
-            matches!(held.stage, Stage::Resting(..)) && (held.is_write || !self.rests_until.contains_key(leader))
+            matches!(held.stage, Stage::Resting(..))
+                && (held.caller.lane != Lane::Reads
+                    || !self.rests_until.contains_key(&(*leader, held.is_of_newest_maydays)))
         };
         let (&key, _) =
             self.calls.iter().filter(|(key, held)| is_due(key, held)).min_by_key(|(_, held)| held.came_at)?;
         let id = self.next_id();
-        match std::mem::replace(&mut self.calls.get_mut(&key)?.stage, Stage::Running(id)) {
-            Stage::Resting(request, asker) => Some((id, asker, *request)),
+        let held = self.calls.get_mut(&key)?;
+        match std::mem::replace(&mut held.stage, Stage::Running(id)) {
+            Stage::Resting(request, asker) => Some(Due { id, asker, request: *request }),
             _ => None,
         }
     }
@@ -151,22 +220,37 @@ impl Serving {
         id >= FIRST_ID - self.ids_given && id != FIRST_ID
     }
 
-    /// Returns whom to tell, how long the call was held, and what to say. `kbps` is the rate of the slowest radio on the way.
+    /// Returns whom to tell, how long the call was held, and what to say.
     pub fn finish(
         &mut self,
         now: Time,
         id: RequestId,
-        outcome: &Outcome<Reply>,
-        kbps: f64,
+        outcome: Outcome<Reply>,
+        replica: &Replica,
     ) -> Option<(Caller, Age, Vec<u8>)> {
         let is_it = |(_, held): &(_, &mut Held)| matches!(held.stage, Stage::Running(running) if running == id);
         let (&(leader, _), held) = self.calls.iter_mut().find(is_it)?;
-        let bytes = pack_outcome(outcome, held.mark);
-        held.stage = Stage::Done(held.is_write.then(|| bytes.clone()));
-        if !held.is_write {
-            let airtime = (bytes.len() as f64 * 8e-3 / kbps * SECOND as f64) as Time;
-            *self.rests_until.entry(leader).or_insert(now) += REST_PER_AIRTIME * airtime;
+        let bytes = pack_outcome(&held.tell(outcome, replica));
+        let is_read = held.caller.lane == Lane::Reads;
+        held.stage = Stage::Done((!is_read).then(|| bytes.clone()));
+        if is_read {
+            let airtime = (bytes.len() as f64 * 8e-3 / held.caller.kbps * SECOND as f64) as Time;
+            *self.rests_until.entry((leader, false)).or_insert(now) += REST_PER_AIRTIME * airtime;
+            if held.is_of_newest_maydays {
+                *self.rests_until.entry((leader, true)).or_insert(now) += 2 * REST_PER_AIRTIME * airtime;
+            }
         }
         Some((held.caller.clone(), Age::at_most(now - held.came_at), bytes))
+    }
+}
+
+impl Held {
+    fn tell(&self, outcome: Outcome<Reply>, replica: &Replica) -> Told {
+        let Ok(Reply::RollCall(call)) = outcome else { return outcome.into() };
+        // The radio has the roster of its whole division.
+        let named = replica.members(self.unit).minus(&self.aside.unnamed.clone().unwrap_or_default());
+        let told = |call, folded| Told { outcome: Ok(Reply::RollCall(call)), mark: self.mark, folded: Some(folded) };
+        let fits = |told: &Told| deflate(told).len() <= self.caller.page_bytes();
+        Folding::new(replica, named, call).cut(self.from.as_deref(), told, fits)
     }
 }

@@ -1,32 +1,89 @@
 //! Carries [leaders' calls](crate::leading) between clients, links and the parts that answer them.
 
+use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+
 use echelon_api::{ApiError, ErrorCode, Partial, Reply, Request};
+use echelon_crdt::Route;
 use echelon_incident::NodeId;
 use rand::Rng;
 
 use super::Node;
 use crate::client::Outcome;
-use crate::leading::{Caller, Ended, Taken};
+use crate::leading::{Caller, Due, Ended, Parts, Taken};
 use crate::peer::{Class, Outbox};
 use crate::signing::Statement;
-use crate::wire::{Age, Call, CallProof, Hop, Leg, RelayTime, Remark, Response};
+use crate::wire::{Age, Call, CallProof, Hop, Lane, Leg, RelayTime, Remark, Response};
 use crate::{Output, RequestId};
 
-/// On one link. It is several times what the four leaders of each unit above a crew would have.
+/// On one link, in each lane. It is several times what the four leaders of each unit above a crew would have.
 const QUEUED_MAX: usize = 64;
 
 // On a leader's radio.
 impl Node {
     /// Gives the request back if it is for this node itself.
     pub(super) fn pass_to_relay(&mut self, client: RequestId, request: Request) -> Option<Request> {
-        let begun = match self.lookup().relay_for(&request) {
-            Ok(None) => return Some(request),
-            Ok(Some(unit)) => self.leading.asking.begin(self.now, self.random.random(), client, unit, request),
-            Err(refusal) => Err(refusal),
+        let relays = match self.lookup().relays_for(&request) {
+            Ok(relays) if relays.is_empty() => return Some(request),
+            Ok(relays) => relays,
+            Err(refusal) => {
+                self.outputs.push_back(Output::Reply(client, Err(refusal)));
+                return None;
+            }
         };
-        self.outputs.extend(begun.err().map(|refusal| Output::Reply(client, Err(refusal))));
+        match request {
+            Request::RollCall { id, query } if relays.len() > 1 => {
+                self.leading.parts.insert(client, Parts::new(id, query, relays));
+                self.ask_for_parts(client);
+            }
+            request => {
+                let taker = self.leading.asking.taker_of(&request).filter(|it| self.lookup().units_led().contains(it));
+                self.begin_call(client, taker.unwrap_or(relays[0]), request);
+            }
+        }
         self.drive_own_calls();
         None
+    }
+
+    fn begin_call(&mut self, client: RequestId, unit: NodeId, request: Request) {
+        let rivals = if let Request::Cancel { id, .. } = &request { self.rivals_seen(id) } else { None };
+        if let Err(refusal) = self.leading.asking.begin(self.now, self.random.random(), client, unit, (request, rivals))
+        {
+            self.end_call(Ended::Answered(client, unit, Err(refusal).into()));
+        }
+    }
+
+    /// The other routes that this radio shows as standing beside one, or has been told of. `None` if there are none.
+    fn rivals_seen(&self, order: &String) -> Option<Vec<String>> {
+        let (lookup, asking) = (self.lookup(), &self.leading.asking);
+        let shown = asking.rivals_shown(order).iter().filter_map(|name| lookup.parse_command_id(name));
+        let shown = shown.filter(|id| self.replica.commands().get(id).is_none_or(|entry| !entry.is_dead()));
+        let held = lookup.find_command(order).map(|(id, ..)| self.replica.rivals_of(id)).unwrap_or_default();
+        let mut rivals = lookup.command_names(BTreeSet::from_iter(shown.chain(held)));
+        rivals.retain(|rival| !asking.has_cancelled(rival));
+        rivals.truncate(Route::REPLACES_MAX);
+        Some(rivals).filter(|all| !all.is_empty())
+    }
+
+    fn ask_for_parts(&mut self, client: RequestId) {
+        self.leading.asking.forget(client);
+        for (unit, read) in self.leading.parts.get(&client).map(Parts::reads).unwrap_or_default() {
+            self.begin_call(client, unit, read);
+        }
+    }
+
+    /// `None` is no answer.
+    fn take_part(&mut self, client: RequestId, unit: NodeId, outcome: Option<Outcome<Reply>>) {
+        let Entry::Occupied(mut parts) = self.leading.parts.entry(client) else { return };
+        let has_news = parts.get_mut().take(unit, outcome);
+        if parts.get().is_complete() {
+            match parts.remove().finish(|unit| self.replica.name(unit)) {
+                Ok(outcome) => self.outputs.push_back(Output::Reply(client, outcome)),
+                Err((unit, read)) => self.read_in_place_of(unit, client, *read),
+            }
+        } else if has_news {
+            self.ask_for_parts(client);
+        }
     }
 
     pub(super) fn tick_leaders(&mut self) {
@@ -43,17 +100,23 @@ impl Node {
         let reach = self.replica.reach();
         let ended = self.leading.asking.give_up(self.now, |unit| reach.contains(unit.0));
         ended.into_iter().for_each(|ended| self.end_call(ended));
-        // What is kept back is known not to have been given.
         for unit in self.leading.asking.units_due(self.now) {
-            let way = self.replicator().way_to(unit).filter(|_| self.replica.reach().contains(unit.0));
+            let has_ended = !self.lookup().units_led().contains(&unit);
+            if has_ended {
+                let refusal = self.does_not_lead(self.me, unit);
+                self.leading.asking.refuse_unsent(unit, &refusal).into_iter().for_each(|ended| self.end_call(ended));
+            }
+            // What is kept back is known not to have been given. From another division the relay never shows as in reach, and only
+            // it can say what became of a write that had left.
+            let way = self.replicator().way_to(unit).filter(|_| has_ended || self.replica.reach().contains(unit.0));
             let Some(way) = way else { continue };
-            for (call, is_urgent, has_key) in self.leading.asking.take_due(self.now, self.me, unit) {
+            for (call, lane, has_key) in self.leading.asking.take_due(self.now, self.me, unit) {
                 let statement = Statement::Call(call.bytes());
                 let proof = match has_key {
                     true => CallProof::Bare(statement.sign(&self.signing_key)),
                     false => CallProof::WithKey(statement.sign_as_radio(&self.credentials).into()),
                 };
-                self.send_hop(way, Hop { path: vec![self.me], is_urgent, leg: Leg::Out(call, proof) });
+                self.send_hop(way, Hop { path: vec![self.me], lane, leg: Leg::Out(call, proof) });
             }
         }
     }
@@ -63,13 +126,20 @@ impl Node {
         if !Statement::Response(self.me, response.bytes()).is_by(&self.incident, unit, signature) {
             return self.counters.signatures_refused += 1;
         }
-        self.leading.asking.take_response(self.now, response).into_iter().for_each(|ended| self.end_call(ended));
+        let ended = self.leading.asking.take_response(self.now, response, &self.replica);
+        ended.into_iter().for_each(|ended| self.end_call(ended));
         self.drive_own_calls();
     }
 
     fn end_call(&mut self, ended: Ended) {
         let (client, outcome) = match ended {
-            Ended::Answered(client, outcome) => (client, *outcome),
+            Ended::Answered(client, unit, outcome) if self.leading.parts.contains_key(&client) => {
+                return self.take_part(client, unit, Some(*outcome));
+            }
+            Ended::Unanswered(client, unit, _) if self.leading.parts.contains_key(&client) => {
+                return self.take_part(client, unit, None);
+            }
+            Ended::Answered(client, _, outcome) => (client, *outcome),
             Ended::Unsettled { client, unit, has_left } => {
                 let unit = self.lookup().name(unit);
                 let so_far = match has_left {
@@ -117,7 +187,7 @@ impl Node {
     /// Gives the outcome back unless it is of a leader's call on this relay.
     pub(super) fn review_reply(&mut self, id: RequestId, mut outcome: Outcome<Reply>) -> Option<Outcome<Reply>> {
         if self.leading.serving.has_given(id) {
-            self.finish_call(id, &outcome);
+            self.finish_call(id, outcome);
             return None;
         }
         let lost = self.read_in_place.remove(&id).map(|unit| self.lookup().name(unit));
@@ -148,11 +218,16 @@ impl Node {
                 Leg::Back(..) => hop.path.last().copied(),
                 Leg::Out(..) if self.replica.is_of_device() || hop.path.last() != Some(&from) => None,
                 Leg::Out(call, proof) if call.unit == self.me => {
-                    self.take_call(
-                        call,
-                        proof,
-                        Caller { id: call.id, path: hop.path.clone(), is_urgent: hop.is_urgent },
-                    );
+                    let settings = &self.incident.settings;
+                    let kbps = settings.net.iter().map(|net| net.kbps).fold(settings.radio.kbps, f64::min);
+                    // Nothing else bounds how many orders come from a radio that is this relay's neighbour.
+                    if hop.lane != Lane::Orders || from != call.leader || self.is_allowed(from, &hop) {
+                        self.take_call(
+                            call,
+                            proof,
+                            Caller { id: call.id, path: hop.path.clone(), lane: hop.lane, kbps },
+                        );
+                    }
                     None
                 }
                 Leg::Out(call, _) => {
@@ -168,21 +243,25 @@ impl Node {
 
     /// The relay that gives a read's reply keeps it to its share of the air.
     fn may_pass_on(&mut self, from: NodeId, hop: &Hop) -> bool {
-        let (leader, bytes) = (hop.path[0], postcard::to_stdvec(hop).expect("a hop serialises").len());
-        let is_free = !hop.is_urgent && matches!(hop.leg, Leg::Back(..));
-        !self.incident.units_naming(leader).is_empty()
-            && (is_free || self.leading.allowances.admit(self.now, [from, leader], bytes))
+        let is_free = hop.lane == Lane::Reads && matches!(hop.leg, Leg::Back(..));
+        !self.incident.units_naming(hop.path[0]).is_empty() && (is_free || self.is_allowed(from, hop))
+    }
+
+    fn is_allowed(&mut self, from: NodeId, hop: &Hop) -> bool {
+        let bytes = postcard::to_stdvec(hop).expect("a hop serialises").len();
+        self.leading.allowances.admit(self.now, [from, hop.path[0]], hop.lane, bytes)
     }
 
     fn send_hop(&mut self, to: NodeId, hop: Hop) {
-        let class = match hop.leg {
-            _ if hop.is_urgent => Class::Maydays,
-            Leg::Out(..) => Class::Roster,
-            Leg::Back(..) => Class::Repair,
+        let class = match (hop.lane, &hop.leg) {
+            (Lane::Orders, _) => Class::Maydays,
+            (Lane::Accounts, _) => Class::Urgent,
+            (Lane::Reads, Leg::Out(..)) => Class::Roster,
+            (Lane::Reads, Leg::Back(..)) => Class::Repair,
         };
-        let remark = Remark::Leader(hop.into());
+        let (lane, remark) = (hop.lane, Remark::Leader(hop.into()));
         let has_room = |outbox: &Outbox| {
-            outbox.count_remarks(|other| matches!(other, Remark::Leader(_))) < QUEUED_MAX
+            outbox.count_remarks(|other| matches!(other, Remark::Leader(hop) if hop.lane == lane)) < QUEUED_MAX
                 && outbox.count_remarks(|other| *other == remark) == 0
         };
         self.peers.post(self.now, to, class, remark.clone(), has_room);
@@ -207,25 +286,23 @@ impl Node {
         if !leads && !is_sure {
             return;
         }
-        let [leader, unit] = [call.leader, self.me].map(|node| self.lookup().name(node));
-        let refusal = || {
-            ApiError::new(
-                ErrorCode::Forbidden,
-                format!("{leader} does not lead {unit}, so nothing was done; ask command"),
-            )
-        };
-        let (right, has_key) =
-            (leads.then_some(()).ok_or_else(refusal), self.leading.serving.keys.contains_key(&call.leader));
+        let right = if leads { Ok(()) } else { Err(self.does_not_lead(call.leader, self.me)) };
+        let has_key = self.leading.serving.keys.contains_key(&call.leader);
         match self.leading.serving.take(self.now, self.relay_time(), call, caller.clone(), right) {
             Taken::NeedsTime => self.respond(caller, has_key, Age::default(), None),
             Taken::Again(outcome) => self.respond(caller, has_key, Age::default(), Some(outcome)),
-            Taken::Refused(id, refusal) => self.finish_call(id, &Err(refusal)),
+            Taken::Refused(id, refusal) => self.finish_call(id, Err(refusal)),
             Taken::Nothing => self.serve_due_calls(),
         }
     }
 
+    fn does_not_lead(&self, radio: NodeId, unit: NodeId) -> ApiError {
+        let [radio, unit] = [radio, unit].map(|node| self.lookup().name(node));
+        ApiError::new(ErrorCode::Forbidden, format!("{radio} does not lead {unit}, so nothing was done; ask command"))
+    }
+
     fn serve_due_calls(&mut self) {
-        while let Some((id, asker, request)) = self.leading.serving.next_due(self.now) {
+        while let Some(Due { id, asker, request }) = self.leading.serving.next_due(self.now) {
             if let Request::RollCall { id: order, .. } = &request {
                 let mark = self.lookup().mark_of_roll_call(order);
                 self.leading.serving.set_mark(id, mark);
@@ -235,11 +312,11 @@ impl Node {
         }
     }
 
-    fn finish_call(&mut self, id: RequestId, outcome: &Outcome<Reply>) {
+    fn finish_call(&mut self, id: RequestId, outcome: Outcome<Reply>) {
         self.own.leaders.remove(&id);
-        let settings = &self.incident.settings;
-        let kbps = settings.net.iter().map(|net| net.kbps).fold(settings.radio.kbps, f64::min);
-        let Some((caller, held, bytes)) = self.leading.serving.finish(self.now, id, outcome, kbps) else { return };
+        let Some((caller, held, bytes)) = self.leading.serving.finish(self.now, id, outcome, &self.replica) else {
+            return;
+        };
         let has_key = self.leading.serving.keys.contains_key(&caller.path[0]);
         self.respond(caller, has_key, held, Some(bytes));
     }
@@ -248,10 +325,11 @@ impl Node {
         RelayTime::new(self.incarnation, self.now - self.started_at)
     }
 
-    fn respond(&mut self, Caller { id, path, is_urgent }: Caller, has_key: bool, held: Age, outcome: Option<Vec<u8>>) {
+    fn respond(&mut self, Caller { id, path, lane, .. }: Caller, has_key: bool, held: Age, outcome: Option<Vec<u8>>) {
         let (Some(&leader), Some(&next)) = (path.first(), path.last()) else { return };
-        let response = Response { id, now: self.relay_time(), has_key, held, outcome };
+        let turn = self.leading.serving.turn_for(leader, lane != Lane::Reads || outcome.is_none());
+        let response = Response { id, now: self.relay_time(), has_key, turn, held, outcome };
         let signature = Statement::Response(leader, response.bytes()).sign(&self.signing_key);
-        self.send_hop(next, Hop { path, is_urgent, leg: Leg::Back(response, signature) });
+        self.send_hop(next, Hop { path, lane, leg: Leg::Back(response, signature) });
     }
 }

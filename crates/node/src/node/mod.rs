@@ -187,6 +187,7 @@ impl Node {
         self.saver.forget(id);
         self.forget_revocation(id);
         self.leading.asking.forget(id);
+        self.leading.parts.remove(&id);
         self.read_in_place.remove(&id);
     }
 

@@ -14,6 +14,8 @@ use crate::disk::may_be_plain;
 use crate::sync::{cleared_by_old_notices, is_reopened};
 
 const LISTED_MAX: usize = 1_000;
+/// What a mayday takes beside its text, once deflated.
+const BYTES_ON_AIR: usize = 30;
 const CLEARED_MAX: usize = 8;
 /// How many of a radio's calls, on each side of one, are searched for a later one of its alert.
 const NEIGHBOURS_MAX: usize = 24;
@@ -138,7 +140,7 @@ impl View<'_> {
                 .ok_or_else(|| bad_request(format!("from={from:?} is not the `rest` of an earlier reply")))
         });
         let ahead = &open[from.transpose()?.map_or(0, |from| open.partition_point(|&(id, _)| id < from))..];
-        let (mut listed, has_unread) = self.describe_maydays(ahead, query.from.is_none());
+        let (mut listed, has_unread) = self.describe_maydays(ahead, query);
         // A later page passes over those that the disk fails to give, or it would never end. It is stale then.
         let passed = if query.from.is_some() { listed.keys().next_back().copied() } else { None };
         let rest = ahead.iter().find(|(id, _)| Some(*id) > passed && !listed.contains_key(id));
@@ -172,10 +174,10 @@ impl View<'_> {
     }
 
     /// `open` is in the order of the ids, and each comes with its order of arrival. The devices take turns to fill the first
-    /// page, so that no flood hides another's, and each one's last is there however long the texts are. Later pages go by id,
+    /// page, so that no flood hides another's, and each one's last is there however long the texts are, unless it goes by air. Later pages go by id,
     /// which no change between two reads can upset. Also returns whether the disk has failed to give any.
-    fn describe_maydays(&self, open: &[(EventId, u64)], is_first: bool) -> (BTreeMap<EventId, Mayday>, bool) {
-        let mut turns = Vec::new();
+    fn describe_maydays(&self, open: &[(EventId, u64)], query: &MaydaysQuery) -> (BTreeMap<EventId, Mayday>, bool) {
+        let (mut turns, is_first, mut air_bytes) = (Vec::new(), query.from.is_none(), query.air_bytes);
         for of_device in open.chunk_by(|one, other| one.0.device() == other.0.device()) {
             let mut of_device = of_device.to_vec();
             of_device.sort_unstable_by_key(|&(_, order)| Reverse(order));
@@ -187,13 +189,16 @@ impl View<'_> {
         }
         let (mut page, mut has_unread) = (self.page(LISTED_MAX), false);
         for (place, (turn, (id, _))) in turns.into_iter().enumerate() {
-            if !(page.has_room() || (is_first && turn == 0 && place < LISTED_MAX)) {
+            if air_bytes == Some(0) || !(page.has_room() || (is_first && turn == 0 && place < LISTED_MAX)) {
                 break;
             }
             // A failing disk is slow, so it is asked only once.
             let is_skipped = has_unread && self.replica.maydays.open()[&id].call.is_none();
             match (!is_skipped).then(|| self.describe_mayday(id)) {
-                Some(Ok(mayday)) => page.push((id, mayday)),
+                Some(Ok(mayday)) => {
+                    air_bytes = air_bytes.map(|left| left.saturating_sub(BYTES_ON_AIR + mayday.text.len()));
+                    page.push((id, mayday));
+                }
                 _ => has_unread = true,
             }
         }

@@ -37,6 +37,8 @@ pub struct Call {
     pub key: Option<CallId>,
     /// The relay does not act on it after this, so no one can keep it for later. With none, it only asks the time.
     pub deadline: Option<RelayTime>,
+    /// The highest that the relay has given this start of the radio. It takes a write only at a higher one than the last in its lane.
+    pub turn: u64,
     /// The API's request, in JSON with its common phrases shortened.
     pub request: Vec<u8>,
 }
@@ -63,6 +65,8 @@ pub struct Response {
     pub id: CallId,
     pub now: RelayTime,
     pub has_key: bool,
+    /// For the radio's next write.
+    pub turn: u64,
     /// The call had been at the relay for at least this long when its outcome was worked out.
     pub held: Age,
     /// The API's reply or refusal, in JSON and deflated. With none, the call lacked a deadline or a key that this relay knows.
@@ -82,13 +86,21 @@ pub enum Leg {
     Back(Response, Signature),
 }
 
+/// Each has queues and room of its own, so that nothing else that a leader asks holds up an evacuation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    /// Orders and their cancellations.
+    Orders,
+    Accounts,
+    Reads,
+}
+
 /// A call or a response on one link.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hop {
     /// The nodes that a call has come through, from its radio to the sender. A response has those that it has yet to reach.
     pub path: Vec<NodeId>,
-    /// Whether it is a write, which goes with the maydays.
-    pub is_urgent: bool,
+    pub lane: Lane,
     pub leg: Leg,
 }
 

@@ -17,7 +17,7 @@ mod vias;
 mod word;
 
 pub use beyond::Beyond;
-pub use calls::{Call, CallId, CallProof, Hop, Leg, RelayTime, Response};
+pub use calls::{Call, CallId, CallProof, Hop, Lane, Leg, RelayTime, Response};
 pub use faults::Faults;
 pub use forgery::{Evidence, Forgery};
 pub use huddle::{Beacon, Gift, Kind, Label, Talk};

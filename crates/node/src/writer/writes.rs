@@ -229,7 +229,7 @@ impl Drafting<'_> {
         let (id, after) = self.next_command(draft);
         draft.last_issued = Some(id);
         let header = Header { target, expires_s: command.expires_s, after };
-        let token = (!draft.write.is_empty()).then(|| token(self.signing_key, &draft.write));
+        let token = (!draft.write.is_empty()).then(|| self.order_token(draft));
         let shuts_out = self.replica.notes.just_shut_out.iter().map(|&(radio, _)| radio).collect();
         let departures = self.replica.departures_to_sign(target, &action);
         let mut body =

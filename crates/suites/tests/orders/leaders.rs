@@ -2,6 +2,9 @@
 
 mod accounts;
 mod captured;
+mod lanes;
+mod reads;
+mod relays;
 mod turns;
 
 use echelon_api::{
@@ -22,9 +25,14 @@ fn naming(unit: &str, leaders: &[&str]) -> Request {
 
 /// `DEVICE` leads it.
 fn led(unit: &str) -> Cluster {
+    led_all(&[unit])
+}
+
+/// The highest is first.
+fn led_all(units: &[&str]) -> Cluster {
     let mut cluster = Cluster::changing("2x2x2x2", true, &[], 1);
-    cluster.call("ic", naming(unit, &[DEVICE])).unwrap();
-    cluster.expect("its radio knows", |it| it.at(DEVICE).status().leads == [unit]);
+    units.iter().for_each(|unit| _ = cluster.call("ic", naming(unit, &[DEVICE])).unwrap());
+    cluster.expect("its radio knows", |it| it.at(DEVICE).status().leads == units);
     cluster.run_for(40 * SECOND);
     cluster
 }

@@ -3,15 +3,17 @@
 //! A keyed order, enrolment or revocation is [signed under a mark](echelon_incident::sign_marked) that follows from its key. So the
 //! record carries its key at no cost in bytes, and its signer can test it against a key. A critical event is found by its token.
 //!
+//! A leader's order has a token that rests on no relay's key, so any relay that holds it knows a repeat.
+//!
 //! A retry that comes before its record is back is saved again, and that [token](echelon_crdt::Stamp) makes the two one.
 
-use echelon_api::{ApiError, EventClass, NewCommand, NewEvent, NewUnit, Reply, Request, Revoked};
-use echelon_crdt::{CommandId, fingerprint};
+use echelon_api::{ApiError, EventClass, Issued, NewCommand, NewEvent, NewUnit, Reply, Request, Revoked};
+use echelon_crdt::{Body, CommandId, Entry, OrderToken, fingerprint};
 use echelon_incident::name;
 
-use super::{KeyHash, reused_key};
+use super::{Draft, KeyHash, reused_key};
 use crate::client::Outcome;
-use crate::signing::Statement;
+use crate::signing::{Statement, leaders_token, token};
 use crate::writer::Drafting;
 
 /// An order's is the key alone, so that a changed order is found too. The others can't be compared with their records, so
@@ -39,7 +41,10 @@ impl Drafting<'_> {
             (found, radios.last().copied())
         };
         match request {
-            Request::Issue { command, .. } => self.recall_order(command, mark).transpose(),
+            Request::Issue { command, .. } => {
+                let of_leader = self.recall_leaders_order(command, &write_of(request, key));
+                of_leader.map(Ok).or_else(|| self.recall_order(command, mark)).transpose()
+            }
             Request::Emit { event, .. } => self.recall_event(event, mark),
             _ if !self.incident.tree.is_post(self.me) => Ok(None),
             Request::AddUnit { unit: NewUnit { unit: name, .. }, .. }
@@ -74,12 +79,34 @@ impl Drafting<'_> {
             .peekable();
         marked.peek()?;
         // Each disk may have taken the key for an order of its own.
-        let same = marked.find(|(_, entry, body)| {
-            (order.kind, &order.text, order.expires_s)
-                == (self.describe_action(&body.action).0, &body.text, entry.header.expires_s)
-                && self.is_same_audience(order, entry.header.target, &body.action)
-                && order.to.as_deref().map(|to| self.find(to).ok()) == body.action.destination().map(Some)
-        });
+        let same = marked.find(|(_, entry, body)| self.is_same_order(order, entry, body));
         Some(same.map(|(id, entry, _)| Reply::Issued(self.issued(id, entry))).ok_or_else(reused_key))
+    }
+
+    pub(in crate::writer) fn order_token(&self, draft: &Draft) -> OrderToken {
+        if draft.leader.is_some() { leaders_token(&draft.write) } else { token(self.signing_key, &draft.write) }
+    }
+
+    /// Another relay may have given it: an earlier one of this unit, or that of another unit which its leader leads. Anyone on the
+    /// way can work out the token, so only the word of a unit above the target counts.
+    fn recall_leaders_order(&self, order: &NewCommand, write: &[u8]) -> Option<Reply> {
+        let (replica, token) = (self.replica, Some(leaders_token(write)));
+        let is_it = |&(&id, entry): &(&CommandId, &Entry)| {
+            let body = entry.body.as_deref().filter(|body| body.token == token && body.action.leader().is_some());
+            let target = entry.header.target;
+            let places = || replica.card(target).past.visits.0.into_iter().map(|visit| visit.crew);
+            let is_above = |unit| replica.tree().has_ever_commanded(id.issuer(), unit);
+            body.is_some_and(|body| self.is_same_order(order, entry, body))
+                && (is_above(replica.unit_of(target)) || (replica.tree().is_device(target) && places().any(is_above)))
+        };
+        let (&id, entry) = replica.commands().iter().find(is_it)?;
+        Some(Reply::Issued(Issued { issuer: self.name(id.issuer()), ..self.issued(id, entry) }))
+    }
+
+    fn is_same_order(&self, order: &NewCommand, entry: &Entry, body: &Body) -> bool {
+        (order.kind, &order.text, order.expires_s)
+            == (self.describe_action(&body.action).0, &body.text, entry.header.expires_s)
+            && self.is_same_audience(order, entry.header.target, &body.action)
+            && order.to.as_deref().map(|to| self.find(to).ok()) == body.action.destination().map(Some)
     }
 }

@@ -1,6 +1,6 @@
 //! What a captured radio or relay can do with leaders' calls.
 
-use echelon_node::wire::{Call, CallProof, Hop, Item, Leg, RelayTime, Remark, Statement};
+use echelon_node::wire::{Call, CallProof, Hop, Item, Lane, Leg, RelayTime, Remark, Statement};
 
 use super::*;
 
@@ -21,9 +21,11 @@ impl Radio {
     fn call(&mut self, cluster: &Cluster, leader: &str, deadline: Option<RelayTime>, request: &Request) -> Hop {
         self.serial += 1;
         let (leader, id, request) = (cluster.id(leader), [self.serial as u8; 8], serde_json::to_vec(request).unwrap());
-        let call = Call { leader, unit: cluster.id("d1"), id, key: None, deadline, request };
+        // Each is later than all before it, so no turn refuses one.
+        let turn = self.serial.into();
+        let call = Call { leader, unit: cluster.id("d1"), id, key: None, deadline, turn, request };
         let proof = CallProof::WithKey(Statement::Call(call.bytes()).sign_as_radio(&self.captured.credentials).into());
-        Hop { path: vec![leader], is_urgent: true, leg: Leg::Out(call, proof) }
+        Hop { path: vec![leader], lane: Lane::Orders, leg: Leg::Out(call, proof) }
     }
 
     /// Returns the relay's time, if it responds.

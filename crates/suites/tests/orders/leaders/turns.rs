@@ -1,5 +1,7 @@
 //! A leader's requests take effect in the order in which they were made.
 
+use echelon_scenario::CutDirection;
+
 use super::accounts::{account, accounted};
 use super::*;
 
@@ -34,4 +36,23 @@ fn the_last_of_a_leaders_accounts_and_removals_is_the_one_that_holds() {
         ask_while_cut_off(&mut cluster, removals.iter().map(|&remove| account(&id, FAR, remove)));
         assert_eq!(accounted(&mut cluster, &id), [""; 0], "{removals:?}");
     }
+}
+
+#[test]
+fn an_order_from_before_a_restart_of_the_radio_is_not_given_after_a_later_one() {
+    let mut cluster = led("d1");
+    let order = |text| issue(NewCommand::new(CommandKind::Evacuate, "d1", text));
+    // The first is left on the team's relay, and the second goes round that.
+    let fault = cluster.cut_uplink(STRIKE, CutDirection::Up);
+    cluster.begin_call(DEVICE, order("first"));
+    cluster.run_for(2 * SECOND);
+    cluster.pause(STRIKE);
+    cluster.mend(fault);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.expect("its radio knows", |it| it.at(DEVICE).status().leads == ["d1"]);
+    cluster.begin_call(DEVICE, order("second"));
+    cluster.expect("the second is given", |it| orders_at(it, "d1") == 1);
+    cluster.resume(STRIKE);
+    cluster.run_for(MINUTE);
+    assert_eq!(Vec::from_iter(cluster.at(FAR).inbox().into_iter().map(|entry| entry.text)), ["second"]);
 }
