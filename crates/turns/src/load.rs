@@ -30,7 +30,8 @@ fn first_open(frames: &[(Packed, usize)], to: Option<NodeId>) -> usize {
 
 impl Load {
     pub(crate) fn new(frames: usize, frame_bytes: usize, header_bytes: usize) -> Self {
-        let (frame_room, overhead_bytes) = (frame_bytes - header_bytes, header_bytes + RADIO_HEADER_BYTES);
+        let (frame_room, overhead_bytes) =
+            (frame_bytes.saturating_sub(header_bytes), header_bytes + RADIO_HEADER_BYTES);
         Self {
             granted_bytes: frames * (frame_room + overhead_bytes),
             frame_room,
@@ -77,8 +78,9 @@ impl Load {
         self.room(to).max(self.frames_left() * self.part_bytes())
     }
 
+    /// The shortest turns have no room for a part.
     pub fn part_bytes(&self) -> usize {
-        self.frame_room - WRAPPING_BYTES_MAX
+        self.frame_room.saturating_sub(WRAPPING_BYTES_MAX)
     }
 
     /// Further copies go in frames of their own.
@@ -148,5 +150,27 @@ impl Load {
 
     pub(crate) fn into_frames(self) -> impl Iterator<Item = Packed> {
         self.passes.into_iter().flatten().map(|(packed, _)| packed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The caller chooses a turn's size, and knows nothing of the station's header.
+    #[test]
+    fn a_letter_that_is_said_to_fit_does_so_in_any_turn_behind_any_header() {
+        for (frames, frame_bytes) in (0..=64).chain([172, 300]).flat_map(|bytes| [(0, bytes), (1, bytes), (3, bytes)]) {
+            for (header_bytes, to) in (8..32).flat_map(|bytes| [(bytes, None), (bytes, Some(NodeId(1 << 24)))]) {
+                let mut load = Load::new(frames, frame_bytes, header_bytes);
+                let room = load.room_in_parts(to);
+                if room > 0 {
+                    load.add(Letter { to, bytes: vec![7; room] }, 1);
+                }
+                let length = |packed: Packed| packed.iter().map(|(letter, part)| letter.length(*part)).sum::<usize>();
+                let lengths = Vec::from_iter(load.into_frames().map(length));
+                assert!(lengths.len() <= frames && lengths.iter().all(|it| header_bytes + it <= frame_bytes));
+            }
+        }
     }
 }

@@ -479,7 +479,7 @@ impl Roll {
                 // Its wish is too old to go by.
                 0..3 if waited > ROUTINE_MAX && rank > 0 => size.max(for_two),
                 0..3 => size,
-                3..5 => size.clamp(for_two, Size::FRAME),
+                3..5 => size.min(Size::FRAME).max(for_two),
                 _ if station.is_present() => for_two,
                 _ => size,
             };

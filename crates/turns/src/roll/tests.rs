@@ -46,3 +46,24 @@ fn a_crew_is_overdue_sooner_than_a_device() {
     assert_eq!([7, 8].map(|at| is_overdue(1_200 * MILLISECOND, at)), [false, true]);
     assert_eq!([17, 18].map(|at| is_overdue(3 * SECOND, at)), [false, true]);
 }
+
+/// Bug 6401. With a modem that keys up for each frame, two copies of a short letter can take more than one frame's turn.
+#[test]
+fn a_station_that_misses_its_turns_has_room_for_two_copies_with_any_modem() {
+    let radios = [1.2, 9.6, 20.0, 250.0].into_iter().flat_map(|kbps| [0.0, 10.0, 60.0, 300.0].map(|it| (kbps, it)));
+    for ((kbps, key_up_ms), mtu) in radios.flat_map(|radio| [200, 256, 1_280].map(|mtu| (radio, mtu))) {
+        let mut roll = served(3 * SECOND, Need::None);
+        roll.timing = Timing::new(&NetSettings { kbps, key_up_ms, mtu, ..NetSettings::default() });
+        roll.timing.between = roll.timing.key_up;
+        roll.expect(STATION, Reply::Full);
+        for misses in 3..5 {
+            roll.stations.get_mut(&STATION).unwrap().misses = misses;
+            let turns = roll.plan(4 * SECOND, 1, true, false, 0);
+            let for_two = roll.timing.size_for(SHORT_LETTER_BYTES, true);
+            assert!(
+                matches!(turns[..], [(STATION, size)] if size >= for_two),
+                "{kbps} kbps, {key_up_ms} ms: {turns:?}"
+            );
+        }
+    }
+}
