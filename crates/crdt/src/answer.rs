@@ -37,7 +37,7 @@ pub enum Detail {
 
 impl Said {
     /// What each later answer of the holder adds to the version, even if it is the same. A device that says one again by itself adds 1.
-    const HOLDERS_STEP: u32 = 2;
+    pub(crate) const HOLDERS_STEP: u32 = 2;
     /// That of a first answer that is "unable", or has a reason.
     const FIRST_REGISTER: u32 = 1;
 

@@ -320,14 +320,19 @@ impl Entry {
         self.body.as_ref().map_or(&[], |body| body.action.replaces())
     }
 
-    /// The unit within which it binds. For a replacement, that is the issuer of the order which began the evacuation.
-    pub fn first_issuer(&self, id: CommandId) -> NodeId {
-        self.replaces().first().unwrap_or(&id).issuer()
+    /// The order that began its evacuation, or else itself. Every route binds within that one's issuer.
+    pub fn first_order(&self, id: CommandId) -> CommandId {
+        *self.replaces().first().unwrap_or(&id)
     }
 
     /// The orders that its cancellation has left standing in its place.
     pub fn rivals_left(&self) -> &[CommandId] {
         self.cancel.as_ref().map_or(&[], |cancel| &cancel.rivals)
+    }
+
+    /// Whether it was cancelled in favour of another route.
+    pub fn is_withdrawn(&self, id: CommandId) -> bool {
+        !self.rivals_left().is_empty() && !self.has_lapsed(id)
     }
 
     /// Whether no one has called it off: it was replaced, the replacement has expired, and its cancellation only lets both be swept.
@@ -428,6 +433,13 @@ impl Join for Entry {
 pub struct Sweep {
     pub numbers: IdSet,
     pub signature: Signature,
+}
+
+impl Sweep {
+    /// A number that no command has. It stands beside that of a route which has [lapsed](Entry::has_lapsed), as no one cancelled that.
+    pub fn mark_of_lapse(number: u32) -> u32 {
+        number | 1 << 31
+    }
 }
 
 /// Each sweep holds all of the last that its issuer knew, so the larger wins.

@@ -43,6 +43,8 @@ impl Receipts {
     pub const OVERRULED: u8 = 34;
     /// Those who have obeyed a reassignment, or have been in its crew with it in their inbox.
     pub const MOVED: u8 = 35;
+    /// The same rung of an order to an area: those whose holders have shown it on an earlier radio, so that no fix spares them.
+    pub const UNSPARED: u8 = Self::MOVED;
     /// Those who are proved to have joined the target, or been enrolled, after the expiry. The issuer or `ic` adds to this.
     pub const LATE: u8 = 36;
     /// Those who have shown the command while their disk failed. That confirms nothing, but they are owed news of a cancellation.
@@ -86,6 +88,8 @@ impl Receipts {
     const MARKS: Range<u32> = 1 << 31..u32::MAX;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
+    /// The holder of a radio on one of these has seen the command.
+    pub const HAVE_SHOWN: [u8; 2] = [Self::APPLIED, Self::SHOWN];
     /// Whoever is on one of these may have the command.
     pub const MAY_HAVE: [u8; 5] = [Self::APPLIED, Self::LISTED, Self::MAYBE, Self::SHOWN, Self::CARRIED_OFF];
     /// These are matters of the call sign, so a new radio inherits them.

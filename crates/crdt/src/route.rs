@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Audience, CommandId, CommandLog, Entry, Point};
+use crate::{Audience, CommandId, CommandLog, Entry, Evacuations, Point};
 
 /// An evacuation that has a zone, replaces another, or is given for a leader.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,10 +97,6 @@ impl Replacements {
     pub fn replaced(&self) -> impl Iterator<Item = CommandId> + '_ {
         self.0.keys().copied()
     }
-
-    pub fn all(&self) -> BTreeSet<CommandId> {
-        self.0.values().flatten().copied().collect()
-    }
 }
 
 /// The records that the rule reads.
@@ -108,6 +104,7 @@ impl Replacements {
 pub struct Routes<'a> {
     pub log: &'a CommandLog,
     pub replacements: &'a Replacements,
+    pub evacuations: &'a Evacuations,
     pub sweeps: &'a crate::Sweeps,
 }
 
@@ -118,6 +115,11 @@ impl Routes<'_> {
 
     fn replaces(&self, id: CommandId) -> &[CommandId] {
         self.log.get(&id).map_or(&[], Entry::replaces)
+    }
+
+    /// Whether it is a replacement that does not count. It ends nothing.
+    fn is_void(&self, id: CommandId) -> bool {
+        self.replaces(id).first().is_some_and(|old| !self.replacements.0.get(old).is_some_and(|all| all.contains(&id)))
     }
 
     /// The orders of this one's evacuation that nothing here replaces, whether or not they have ended.
@@ -158,7 +160,7 @@ impl Routes<'_> {
 
     /// Follows the orders that were to go on in its place, through their own replacements and cancellations.
     fn fate_of_withdrawn(&self, id: CommandId) -> Fate {
-        if self.replaces(id).is_empty() || self.others_standing(id).next().is_some() {
+        if self.replaces(id).is_empty() || self.is_void(id) || self.others_standing(id).next().is_some() {
             return Fate::Cancelled;
         }
         let (mut seen, mut next, mut has_ended) = (BTreeSet::new(), vec![id], false);
@@ -166,6 +168,7 @@ impl Routes<'_> {
             match self.log.get(&other) {
                 _ if !seen.insert(other) => {}
                 _ if self.replacements.has_replaced(other) => next.extend(self.replacements.of(other)),
+                Some(_) if self.is_void(other) => {}
                 Some(entry) if entry.has_lapsed(other) => has_ended = true,
                 Some(entry) if !entry.expired && !entry.rivals_left().is_empty() => next.extend(entry.rivals_left()),
                 Some(entry) if entry.expired || entry.cancel.is_some() => has_ended = true,
@@ -190,14 +193,23 @@ impl Routes<'_> {
     /// the replacement can be swept.
     pub fn left_open(&self, id: CommandId) -> impl Iterator<Item = CommandId> + '_ {
         let is_open = |entry: &Entry| entry.cancel.is_none() && !entry.expired;
-        let olds = self.replacements.0.iter().filter(move |(_, all)| all.contains(&id)).map(|(&old, _)| old);
+        let olds = self
+            .evacuations
+            .others(id)
+            .filter(move |old| self.replacements.0.get(old).is_some_and(|all| all.contains(&id)));
         olds.filter(move |old| self.log.get(old).is_some_and(is_open))
     }
 
     /// The orders of an evacuation are kept while it is in force, as they hold its earlier answers, and a radio that finds an order swept
     /// takes it as cancelled.
     pub fn must_keep(&self, id: CommandId) -> bool {
-        let is_changed = self.replacements.has_replaced(id) || !self.replaces(id).is_empty();
-        is_changed && (self.in_force(id).next().is_some() || self.left_open(id).next().is_some())
+        self.goes_on(id) || self.left_open(id).next().is_some()
+    }
+
+    /// Whether an order is one of several routes, of which any is in force.
+    pub fn goes_on(&self, id: CommandId) -> bool {
+        let has_body = |order| self.log.get(&order).is_some_and(|entry: &Entry| entry.body.is_some());
+        let is_in_force = |order| has_body(order) && self.fate(order).is_in_force();
+        self.evacuations.has(id) && self.evacuations.others(id).chain([id]).any(is_in_force)
     }
 }

@@ -6,6 +6,9 @@
 //!
 //! An account likewise names each "unable" and each removal that its writer knew, and any other ends it.
 
+mod answers;
+
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use echelon_incident::NodeId;
@@ -13,6 +16,7 @@ use ed25519_dalek::Signature;
 use geo::{Distance, Haversine};
 use serde::{Deserialize, Serialize};
 
+pub use self::answers::Answers;
 use crate::{Area, Ground, IdSet, Incarnation, Lineage, Point, Receipts};
 
 /// One start's answers are in order, so its last of each kind stands for the rest.
@@ -30,7 +34,8 @@ pub struct Setback {
 pub struct Setbacks(pub Box<[Setback]>);
 
 impl Setbacks {
-    /// It keeps a record within one item, whatever a captured device sends. A list this long may lack some, so no one has known all of it.
+    /// It keeps a record within one item, whatever a captured device sends. A list this long may lack an "unable", so no one has known all of it.
+    /// Only starts that were unable can fill it, as the lowest of the others give way.
     pub const MAX: usize = Lineage::STARTS_MAX;
 
     pub fn with<'a>(&self, more: impl IntoIterator<Item = &'a Setback>) -> Self {
@@ -44,7 +49,13 @@ impl Setbacks {
             let held = all.entry(new.start).or_insert(new);
             (held.last, held.last_unable) = (held.last.max(new.last), held.last_unable.max(new.last_unable));
         }
-        Self(all.into_values().take(Self::MAX).collect())
+        let mut all = Vec::from_iter(all.into_values());
+        if all.len() >= Self::MAX {
+            all.sort_by_key(|it| Reverse((it.last_unable > 0, it.last)));
+            all.truncate(Self::MAX - usize::from(all[Self::MAX - 1].last_unable == 0));
+            all.sort();
+        }
+        Self(all.into())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -57,7 +68,7 @@ impl Setbacks {
 
     fn is_within(&self, known: &Self, version: impl Fn(&Setback) -> u32) -> bool {
         let known_of = |start| known.0.iter().find(|it| it.start == start).map_or(0, &version);
-        self.0.len() < Self::MAX && self.0.iter().all(|it| version(it) <= known_of(it.start))
+        self.0.len().max(known.0.len()) < Self::MAX && self.0.iter().all(|it| version(it) <= known_of(it.start))
     }
 
     fn are_all_in(&self, known: &Self) -> bool {
@@ -174,7 +185,7 @@ pub struct Account {
     pub after_s: Option<u32>,
     /// The setbacks that its writer knew, of each radio that had ever been unable. Sorted.
     pub knew: Vec<(NodeId, Setbacks)>,
-    /// The removals that an account follows, and the marks of any "unable" that it knew on an earlier route. Or else the accounts that a removal does.
+    /// The removals that an account follows, or the accounts that a removal does.
     pub follows: Vec<AccountId>,
     pub signature: Signature,
 }
@@ -222,24 +233,5 @@ impl Receipts {
             true => Verdict::Safe,
             false => plain(!setbacks.has_no_unable_beyond(&safe.knew)),
         })
-    }
-
-    /// For an account of a person who has had these radios.
-    pub fn unables_of(&self, radios: impl Iterator<Item = NodeId>) -> impl Iterator<Item = (NodeId, Setbacks)> {
-        let all = radios.map(|radio| (radio, self.setbacks(radio)));
-        all.filter(|(_, setbacks)| !setbacks.has_no_unable_beyond(&Setbacks::default()))
-    }
-
-    /// The latest account that holds for a person who has had these radios. `naming` is every account and removal that names one.
-    pub fn account_for<'a>(&self, radios: &[NodeId], naming: &[&'a Account]) -> Option<&'a Account> {
-        let unables = Vec::from_iter(self.unables_of(radios.iter().copied()));
-        let holds = |account: &&Account| {
-            let knew = |(radio, all): &(NodeId, Setbacks)| {
-                account.knew_of(*radio).is_some_and(|it| all.has_no_unable_beyond(it))
-            };
-            let mut removals = naming.iter().filter(|it| it.is_removal);
-            !account.is_removal && unables.iter().all(knew) && removals.all(|it| account.follows.contains(&it.id()))
-        };
-        naming.iter().copied().filter(holds).max_by_key(|account| (account.after_s, account.id()))
     }
 }

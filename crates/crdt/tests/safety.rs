@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Account, Detail, IdSet, Join, Receipts, Safe, Verdict};
+use echelon_crdt::{Account, Answers, Detail, IdSet, Join, Receipts, Safe, Verdict};
 use echelon_incident::NodeId;
 
 const RADIO: NodeId = NodeId(9);
@@ -159,7 +159,7 @@ fn account(number: u8, known: &Receipts, is_removal: bool, follows: &[&Account])
         devices: IdSet::of(RADIO.0),
         text: "by voice".into(),
         after_s: None,
-        knew: known.unables_of([RADIO].into_iter()).collect(),
+        knew: Answers::from(known).unables_of([RADIO].into_iter()).collect(),
         follows: follows.iter().map(|other| other.id()).collect(),
         signature: [number; 64].into(),
     }
@@ -172,7 +172,7 @@ fn an_account_holds_while_no_unable_has_come_that_is_later_than_what_its_writer_
         for (known, writer) in arrivals.iter().enumerate() {
             let (given, knew_until) = (account(1, writer, false, &[]), history.within(known).map(|it| it.when).max());
             for (subset, held) in arrivals.iter().enumerate() {
-                let holds = held.account_for(&[RADIO], &[&given]).is_some();
+                let holds = Answers::from(held).account_for(&[RADIO], &[&given]).is_some();
                 let has_later =
                     history.within(subset).any(|it| it.reply == Reply::Unable && Some(it.when) > knew_until);
                 assert!(!(holds && has_later), "it outlasts an unable: {known:b} and {subset:b} of {history:?}");
@@ -195,6 +195,6 @@ fn a_removal_ends_every_account_that_did_not_know_of_it() {
         (0..4).filter(|&place| has(place)).for_each(|place| _ = held.add_account(&all[place]));
         let naming = Vec::from_iter(held.accounts().iter().map(|account| &**account));
         let expected = has(3) || ((has(0) || has(1)) && !has(2));
-        assert_eq!(held.account_for(&[RADIO], &naming).is_some(), expected, "{subset:b}");
+        assert_eq!(Answers::from(&held).account_for(&[RADIO], &naming).is_some(), expected, "{subset:b}");
     }
 }

@@ -168,10 +168,13 @@ impl<'a> Statement<'a> {
 pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Option<&Entry>) -> bool {
     let Entry { header, body, cancel, .. } = entry;
     let known = known.filter(|known| known.header == *header);
+    // A thief's route is taken with a true cancellation, as only it shows whose evacuation its answers belong to.
+    let is_called_off = cancel.is_some() && entry.rivals_left().is_empty() && known.is_none_or(|it| it.body.is_none());
     let body_holds = body.as_ref().is_none_or(|part| {
         known.is_some_and(|known| known.body == *body)
-            || (part.action.replaces().iter().all(|old| incident.tree.has_ever_commanded(id.issuer(), old.issuer()))
-                && Statement::of_command(id, header, part).is_by(incident, id.issuer(), &part.signature))
+            || (may_replace(incident, id, part)
+                && (Statement::of_command(id, header, part).is_by(incident, id.issuer(), &part.signature)
+                    || (is_called_off && is_thiefs_route(incident, id, header, part))))
     });
     let cancel_holds = cancel.as_ref().is_none_or(|part| {
         known.is_some_and(|known| known.cancel == *cancel)
@@ -179,6 +182,15 @@ pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Opti
                 && Statement::of_cancel(id, header, part).is_by(incident, part.by, &part.signature))
     });
     body_holds && cancel_holds
+}
+
+pub fn may_replace(incident: &Incident, id: CommandId, body: &Body) -> bool {
+    body.action.replaces().iter().all(|old| incident.tree.has_ever_commanded(id.issuer(), old.issuer()))
+}
+
+pub fn is_thiefs_route(incident: &Incident, id: CommandId, header: &Header, body: &Body) -> bool {
+    !body.action.replaces().is_empty()
+        && Statement::of_command(id, header, body).is_by_thief(incident, id.issuer(), &body.signature)
 }
 
 pub fn is_cancelled_by_thief(incident: &Incident, id: CommandId, entry: &Entry) -> bool {

@@ -18,6 +18,8 @@ use super::*;
 const ARCHIVE: &[u8] = include_bytes!("../releases/32c7234d-routes.tar.gz");
 /// The release shows these as safe or accounted for, though the last news of each is bad.
 const FALSELY_SAFE: [&str; 4] = ["torn", "trapped", "revived", "denied"];
+/// Its records are those of `torn`, with the routes exchanged, so nothing shows that its `safe` came last.
+const LIKE_TORN: &str = "turned";
 
 fn names<'a>(roll_call: &'a Value, lists: &[&str]) -> BTreeSet<&'a str> {
     let rows = lists.iter().flat_map(|list| roll_call[list].as_array().into_iter().flatten());
@@ -34,7 +36,7 @@ fn assert_no_one_is_safer(now: &Value, before: &Value, place: &str) {
     assert!(out(now).is_subset(&out(before)), "{place} has made someone safe: {now}");
     assert!(names(now, &["not_safe"]).is_superset(&names(before, &["not_safe"])), "{place} has lost someone: {now}");
     if before["state"] == "standing" {
-        let is_kept = |name: &&str| out(now).contains(name) || FALSELY_SAFE.contains(name);
+        let is_kept = |name: &&str| out(now).contains(name) || FALSELY_SAFE.contains(name) || *name == LIKE_TORN;
         assert!(out(before).iter().all(is_kept), "{place} has lost good news: {now}");
         // The release keeps the `unable` of `turned`, who has answered since on another route.
         let mut unable = before["unable"].as_array().unwrap().iter().filter(|name| *name != "turned");

@@ -1,7 +1,7 @@
 //! Who leads a unit, and which of a leader's calls its relay answers.
 
 use echelon_api::{ApiError, CommandKind, ErrorCode, Request};
-use echelon_crdt::{CommandId, IdSet, Receipts, fingerprint};
+use echelon_crdt::{Answers, fingerprint};
 use echelon_incident::{Act, LEADERS_MAX, NodeId};
 
 use super::{Lookup, Outcome, bad_request};
@@ -100,21 +100,15 @@ impl Lookup<'_> {
         only.map_or(tops, |unit| vec![unit])
     }
 
-    /// `known` is the order's receipts. There is no mark while an account would have nothing to override.
-    pub fn setback_mark(&self, id: CommandId, known: &Receipts) -> Option<SetbackMark> {
-        let on_rungs = known.ladder().filter(|&(rung, _)| Receipts::answer_on(rung) == Some(true));
-        let radios = on_rungs.flat_map(|(_, radios)| radios.iter());
-        let radios = IdSet::from_iter(radios.chain(known.later_answers().map(|(radio, _)| radio.0)));
-        let unables = Vec::from_iter(known.unables_of(radios.iter().map(NodeId)));
-        let removals = known.accounts().iter().filter(|it| it.is_removal).map(|it| it.id());
-        let earlier = self.replica.unable_before(id, self.replica.commands().get(&id)?).into_iter().map(|it| it.mark);
-        let marks = std::collections::BTreeSet::from_iter(removals.chain(earlier));
-        (!unables.is_empty() || !marks.is_empty()).then(|| fingerprint(&(unables, marks)))
+    /// There is no mark while an account would have nothing to override.
+    pub fn setback_mark(&self, known: &Answers) -> Option<SetbackMark> {
+        let unables = Vec::from_iter(known.unables_of(known.radios_set_back().iter().map(NodeId)));
+        let removals = std::collections::BTreeSet::from_iter(known.removals().map(|it| it.id()));
+        (!unables.is_empty() || !removals.is_empty()).then(|| fingerprint(&(unables, removals)))
     }
 
     pub fn mark_of_roll_call(&self, order: &str) -> Option<SetbackMark> {
-        let (id, ..) = self.find_command(order).ok()?;
-        self.setback_mark(id, &self.replica.receipts_of(id).unwrap_or_default())
+        self.setback_mark(&self.replica.answers_of(self.find_command(order).ok()?.0))
     }
 
     /// Those who have been revoked or retired are left out.

@@ -157,7 +157,8 @@ impl Lookup<'_> {
         });
         let (state, replaced_by) =
             (self.state_of(id, entry), self.command_names(self.replica.routes().replaced_by(id)));
-        let rivals = self.command_names(self.replica.rivals_of(id));
+        let (rivals, replaces) =
+            (self.command_names(self.replica.rivals_of(id)), self.names_replaced_by(id, &body.action));
         let goes_on = || format!("This route is cancelled, but the evacuation goes on by {}.", rivals.join(" and "));
         let note = note.or_else(|| (entry.cancel.is_some() && !rivals.is_empty()).then(goes_on));
         let (issuer, target) = (self.name(id.issuer()), self.name(entry.header.target));
@@ -173,7 +174,7 @@ impl Lookup<'_> {
             target_names,
             area,
             zone: body.action.zone().map(position),
-            replaces: self.command_names(entry.replaces().iter().copied()),
+            replaces,
             replaced_by,
             rivals,
             text,

@@ -76,10 +76,12 @@ impl Roll {
 impl Lookup<'_> {
     /// Below its target, a node answers for its own devices only.
     pub fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
-        let (replica, tree, receipts) = (&self.replica, &self.incident.tree, self.replica.receipts_of(id));
-        let receipts = receipts.as_deref();
-        let mut roll =
-            Roll { released: receipts.map(|all| self.released(entry, all)).unwrap_or_default(), ..Roll::default() };
+        let (replica, tree, answers) = (&self.replica, &self.incident.tree, self.replica.answers_of(id));
+        let (receipts, of_other_routes) = (&*answers.own, replica.roll_of_other_routes(id, entry));
+        let released = IdSet::union([receipts, &of_other_routes].map(|all| self.released(entry, all)));
+        // A route by which the evacuation goes on has the roll call of one that stands.
+        let is_cancelled = entry.cancel.is_some() && !replica.is_in_force(id, entry);
+        let mut roll = Roll { released, ..Roll::default() };
         roll.released.join(&self.shut_out_with_another(id));
         let under_twins = IdSet::union(replica.twins(id).map(|(id, twin)| replica.leaving_under(id, twin)));
         roll.released.join(&IdSet::union([&replica.leaving_under(id, entry), &under_twins]));
@@ -93,8 +95,8 @@ impl Lookup<'_> {
             roll.released.minus(&unnamed.iter().filter(|&radio| replica.lacks_enrolment(NodeId(radio))).collect());
         let released = roll.released.clone();
         let on_roll = |devices: &IdSet| IdSet::union([replica.on_roster(devices), released.intersection(devices)]);
-        let safe = receipts.and_then(|all| all.rung(Receipts::SAFE)).map(|devices| (Receipts::ACCEPTED, devices));
-        for (rung, devices) in safe.into_iter().chain(receipts.into_iter().flat_map(Receipts::ladder)) {
+        let safe = receipts.rung(Receipts::SAFE).map(|devices| (Receipts::ACCEPTED, devices));
+        for (rung, devices) in safe.into_iter().chain(receipts.ladder()) {
             // Either of two radios with one id could have given its receipt.
             let devices = &on_roll(devices).minus(&replica.amendments.contested());
             roll.applied.join(devices);
@@ -104,14 +106,13 @@ impl Lookup<'_> {
                 None => {}
             }
         }
-        if let Some(receipts) = receipts {
-            let later = receipts.later_answers().map(|(device, _)| device).filter(|it| roll.applied.contains(it.0));
-            let (unable, accepted): (Vec<_>, _) = later.partition(|&device| receipts.answer(device) == Some(true));
-            let [unable, accepted] = [unable, accepted].map(|all| IdSet::from_iter(all.iter().map(|it| it.0)));
-            roll.unable = IdSet::union([&roll.unable.minus(&accepted), &unable]);
-            roll.accepted = IdSet::union([roll.accepted.minus(&unable), accepted]);
-        }
-        let rung = |rung| receipts.and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
+        let later = receipts.later_answers().map(|(device, _)| device).filter(|it| roll.applied.contains(it.0));
+        let (unable, accepted): (Vec<_>, _) = later.partition(|&device| receipts.answer(device) == Some(true));
+        let [unable, accepted] = [unable, accepted].map(|all| IdSet::from_iter(all.iter().map(|it| it.0)));
+        roll.unable = IdSet::union([&roll.unable.minus(&accepted), &unable]);
+        roll.accepted = IdSet::union([roll.accepted.minus(&unable), accepted]);
+        roll.applied = roll.applied.minus(&replica.with_only_expired_twins(id));
+        let rung = |rung| IdSet::union([receipts, &of_other_routes].into_iter().filter_map(|all| all.rung(rung)));
         let target = replica.amendments.current_radio(entry.header.target);
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
         let mut bound = replica.bound_by(id, entry).intersection(&replica.on_the_ground_in(target));
@@ -127,13 +128,13 @@ impl Lookup<'_> {
         };
         // While it catches up, a device's old moves can reach the issuer before the latest, so it leaves no one out.
         let possible = replica.possible_targets(id).map(|all| replica.on_roster(&all)).unwrap_or_default();
-        if !possible.is_empty() && (entry.cancel.is_some() || self.staleness_of_order(id, entry).0) {
+        if !possible.is_empty() && (is_cancelled || self.staleness_of_order(id, entry).0) {
             bound.join(&possible.minus(&named));
         }
         // An earlier radio's receipt and answer stand for its call sign, unless the new one can give its own.
         let confirmed = rung(Receipts::APPLIED).minus(&replica.amendments.contested());
         let (heirs, late) = (replica.amendments.successors_of(&confirmed), rung(Receipts::LATE));
-        if entry.expired && entry.cancel.is_none() && !late.is_empty() {
+        if entry.expired && !is_cancelled && !late.is_empty() {
             bound = bound.minus(&self.latecomers(id, entry, &late, &named, &confirmed));
         }
         // An order that has ended follows no one, but a move is no answer to it.
@@ -141,7 +142,7 @@ impl Lookup<'_> {
         bound.join(&taken.intersection(&named));
         let maybe = IdSet::union([rung(Receipts::MAYBE), taken]).minus(&late);
         let maybe = on_roll(&IdSet::union([replica.amendments.successors_of(&maybe), maybe]));
-        if entry.cancel.is_some() {
+        if is_cancelled {
             bound.join(&maybe.minus(&heirs));
         } else if entry.expired {
             roll.maybe_targets = maybe.intersection(&bound).minus(&IdSet::union([&named, &roll.applied, &heirs]));
@@ -151,19 +152,26 @@ impl Lookup<'_> {
             [bound, named] = [bound, named].map(|devices| devices.minus(&roll.maybe_targets));
         }
         let inherited = on_roll(&heirs).minus(&bound).minus(&roll.applied).minus(&roll.maybe_targets);
-        for (heir, receipts) in inherited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {
+        for heir in inherited.iter().map(NodeId) {
             let answer = replica.amendments.with_replaced(heir).filter_map(|radio| receipts.answer(radio)).last();
             answer.into_iter().for_each(|is_unable| roll.answered(heir, is_unable));
         }
         if entry.area().is_some() {
-            let unshown = bound.minus(&roll.applied).minus(&rung(Receipts::SHOWN));
+            // No position takes off the roll someone who has been told to leave.
+            let holders = match replica.speaks_for_evacuation(id) {
+                true => replica.with_heirs(replica.holders(id)),
+                false => IdSet::default(),
+            };
+            let unshown = bound.minus(&roll.applied).minus(&rung(Receipts::SHOWN)).minus(&holders);
             let said = rung(Receipts::OUTSIDE).intersection(&unshown);
-            let stayed = IdSet::union([rung(Receipts::STAYED_OUTSIDE), replica.confirmed_retirees(&said)])
-                .minus(&replica.staying_on());
-            roll.outside = match entry.cancel {
+            // Before the expiry, only a release gives that rung, and one that a thief made is undone.
+            let stayed = rung(Receipts::STAYED_OUTSIDE);
+            let stayed = if entry.expired { stayed } else { stayed.intersection(replica.amendments.retired()) };
+            let stayed = IdSet::union([stayed, replica.confirmed_retirees(&said)]).minus(&replica.staying_on());
+            roll.outside = match is_cancelled {
                 // Until it has the cancellation, even a released radio may go in and be shown the order.
-                Some(_) => said.intersection(&rung(Receipts::ENDED)).minus(&replica.amendments.contested()),
-                None => replica.still_outside(entry, &said, &stayed),
+                true => said.intersection(&rung(Receipts::ENDED)).minus(&replica.amendments.contested()),
+                false => replica.still_outside(entry, &said, &stayed),
             };
             (bound, named) = (bound.minus(&roll.outside), named.minus(&roll.outside));
         }
@@ -172,8 +180,8 @@ impl Lookup<'_> {
         roll.targets = IdSet::union([&own_targets, &inherited]);
         // A retirement on paper takes no one off the ground.
         // Only some nodes know that one has joined a serving crew, so that counts only where an evacuation or a cancellation awaits it.
-        let confirming = if entry.cancel.is_some() { &rung(Receipts::ENDED) } else { &roll.applied };
-        let waits_for_retirees = entry.is_evacuation() || entry.cancel.is_some();
+        let confirming = if is_cancelled { &rung(Receipts::ENDED) } else { &roll.applied };
+        let waits_for_retirees = entry.is_evacuation() || is_cancelled;
         let unconfirmed = if waits_for_retirees { bound.minus(confirming) } else { IdSet::default() };
         let elsewhere = replica.staying_on().minus(&unconfirmed).minus(tree.leaving());
         let taken_on = taken_retirees.intersection(&bound).minus(confirming);
@@ -187,9 +195,9 @@ impl Lookup<'_> {
         let unmoved = asked.minus(&rung(Receipts::MOVED));
         let undecided = unmoved.minus(&rung(Receipts::OVERRULED)).minus(&inherited);
         let undecided = IdSet::from_iter(undecided.iter().filter(|&it| self.may_yet_obey(id, entry, NodeId(it))));
-        if entry.cancel.is_some() {
+        if is_cancelled {
             let ended = rung(Receipts::ENDED).minus(&replica.amendments.contested());
-            roll.pending = own_targets.minus(&ended).minus(&released);
+            roll.pending = own_targets.minus(&ended.minus(&replica.yet_to_end_a_rival(id))).minus(&released);
             roll.shown_unsaved = rung(Receipts::SHOWN).intersection(&roll.pending).minus(&roll.applied);
         } else {
             let gone = named.minus(&bound).minus(&roll.applied);
@@ -202,13 +210,14 @@ impl Lookup<'_> {
             let heirs = replica.amendments.successors_of(&shown).intersection(&roll.left);
             roll.shown_unsaved = IdSet::union([shown, heirs]).intersection(&roll.targets).minus(&roll.applied);
         }
-        let unable_before = IdSet::from_iter(replica.unable_before(id, entry).iter().map(|it| it.device.0));
-        roll.unable.join(&unable_before.intersection(&roll.targets));
+        let unable = IdSet::from_iter(replica.unable_elsewhere(&answers).map(|(device, _)| device.0));
+        roll.unable.join(&unable.intersection(&roll.targets));
+        roll.accepted = roll.accepted.minus(&unable);
         roll.applied = roll.applied.minus(&unmoved);
         roll.released = released.intersection(&roll.targets);
         roll.maybe_left =
             IdSet::union([maybe, possible]).minus(&roll.targets).minus(&roll.maybe_targets).minus(&roll.outside);
-        if entry.cancel.is_none() && roll.outside.meets(&released) {
+        if !is_cancelled && roll.outside.meets(&released) {
             let heard = replica.still_outside(entry, &roll.outside, &IdSet::default());
             roll.were_outside = roll.outside.intersection(&released).minus(&heard);
             roll.outside = roll.outside.minus(&roll.were_outside);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use echelon_api::{ApiError, CommandKind, CommandState, Doubt, ErrorCode, NewCommand};
+use echelon_api::{ApiError, CommandKind, CommandState, Doubt, ErrorCode, NewCommand, Request};
 use echelon_crdt::{Action, Audience, CommandId, Entry, Fate, Point, Route};
 use echelon_incident::NodeId;
 
@@ -116,6 +116,27 @@ impl Lookup<'_> {
 
     pub fn command_names(&self, ids: impl IntoIterator<Item = CommandId>) -> Vec<String> {
         ids.into_iter().map(|id| self.command_name(id)).collect()
+    }
+
+    /// A void order replaces nothing.
+    pub fn names_replaced_by(&self, id: CommandId, action: &Action) -> Vec<String> {
+        if self.replica.is_void_route(id) { Vec::new() } else { self.command_names(action.replaces().iter().copied()) }
+    }
+
+    /// The orders whose fate a write depends on.
+    pub fn orders_named_by(&self, request: &Request) -> Vec<CommandId> {
+        let names = match request {
+            Request::Issue { command, .. } => &command.replaces[..],
+            Request::Cancel { id, .. } | Request::Account { id, .. } => std::slice::from_ref(id),
+            _ => &[],
+        };
+        names.iter().filter_map(|name| self.parse_command_id(name)).collect()
+    }
+
+    /// For a cancellation that has just been asked for, the other routes that stand. Its caller means to keep those.
+    pub fn rivals_seen_by(&self, request: &Request) -> Vec<CommandId> {
+        let Request::Cancel { id, .. } = request else { return Vec::new() };
+        self.parse_command_id(id).map(|id| self.replica.rivals_of(id)).unwrap_or_default()
     }
 
     /// `entry` may be a draft, which is ahead of the replica.

@@ -55,7 +55,8 @@ impl Saving<'_> {
             _ => return None,
         };
         let log = self.replica.commands();
-        let Some(Entry { header, issued, .. }) = log.get(&id).filter(|entry| !entry.is_dead()) else {
+        let Some(Entry { header, issued, .. }) = log.get(&id).filter(|entry| self.replica.is_in_force(id, entry))
+        else {
             return Some((id, self.now));
         };
         let earliest = is_proved.then(|| id.earliest(log, self.now)).flatten();

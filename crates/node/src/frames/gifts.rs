@@ -38,9 +38,9 @@ impl Framing<'_> {
     fn stock_orders(&self, stock: &mut Stock) {
         // The holder of a cancellation may never have had its order.
         for (&id, entry) in self.replica.commands().iter().filter(|(_, it)| it.is_evacuation() || it.body.is_none()) {
-            let end = Label::new(Kind::Cancellation, &id);
+            let end = Label::new(if entry.is_withdrawn(id) { Kind::Withdrawal } else { Kind::Cancellation }, &id);
             if entry.cancel.is_some() {
-                stock.held.insert(end);
+                stock.held.extend([end, end.of_kind(Kind::Withdrawal)]);
                 stock.offers.insert(end, (Key::Command(id, Part::Cancel), false));
             }
             // It would not show such a copy itself, unless a mate were acting on that order.

@@ -188,9 +188,7 @@ impl Records<'_> {
         // Among orders it would hold up those that stand, so a unit gets it with the next comparison.
         let is_for_roll_call = || {
             may_lead_to_issuer
-                || ((entry.list().is_some() || !entry.replaces().is_empty())
-                    && exchange.interest.is_device()
-                    && exchange.interest.wants_ended_body(self.replica, id))
+                || (exchange.interest.is_device() && exchange.interest.wants_ended_body(self.replica, id))
                 || !(exchange.interest.is_device() || exchange.outbox.is_queued(Class::Orders, Key::Command(id, part)))
         };
         let needs_ended_body = || match (part, &exchange.interest) {

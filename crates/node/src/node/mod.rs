@@ -157,6 +157,7 @@ impl Node {
         self.confirming.extend(matches!(&request, Request::AddUnit { unit, .. } if unit.confirm).then_some(id));
         let replies = if Own::takes(&request) {
             self.lookup().place_in(&request).into_iter().for_each(|place| self.writer().fix_was_given(id, place));
+            self.own.note_rivals_seen(id, self.lookup().rivals_seen_by(&request));
             self.own.queue(id, request).err().map(|busy| (id, Err(busy))).into_iter().collect()
         } else {
             if self.lookup().shows_mates(&request) {

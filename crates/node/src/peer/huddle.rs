@@ -197,7 +197,7 @@ impl Huddle {
         let is_known = |kind| self.stock.held.contains(&label.of_kind(kind)) || self.is_offered(label.of_kind(kind));
         !self.stock.held.contains(&label)
             && match () {
-                () if label.is(Kind::Cancellation) => is_known(Kind::Evacuation) || is_known(Kind::Replacement),
+                () if label.is_end() => is_known(Kind::Evacuation) || is_known(Kind::Replacement),
                 () if label.is(Kind::Evacuation) => !self.stock.held.contains(&label.of_kind(Kind::Cancellation)),
                 () => true,
             }
@@ -210,7 +210,7 @@ impl Huddle {
             let labels = Vec::from_iter(wanted.copied().take(WANTS_MAX));
             self.sessions.session(id).map(drop).or(mate.link_key.map(drop))?;
             let cost = mate.unanswered + 2 * u32::from(self.sessions.session(id).is_none());
-            let is_end = labels.first()?.is(Kind::Cancellation) || labels[0].is(Kind::Replacement);
+            let is_end = labels.first()?.is_end() || labels[0].is(Kind::Replacement);
             Some(((mate.unanswered >= REDIAL_EVERY, !is_end, cost, -mate.heard_at), id, labels))
         };
         self.mates.iter().filter_map(of_mate).min().map(|(_, id, labels)| (id, labels))

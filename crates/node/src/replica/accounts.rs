@@ -1,6 +1,8 @@
 //! Which accounts and which answers of "safe" count, and who needs each, and the maydays that end them.
 
-use echelon_crdt::{Account, CommandId, Ground, IdSet, Incarnation, Receipts, Safe, Track, TrackId};
+use std::sync::Arc;
+
+use echelon_crdt::{Account, CommandId, Ground, Incarnation, Receipts, Safe, Track, TrackId};
 use echelon_incident::NodeId;
 
 use super::{Interest, Replica};
@@ -19,12 +21,10 @@ impl Interest {
     /// Whether that side holds a roll call which would count the device as safe or accounted for, but for a mayday. It needs those wherever
     /// the device has gone.
     pub fn counts_as_out(&self, replica: &Replica, device: NodeId) -> bool {
+        let radios = || replica.amendments.with_replaced(replica.amendments.current_radio(device));
+        let is_named = |account: &Arc<Account>| radios().any(|radio| account.devices.contains(radio.0));
         let is_out = |receipts: &Receipts| {
-            let radios = replica.amendments.with_replaced(replica.amendments.current_radio(device));
-            let radios = IdSet::from_iter(radios.map(|radio| radio.0));
-            receipts.has(Receipts::SAFE, device)
-                || receipts.said(device).is_some_and(|said| said.safe().is_some())
-                || receipts.accounts().iter().any(|account| account.devices.meets(&radios))
+            radios().any(|radio| receipts.has_said_safe(radio)) || receipts.accounts().iter().any(is_named)
         };
         let has_it = |(id, _)| self.holds_roll_call(replica, id) && replica.receipts.get(&id).is_some_and(is_out);
         !self.is_device() && replica.evacuations_in_force().any(has_it)
@@ -43,17 +43,36 @@ impl Replica {
         })
     }
 
-    /// Whether it was signed on a relay that has turned out to be stolen.
+    /// Whether it was signed on a relay that has turned out to be stolen. A removal counts all the same, as it makes no one safe.
     pub fn is_account_void(&self, id: CommandId, account: &Account) -> bool {
+        !account.is_removal && self.is_account_by_thief(id, account)
+    }
+
+    pub fn is_account_by_thief(&self, id: CommandId, account: &Account) -> bool {
         Statement::Account(id, account).is_by_thief(&self.incident, account.unit, &account.signature)
     }
 
-    /// Whether a unit is above the order's issuer or any radio that the device's holder has had, or has been.
-    pub fn may_account_for(&self, unit: NodeId, id: CommandId, device: NodeId) -> bool {
-        let is_above = |node| self.tree().has_ever_commanded(unit, node);
+    /// Whether the holder of a radio has a mayday open, on it or an earlier one.
+    pub fn is_calling(&self, device: NodeId) -> bool {
+        self.amendments.with_replaced(device).any(|radio| self.maydays.open_of(radio).next().is_some())
+    }
+
+    /// A removal counts from any unit. An account needs one that is or has been above the order's issuer, or any radio that the
+    /// device's holder has had.
+    pub fn counts_for(&self, id: CommandId, account: &Account, device: NodeId) -> bool {
+        let is_above = |node| self.tree().has_ever_commanded(account.unit, node);
         let was_above = |radio| {
             is_above(self.crew_of(radio)) || self.card(radio).past.visits.0.iter().any(|visit| is_above(visit.crew))
         };
-        is_above(id.issuer()) || self.amendments.with_replaced(self.amendments.current_radio(device)).any(was_above)
+        account.is_removal
+            || is_above(id.issuer())
+            || self.amendments.with_replaced(self.amendments.current_radio(device)).any(was_above)
+    }
+
+    /// Whether an account names a radio that the device's holder has had. A call sign that has gone home may be given to anyone.
+    pub fn names_holder_of(&self, account: &Account, device: NodeId) -> bool {
+        self.amendments.with_replaced(device).fold(false, |is_named, radio| {
+            (is_named || account.devices.contains(radio.0)) && (radio == device || !self.tree().is_retired(radio))
+        })
     }
 }

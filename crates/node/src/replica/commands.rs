@@ -1,5 +1,6 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
+mod evacuation;
 mod followed;
 mod old_reassignments;
 mod routes;
@@ -10,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    CommandId, CommandLog, Entry, Header, IdSet, IssuedAt, Join, Receipts, StreamId, Sweep, Sweeps, Time, fingerprint,
+    CommandId, CommandLog, Entry, IdSet, IssuedAt, Join, Receipts, StreamId, Sweep, Sweeps, Time, fingerprint,
 };
 use echelon_incident::{NodeId, Topology};
 
@@ -35,10 +36,17 @@ impl Replica {
         self.commands.range(CommandId::all_of(self.me))
     }
 
-    /// The unit that a command is aimed at. For a device that is its crew, for as long as it is under the issuer.
-    pub fn scope(&self, issuer: NodeId, header: &Header) -> Option<NodeId> {
-        Some(self.unit_of(self.amendments.current_radio(header.target)))
-            .filter(|&unit| self.tree().may_command(issuer, unit))
+    /// The unit that a command is aimed at. For a device that is its crew, for as long as it is under the issuer. Every route of an
+    /// evacuation has that of the first, whoever gave it.
+    pub fn scope(&self, id: CommandId, entry: &Entry) -> Option<NodeId> {
+        Some(self.unit_of(self.amendments.current_radio(entry.header.target)))
+            .filter(|&unit| self.tree().may_command(entry.first_order(id).issuer(), unit))
+    }
+
+    /// Whether it is a route whose issuer is no longer above its scope. Only its body then shows whom it is for.
+    pub fn is_from_outside(&self, id: CommandId, entry: &Entry) -> bool {
+        !entry.replaces().is_empty()
+            && self.scope(id, entry).is_some_and(|unit| !self.tree().may_command(id.issuer(), unit))
     }
 
     pub fn binds(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
@@ -57,7 +65,7 @@ impl Replica {
     fn is_within_by(&self, contains: Contains, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, target) = (self.tree(), entry.header.target);
         if self.amendments.current_radio(target) == device {
-            tree.is_unit(id.issuer()) && contains(tree, entry.first_issuer(id), crew, crew)
+            tree.is_unit(id.issuer()) && contains(tree, entry.first_order(id).issuer(), crew, crew)
         } else {
             self.names_crew_by(contains, id, entry, crew, self.amendments.with_predecessors(device))
         }
@@ -80,7 +88,7 @@ impl Replica {
         };
         tree.is_unit(target)
             && contains(tree, target, crew, crew)
-            && contains(tree, entry.first_issuer(id), target, crew)
+            && contains(tree, entry.first_order(id).issuer(), target, crew)
             && entry.list().is_none_or(is_on)
     }
 
@@ -94,7 +102,7 @@ impl Replica {
     pub fn only_follows(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
         entry.is_evacuation()
             && !self.is_within(id, entry, device, self.crew_of(device))
-            && self.yet_to_apply(id, &self.to_follow(id, entry)).contains(device.0)
+            && self.yet_to_apply(id, &self.to_follow(id)).contains(device.0)
     }
 
     /// Whether a node that has only a command's header can tell that it is for this device.
@@ -145,7 +153,7 @@ impl Replica {
             Some(_) => IdSet::union(self.targets_of(entry).map(members)).intersection(&members(target)),
             None => members(target),
         };
-        let issuer = entry.first_issuer(id);
+        let issuer = entry.first_order(id).issuer();
         if self.tree().is_unit(target) && !entry.is_reassignment() && self.tree().may_command(issuer, target) {
             let gone = self.tree().crews_not_brought_into(issuer);
             return gone.fold(members, |rest, crew| rest.minus(&self.members(crew)));
@@ -265,7 +273,7 @@ impl Replica {
         before.expires_at().into_iter().for_each(|at| _ = self.expiries.remove(&(at, id)));
         self.commands.remove(&id);
         self.outsiders.orders.remove(&id);
-        self.replacements.forget(|id| self.commands.contains_key(id));
+        self.forget_route(id);
         Some(before)
     }
 
@@ -298,18 +306,24 @@ impl Replica {
             .map(|(&id, _)| id)
             .chain(self.receipts.range(stream.commands()).map(|(&id, _)| id));
         let ended: BTreeSet<CommandId> = held.filter(|id| sweep.numbers.contains(id.number)).collect();
-        Some(ended.into_iter().map(|id| (id, self.remove_command(id))).collect())
+        // Its issuer did not know of the route by which the evacuation goes on, where its setbacks still count.
+        let goes_on = Vec::from_iter(ended.iter().filter(|&&id| self.routes().goes_on(id)));
+        let kept = Vec::from_iter(goes_on.into_iter().filter_map(|id| self.receipts.remove_entry(id)));
+        let ended = ended.into_iter().map(|id| (id, self.remove_command(id))).collect();
+        let kept = Vec::from_iter(kept.into_iter().filter(|&(id, _)| self.routes().goes_on(id)));
+        self.receipts.extend(kept);
+        Some(ended)
     }
 
     /// Whether a command that we hold, of those that `count`, may have to wait for one of this stream, or has a fate that depends on one.
     pub fn is_live(&self, stream: StreamId, counts: impl Fn(CommandId, &Entry) -> bool) -> bool {
         let mut later = self.commands.range(stream.command(0)..=*CommandId::all_of(stream.issuer).end());
-        let rests_on_it = |(&id, entry): (&CommandId, &Entry)| {
+        let rests_on_it = |(id, entry): (CommandId, &Entry)| {
             entry.rivals_left().iter().any(|other| other.stream == stream) && counts(id, entry)
         };
         later.any(|(&id, entry)| {
             (id.stream == stream || entry.header.after.iter().any(|last| last.stream == stream)) && counts(id, entry)
-        }) || self.replacements.all().iter().filter_map(|id| self.commands.get_key_value(id)).any(rests_on_it)
+        }) || self.withdrawn_routes().any(rests_on_it)
     }
 
     pub fn drop_sweep(&mut self, stream: StreamId) {
@@ -378,7 +392,7 @@ impl Replica {
     fn recount_command(&mut self, id: CommandId) {
         let entry = &self.commands[&id];
         let (key, digest) = ((entry.header.target, id), fingerprint(&id));
-        let scope = entry.standing().map(|_| self.scope(id.issuer(), &entry.header));
+        let scope = entry.standing().map(|_| self.scope(id, entry));
         let counted = match scope {
             Some(scope) => self.standing.insert(key, scope),
             None => self.standing.remove(&key),

@@ -9,7 +9,7 @@ pub use parts::{Part, gap_of_list, signed_part};
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts};
+use echelon_crdt::{CommandId, Entry, Header, IdSet, Join, Receipts};
 use echelon_incident::{NodeId, Tier, Topology};
 
 use super::Replica;
@@ -185,14 +185,18 @@ impl Interest {
         self.guests.iter().any(is_for_guest)
             || (entry.is_reassignment() && is_for_mover())
             || self.is_bound_on_paper(replica, id, entry)
-            || match replica.scope(id.issuer(), &entry.header) {
+            || match replica.scope(id, entry) {
                 Some(unit) => self.holds_commands_of(tree, unit) || self.is_witness_for(tree, unit),
                 None => self.has_over(tree, id.issuer()),
             }
             || self.serves_followed(replica, id)
             || replica.may_return_into(id, entry).is_some_and(|radios| self.served().any(|it| it.meets(radios)))
-            // Those whom it is for may have left the unit that gave the old route, which must not go on showing that.
-            || entry.replaces().iter().any(|old| self.has_over(tree, old.issuer()))
+            || (replica.routes().evacuations.has(id) && self.has_issuer_of(replica, id))
+    }
+
+    /// Each unit that has given a route of an evacuation needs all its routes, wherever their people have gone.
+    fn has_issuer_of(&self, replica: &Replica, id: CommandId) -> bool {
+        replica.routes().evacuations.issuers(id).any(|issuer| self.has_over(replica.tree(), issuer))
     }
 
     /// A stream's first header names the streams before it, so all under the issuer need it. An expiry follows a
@@ -225,10 +229,10 @@ impl Interest {
 
     /// Those at or above a command's issuer, or a unit that it is for, have its whole roll call.
     pub fn holds_roll_call(&self, replica: &Replica, id: CommandId) -> bool {
-        let (tree, target) = (replica.tree(), replica.commands().get(&id).map(|entry| entry.header.target));
-        self.has_over(tree, id.issuer())
-            || target.is_some_and(|target| {
-                tree.is_unit(target) && self.has_over(tree, target) && tree.may_command(id.issuer(), target)
+        let (tree, entry) = (replica.tree(), replica.commands().get(&id));
+        self.has_issuer_of(replica, id)
+            || entry.is_some_and(|entry @ &Entry { header: Header { target, .. }, .. }| {
+                tree.is_unit(target) && self.has_over(tree, target) && replica.scope(id, entry).is_some()
             })
     }
 

@@ -98,6 +98,9 @@ pub struct Replica {
     pub predates_departures: bool,
     taken_along: commands::TakenAlong,
     replacements: echelon_crdt::Replacements,
+    evacuations: echelon_crdt::Evacuations,
+    /// The routes that were cancelled in favour of others.
+    withdrawn: BTreeSet<CommandId>,
     pub unheard: unheard::Unheard,
     pub amendments: Amendments,
     cards: PackedMap<Card>,
@@ -175,6 +178,8 @@ impl Replica {
             predates_departures: false,
             taken_along: Default::default(),
             replacements: Default::default(),
+            evacuations: Default::default(),
+            withdrawn: BTreeSet::new(),
             unheard: Default::default(),
             amendments: Amendments::default(),
             cards: PackedMap::default(),

@@ -51,7 +51,7 @@ impl Replica {
         }
         let mut standing = BTreeMap::new();
         for (&id, entry) in self.commands.iter().filter(|(_, entry)| entry.standing().is_some()) {
-            let scope = self.scope(id.issuer(), &entry.header);
+            let scope = self.scope(id, entry);
             standing.insert((entry.header.target, id), scope);
             scope.into_iter().for_each(|unit| rollup.add_command(tree, unit, fingerprint(&id)));
         }

@@ -50,14 +50,15 @@ impl Replica {
     /// All that a new order is for, with its twins, if they are in any area that it has.
     pub fn addressed_by(&self, id: CommandId, entry: &Entry) -> IdSet {
         let namesakes = entry.targets().map(|target| self.members_of_rivals(target));
-        let of_old_route =
-            entry.replaces().iter().map(|&old| self.taken_along(old)).chain([self.holders_of_old_route(entry)]);
-        let of_old_route = self.on_roster(&IdSet::union(of_old_route));
+        let olds = || entry.replaces().iter().copied();
+        let holders = olds().next_back().map(|old| self.holders(old));
+        let of_old_route = self.on_roster(&IdSet::union(olds().map(|old| self.taken_along(old)).chain(holders)));
         IdSet::union(namesakes.chain([self.bound_by(id, entry), self.leaving_under(id, entry), of_old_route]))
     }
 
     /// No one can move out of the incident, so `ic` needs no list for the main order, nor for one to a device. It lists only the revoked.
     pub fn needs_list(&self, id: CommandId, entry: &Entry) -> bool {
-        !self.tree().is_post(id.issuer()) || self.units_named_by(entry).any(|unit| !self.tree().is_top(unit))
+        !self.tree().is_post(entry.first_order(id).issuer())
+            || self.units_named_by(entry).any(|unit| !self.tree().is_top(unit))
     }
 }

@@ -63,8 +63,9 @@ impl Interest {
         let tree = replica.tree();
         tree.unsaved_moves().next().is_some() && entry.is_evacuation() && {
             let unit = replica.unit_of(replica.amendments.current_radio(entry.header.target));
-            let is_behind = |(crew, _)| tree.may_contain_by(id.issuer(), unit, crew);
-            (tree.may_contain(id.issuer(), unit) || tree.unsaved_moves().any(is_behind))
+            let issuer = entry.first_order(id).issuer();
+            let is_behind = |(crew, _)| tree.may_contain_by(issuer, unit, crew);
+            (tree.may_contain(issuer, unit) || tree.unsaved_moves().any(is_behind))
                 && tree.moving_out_of(unit).chain([unit]).any(|unit| self.holds_commands_of(tree, unit))
         }
     }

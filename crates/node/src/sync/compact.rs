@@ -31,6 +31,7 @@ impl Replicating<'_> {
             self.drop_foreign_roster();
             self.drop_foreign_commands();
         }
+        self.drop_swept_receipts();
         let idle = self.replica.sweeps().keys().copied().filter(|&stream| !self.replica.is_live(stream, |_, _| true));
         for stream in idle.filter(|&stream| self.is_at_rest(Row::Sweep(stream), Key::Sweep(stream))).collect::<Vec<_>>()
         {

@@ -100,10 +100,10 @@ impl Replicating<'_> {
         let has_spares = self.incident.settings.neighbours;
         let is_evacuation = entry.is_evacuation();
         // A cancellation may have to follow a device that has left.
-        let is_for_us = self.replica.scope(id.issuer(), &entry.header).is_some() && part != Part::Cancel;
+        let is_for_us = self.replica.scope(id, &entry).is_some() && part != Part::Cancel;
         let class_up = match is_issuer_below {
-            // The deputy's targets are all beyond its upstream.
-            true if self.carries_deputy() => Class::Orders,
+            // The deputy's targets are all beyond its upstream, as are those of a route whose unit has been moved away.
+            true if self.carries_deputy() || self.replica.is_from_outside(id, &entry) => Class::Orders,
             // So may a unit be that has yet to save its move.
             true if is_evacuation && self.replica.tree().moving_out_of(id.issuer()).next().is_some() => Class::Orders,
             true if is_for_us => Class::Archive,
@@ -122,8 +122,7 @@ impl Replicating<'_> {
             let tree = replica.tree();
             // If the target's own node on the peer's tier is dead, the peer's standby links reach those under it.
             let stands_by = || {
-                let above_target =
-                    replica.scope(id.issuer(), &entry.header).and_then(|unit| tree.ancestor(unit, tree.tier(peer)));
+                let above_target = replica.scope(id, &entry).and_then(|unit| tree.ancestor(unit, tree.tier(peer)));
                 part != Part::Header && above_target.is_some_and(|unit| tree.ring_next(unit) == Some(peer))
             };
             // After a restart, our child units are still on their way back to us, and lack older commands too.

@@ -64,10 +64,7 @@ impl View<'_> {
         let (entry_type, reason) = line.kind.shown();
         let (doubts, by) = (self.doubts_of_entry(&line), line.action.leader().map(|leader| self.name(leader)));
         let area = if let Some(Audience::Area(area)) = line.action.audience() { Some(show_area(area)) } else { None };
-        let (zone, replaces) = (
-            line.action.zone().map(crate::client::position),
-            self.command_names(line.action.replaces().iter().copied()),
-        );
+        let (zone, replaces) = (line.action.zone().map(position), self.names_replaced_by(line.id, &line.action));
         InboxEntry { entry_type, id, issuer, by, kind, text: line.text, to, area, zone, replaces, reason, doubts }
     }
 

@@ -40,7 +40,7 @@ impl View<'_> {
     }
 
     fn shows_old_route(&self, id: CommandId) -> bool {
-        self.is_device && self.own.inbox.has(id) && self.own.awaits_route(self.replica, self.me, id)
+        self.is_device && self.own.inbox.has(id) && self.own.holds_back_end(self.replica, self.me, id)
     }
 
     /// Its holder has been told of its cancellation, and is shown a rival. That holds even if the rival is then cancelled in its favour.

@@ -93,7 +93,8 @@ impl View<'_> {
         )?;
         let listed = |id: CommandId| {
             let command @ (_, entry, _) = self.in_full(id)?;
-            let binds = match replica.scope(id.issuer(), &entry.header) {
+            let binds = match replica.scope(id, entry) {
+                Some(_) if replica.is_from_outside(id, entry) && tree.contains(unit, id.issuer()) => true,
                 Some(scope) if entry.list().is_some() && !tree.contains(unit, scope) => {
                     let is_related = |to| tree.contains(unit, replica.unit_of(to)) || tree.contains(to, unit);
                     tree.contains(scope, unit) && replica.targets_of(entry).any(is_related)
@@ -121,7 +122,7 @@ impl View<'_> {
         };
         let is_withdrawn =
             |id: &CommandId| replica.commands().get(id).is_some_and(|it| it.cancel.is_some()) && self.is_in_force(*id);
-        let withdrawn = replica.routes().replacements.all().into_iter().filter(is_withdrawn);
+        let withdrawn = replica.withdrawn_routes().map(|(id, _)| id).filter(is_withdrawn);
         let mut commands: Vec<_> = replica.standing().chain(withdrawn).filter_map(listed).collect();
         if query.state == Some(StateFilter::All) {
             let mut past: Vec<_> = replica

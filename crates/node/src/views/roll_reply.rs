@@ -128,38 +128,33 @@ impl View<'_> {
 }
 
 impl Lookup<'_> {
-    /// As the roll call shows them.
-    pub fn reasons(&self, id: CommandId, entry: &Entry, roll: &Roll) -> BTreeMap<String, String> {
-        let mut reasons = self.reasons_on_route(id, roll);
-        let earlier = self.replica.unable_before(id, entry).into_iter();
-        let earlier = earlier.filter(|it| roll.unable.contains(it.device.0) && !it.reason.is_empty());
-        earlier.for_each(|it| _ = reasons.entry(self.name(it.device)).or_insert(it.reason));
-        reasons
-    }
-
     /// The radio whose answer counts for this one: itself, or the last before it to have answered.
     fn answering_radio(&self, receipts: &Receipts, device: NodeId) -> Option<NodeId> {
         self.replica.amendments.with_replaced(device).filter(|&radio| receipts.answer(radio).is_some()).last()
     }
 
     /// A reason goes with the answer that counts, which may be that of an earlier radio.
-    fn reasons_on_route(&self, id: CommandId, roll: &Roll) -> BTreeMap<String, String> {
-        let (Some(receipts), amendments) = (self.replica.receipts_of(id), &self.replica.amendments) else {
-            return BTreeMap::new();
-        };
+    pub fn reasons(&self, id: CommandId, roll: &Roll) -> BTreeMap<String, String> {
+        let (answers, amendments) = (self.replica.answers_of(id), &self.replica.amendments);
+        let receipts = &*answers.own;
         let reason = |(radio, said): (NodeId, &Said)| {
             let text = if said.detail == Detail::Withdrawn { WITHDRAWN } else { &said.reason };
             let current = amendments.current_radio(radio);
             let counts = || {
-                self.answering_radio(&receipts, current) == Some(radio)
+                self.answering_radio(receipts, current) == Some(radio)
                     && [&roll.accepted, &roll.unable].iter().any(|list| list.contains(current.0))
                     && (said.safe().is_none()
                         || (radio == current
-                            && matches!(receipts.verdict(radio), Some(Verdict::Safe | Verdict::SafeButCalling))))
+                            && matches!(answers.verdict(radio), Some(Verdict::Safe | Verdict::SafeButCalling))))
             };
             (!text.is_empty() && counts()).then(|| (self.name(radio), text.to_owned()))
         };
-        receipts.later_answers().filter_map(reason).collect()
+        let mut reasons = BTreeMap::from_iter(receipts.later_answers().filter_map(reason));
+        for (device, text) in self.replica.unable_elsewhere(&answers).filter(|(it, _)| roll.unable.contains(it.0)) {
+            reasons.remove(&self.name(device));
+            reasons.extend((!text.is_empty()).then(|| (self.name(device), text.to_owned())));
+        }
+        reasons
     }
 }
 
@@ -195,7 +190,7 @@ impl View<'_> {
         let receipts = receipts.into_iter().flat_map(Receipts::rungs);
         let entry = id.and_then(|id| self.replica.commands().get(&id));
         // A changed route also depends on the other orders of its evacuation.
-        let is_changed = entry.is_some_and(|entry| entry.replaced || !entry.replaces().is_empty());
+        let is_changed = id.is_some_and(|id| self.replica.routes().evacuations.has(id));
         let others = is_changed.then_some((self.revisions.commands, self.revisions.roll_calls));
         let state = entry.map(|entry| (entry.expired, entry.cancel.is_some(), others));
         let receipts: u64 = receipts.map(|(_, devices)| devices.len()).sum();
@@ -220,7 +215,7 @@ impl View<'_> {
         let has_all_names = query.names.unwrap_or(false);
         let safety = (query.safety != Some(false)).then(|| self.safety(id, entry, &roll)).flatten();
         let safe = safety.as_ref().map(|safety| safety.safe.clone()).unwrap_or_default();
-        let (released, reasons) = (self.show_released(id, &roll, &safe), self.reasons(id, entry, &roll));
+        let (released, reasons) = (self.show_released(id, &roll, &safe), self.reasons(id, &roll));
         let details = safety.as_ref().and_then(|_| self.replica.receipts_of(id)).map(|all| {
             let accounts = Vec::from_iter(all.accounts().iter().map(|account| account.id()));
             (

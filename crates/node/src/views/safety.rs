@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_api::{Accounted, NotSafe, RollCall, SafeAnswer, WhyNotSafe};
-use echelon_crdt::{Account, Area, CommandId, Entry, Ground, IdSet, Join, Receipts, SECOND, Time, Verdict};
+use echelon_crdt::{Account, Answers, Area, CommandId, Entry, Ground, IdSet, Join, Receipts, SECOND, Time, Verdict};
 use echelon_incident::NodeId;
 use serde::Serialize;
 
@@ -108,22 +108,20 @@ impl View<'_> {
     }
 
     /// For each of these devices that has one, the account that holds.
-    fn accounts<'a>(&self, id: CommandId, receipts: &'a Receipts, devices: &IdSet) -> Vec<(NodeId, &'a Account)> {
+    fn accounts<'a>(&self, id: CommandId, answers: &'a Answers, devices: &IdSet) -> Vec<(NodeId, &'a Account)> {
         let (replica, mut naming) = (self.replica, BTreeMap::<NodeId, Vec<&Account>>::new());
-        for account in receipts.accounts().iter().filter(|account| !replica.is_account_void(id, account)) {
+        let given = answers.own.accounts().iter().filter(|it| !it.is_removal && !replica.is_account_void(id, it));
+        for account in given.map(|account| &**account).chain(answers.removals()) {
             let named = replica.with_heirs(account.devices.clone()).intersection(devices);
-            for device in named.iter().map(NodeId).filter(|&it| replica.may_account_for(account.unit, id, it)) {
+            let is_holders = |&device: &NodeId| account.is_removal || replica.names_holder_of(account, device);
+            for device in named.iter().map(NodeId).filter(is_holders).filter(|&it| replica.counts_for(id, account, it))
+            {
                 naming.entry(device).or_default().push(account);
             }
         }
-        let entry = replica.commands().get(&id).filter(|_| !naming.is_empty());
-        for unable in entry.map(|entry| replica.unable_before(id, entry)).unwrap_or_default() {
-            let has_known = |account: &&Account| account.is_removal || account.follows.contains(&unable.mark);
-            naming.entry(unable.device).and_modify(|all| all.retain(has_known));
-        }
         let holding = |(device, naming): (NodeId, Vec<_>)| {
             let radios = Vec::from_iter(replica.amendments.with_replaced(device));
-            Some((device, receipts.account_for(&radios, &naming)?))
+            Some((device, answers.account_for(&radios, &naming)?))
         };
         naming.into_iter().filter_map(holding).collect()
     }
@@ -133,7 +131,8 @@ impl View<'_> {
         if !entry.is_evacuation() {
             return None;
         }
-        let (replica, receipts) = (self.replica, self.replica.receipts_of(id).unwrap_or_default());
+        let (replica, answers) = (self.replica, self.replica.answers_of(id));
+        let receipts = &*answers.own;
         let later = IdSet::from_iter(receipts.later_answers().map(|(device, _)| device.0));
         let mut said = receipts.rung(Receipts::SAFE).cloned().unwrap_or_default();
         said.join(&later);
@@ -149,7 +148,7 @@ impl View<'_> {
         // No new radio inherits "safe", as it could not withdraw that.
         let (mut safe, mut calling) = (IdSet::default(), IdSet::default());
         for radio in said.iter().map(NodeId) {
-            match receipts.verdict(radio) {
+            match answers.verdict(radio) {
                 Some(Verdict::Safe) if !is_back_inside(radio) => _ = safe.insert(radio.0),
                 Some(Verdict::SafeButCalling) if !self.is_below(radio) => _ = calling.insert(radio.0),
                 _ => {}
@@ -160,7 +159,7 @@ impl View<'_> {
         // Either of two radios with one id could have given an answer, and an account would name both.
         let may_be_safe = roll.targets.minus(&calling).minus(&replica.amendments.contested());
         let safe = safe.intersection(&roll.accepted).intersection(&may_be_safe);
-        let accounts = self.accounts(id, &receipts, &may_be_safe.minus(&safe));
+        let accounts = self.accounts(id, &answers, &may_be_safe.minus(&safe));
         let accounted = IdSet::from_iter(accounts.iter().map(|(device, _)| device.0));
         let not_safe = roll.targets.minus(&safe).minus(&accounted);
         let gone = roll.released.iter().filter(|&radio| !replica.is_present(NodeId(radio))).collect();
@@ -187,8 +186,8 @@ impl View<'_> {
             not_safe: Vec::new(),
             answers: shows_answers.then(Vec::new),
         };
-        let receipts = self.replica.receipts_of(id).unwrap_or_default();
-        for (device, account) in self.accounts(id, &receipts, &rows.safety.accounted) {
+        let answers = self.replica.answers_of(id);
+        for (device, account) in self.accounts(id, &answers, &rows.safety.accounted) {
             let (device, by, text) = (self.name(device), self.name(account.by()), account.text.clone());
             rows.accounted.push(Accounted { device, by, text, age_ms: rows.age_ms(self, account.after_s) });
         }

@@ -184,11 +184,15 @@ impl View<'_> {
     /// Any unit in the target may have a newcomer of which only it knows, and the issuer names those who have left. Only an
     /// order to one device and a reassignment can gain no one. A unit above the issuer has only a copy, which may be held up.
     pub(super) fn sight_of_roll_call(&self, id: CommandId, entry: &Entry) -> Option<Partial> {
-        let (tree, issuer) = (&self.incident.tree, id.issuer());
+        // A unit that is moved away takes the lists of its evacuation along, whoever gave the route.
+        let (tree, is_from_outside) = (&self.incident.tree, self.replica.is_from_outside(id, entry));
+        let issuer = if is_from_outside { entry.first_order(id) } else { id }.issuer();
         let target = self.replica.amendments.current_radio(entry.header.target);
+        // A new radio's units lack the receipts of the last, which count unless the order binds the new one.
+        let counts_itself = || target == entry.header.target || self.replica.binds(id, entry, target);
         let is_whole = self.replica.own_interest().holds_roll_call(self.replica, id)
-            || (tree.is_device(target) && self.replica.members(self.me).contains(target.0));
-        if !is_whole {
+            || (tree.is_device(target) && self.replica.members(self.me).contains(target.0) && counts_itself());
+        if !is_whole || (is_from_outside && !tree.contains(self.me, self.replica.unit_of(target))) {
             return Some(Partial { whole_on: Some(self.name(issuer)), ..Partial::default() });
         }
         let (mut sources, mut lost, mut awaited) = (IdSet::default(), Vec::new(), Vec::new());

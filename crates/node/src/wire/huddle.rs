@@ -10,6 +10,8 @@ use super::Item;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Cancellation,
+    /// A route's cancellation in favour of another. One that calls the evacuation off may follow it.
+    Withdrawal,
     Replacement,
     Evacuation,
     Mayday,
@@ -31,6 +33,10 @@ impl Label {
     /// That of another record with the same id.
     pub fn of_kind(self, kind: Kind) -> Self {
         Self((kind as u32) << Self::HASH_BITS | self.0 & ((1 << Self::HASH_BITS) - 1))
+    }
+
+    pub fn is_end(self) -> bool {
+        self.is(Kind::Cancellation) || self.is(Kind::Withdrawal)
     }
 
     pub fn is(self, kind: Kind) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use echelon_api::{AccountSaved, ApiError, ErrorCode, MESSAGE_BYTES_MAX, NewAccount, TARGETS_MAX};
-use echelon_crdt::{Account, CommandId, Entry, IdSet, Join, Receipts, SECOND};
+use echelon_crdt::{Account, Answers, CommandId, Entry, IdSet, Join, Receipts, SECOND};
 use echelon_incident::{NodeId, name};
 
 use super::{Draft, Drafting};
@@ -55,9 +55,9 @@ impl Drafting<'_> {
                 format!("{name} has been replaced, and accounts start afresh; give it for {}", self.command_name(new));
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
-        let mut known = self.replica.receipts_of(id).unwrap_or_default();
-        draft.receipts.get(&id).into_iter().for_each(|drafted| _ = known.to_mut().join(drafted));
-        let cover = self.cover(draft, (id, entry), asked, |asked| self.named_in_account(id, entry, &known, asked))?;
+        let known = self.replica.answers_with(id, &draft.receipts);
+        let cover =
+            self.cover(draft, (id, entry), asked, |asked| self.named_in_account(id, entry, &known.own, asked))?;
         let account = Arc::new(self.signed_account(id, &known, cover.devices, asked, leader)?);
 
         let receipts =
@@ -150,13 +150,15 @@ impl Drafting<'_> {
     fn signed_account(
         &self,
         id: CommandId,
-        known: &Receipts,
+        known: &Answers,
         devices: IdSet,
         asked: &NewAccount,
         leader: Option<Asker>,
     ) -> Outcome<Account> {
         let radios = IdSet::union([&self.replica.amendments.predecessors_of(&devices), &devices]);
-        let is_followed = |other: &&Arc<Account>| other.is_removal != asked.remove && other.devices.meets(&radios);
+        let accounts = known.own.accounts().iter().map(|account| &**account).filter(|it| !it.is_removal);
+        let is_followed = |other: &&Account| other.is_removal != asked.remove && other.devices.meets(&radios);
+        let followed = Vec::from_iter(accounts.chain(known.removals()).filter(is_followed));
         let waited_s = leader.map_or(0, |it| ((self.now - it.asked_at + SECOND - 1) / SECOND) as u32);
         let mut account = Account {
             unit: self.me,
@@ -166,23 +168,20 @@ impl Drafting<'_> {
             text: asked.text.clone(),
             after_s: self.seconds_since_issue(id).map(|after_s| after_s.saturating_sub(waited_s)),
             knew: known.unables_of(radios.iter().map(NodeId).filter(|_| !asked.remove)).collect(),
-            follows: known.accounts().iter().filter(is_followed).map(|other| other.id()).collect(),
+            follows: followed.iter().map(|other| other.id()).collect(),
             signature: [0; 64].into(),
         };
-        let mut unable_before = self.replica.unable_before(id, &self.replica.commands()[&id]);
-        unable_before.retain(|it| account.devices.contains(it.device.0));
-        account.follows.extend(unable_before.iter().map(|it| it.mark));
         // The account names what this relay knows, so a leader must have known the same.
-        let is_behind = |asker: Asker| asker.has_read.is_none() || asker.has_read != self.setback_mark(id, known);
+        let is_behind = |asker: Asker| asker.has_read.is_none() || asker.has_read != self.setback_mark(known);
         if !asked.remove && leader.is_some_and(is_behind) {
-            let removed = known.accounts().iter().filter(is_followed).flat_map(|it| it.devices.iter().map(NodeId));
-            let unable = account.knew.iter().map(|&(radio, _)| radio).chain(unable_before.iter().map(|it| it.device));
+            let removed = followed.iter().flat_map(|it| it.devices.iter().map(NodeId));
+            let unable = account.knew.iter().map(|&(radio, _)| radio);
             let set_back = removed.filter(|it| radios.contains(it.0)).chain(unable).next();
             set_back.map_or(Ok(()), |radio| Err(self.unread_setback(radio)))?;
         }
         // A removal is the safe side, and others have room for it.
         let most = if asked.remove { ACCOUNTS_MAX * 3 / 2 } else { ACCOUNTS_MAX };
-        if known.accounts().iter().filter(|other| other.unit == self.me).count() >= most {
+        if known.own.accounts().iter().filter(|other| other.unit == self.me).count() >= most {
             let message =
                 format!("{} has given {most} accounts for this order; use another unit above them", self.name(self.me));
             return Err(ApiError::new(ErrorCode::TooLarge, message));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use echelon_api::{Answer, Answered, ApiError, ErrorCode, MESSAGE_BYTES_MAX, NewAnswer, PEOPLE_MAX};
-use echelon_crdt::{Area, CommandId, Detail, GivenFix, IdSet, IssuedAt, Receipts, SECOND, Safe, Said};
+use echelon_crdt::{Area, CommandId, Detail, GivenFix, IdSet, IssuedAt, Receipts, SECOND, Safe, Said, Verdict};
 
 use super::{Draft, Drafting, Writing};
 use crate::client::{Outcome, bad_request, check_length};
@@ -32,15 +32,22 @@ impl Drafting<'_> {
             )));
         }
         let twins = self.replica.twins(id).map(|(twin, _)| twin).filter(|&twin| self.own.inbox.has(twin));
-        // An "unable" may have been on its way as the route was changed. Only the safe side carries over.
-        let later = self
-            .replica
-            .routes()
-            .replaced_by(id)
-            .filter(|&new| *reply == Answer::Unable && self.own.inbox.has(new))
-            .collect::<Vec<_>>();
-        twins.chain([id]).chain(later).for_each(|id| self.draft_said(draft, id, answer));
+        let orders = Vec::from_iter(twins.chain([id]));
+        orders.iter().for_each(|&id| self.draft_said(draft, id, answer));
+        if *reply == Answer::Unable && self.replica.commands()[&id].is_evacuation() {
+            self.draft_end_of_safe_elsewhere(draft, &orders, answer);
+        }
         Ok(Answered::new(self.command_name(id), *reply))
+    }
+
+    /// Someone who can't leave by one evacuation is not safe from any other. Only their radio knows which answer came last.
+    fn draft_end_of_safe_elsewhere(&self, draft: &mut Draft, answered: &[CommandId], unable: &NewAnswer) {
+        let is_safe = |&id: &CommandId| {
+            let verdict = self.replica.answers_with(id, &draft.receipts).verdict(self.me);
+            !answered.contains(&id) && matches!(verdict, Some(Verdict::Safe | Verdict::SafeButCalling))
+        };
+        let safe = Vec::from_iter(self.replica.evacuations_in_force().map(|(id, _)| id).filter(is_safe));
+        safe.into_iter().for_each(|id| self.draft_said(draft, id, unable));
     }
 
     /// At least, so that nothing that is dated by it looks fresher than it is. `None` if this node does not know the order's age.
@@ -55,7 +62,7 @@ impl Drafting<'_> {
         let is_calling = draft.own.effects.iter().any(|effect| matches!(effect, Effect::Mayday(..)));
         Safe {
             knew: Default::default(),
-            has_mayday: is_calling || self.replica.maydays.open_of(self.me).next().is_some(),
+            has_mayday: is_calling || self.replica.is_calling(self.me),
             people,
             place: fix.map(|fix| fix.point),
             is_place_old: fix.is_some_and(|fix| fix.at < Some(self.now - Area::FIX_LASTS)),
@@ -69,15 +76,16 @@ impl Drafting<'_> {
             Answer::Safe => Detail::Safe(self.safe_as_given(draft, self.safe_here(draft, id, answer.people)).into()),
             Answer::Accepted | Answer::Unable => Detail::None,
         };
-        let receipts =
-            draft.receipts.entry(id).or_insert_with(|| self.replica.receipts.get(&id).cloned().unwrap_or_default());
+        let mut receipts = draft.receipts.get(&id).or(self.replica.receipts.get(&id)).cloned().unwrap_or_default();
         // An entry that was shown unsaved gets its receipt with this batch.
         receipts.add(Receipts::APPLIED, &IdSet::of(self.me.0));
-        let earlier = self.replica.earlier_starts(self.own_track);
-        let said = receipts.say(self.me, is_unable, self.incarnation, &earlier).because(&reason).with(detail.clone());
+        let said = receipts.say(self.me, is_unable, self.incarnation, &self.replica.earlier_starts(self.own_track));
+        let said = self.replica.answers_with(id, &draft.receipts).follow(self.me, said);
+        let said = said.because(&reason).with(detail.clone());
         said.place_in_set().into_iter().for_each(|rung| _ = receipts.add(rung, &IdSet::of(self.me.0)));
         receipts.record(self.me, said);
-        draft.own.writes.push(put_receipts(id, receipts));
+        draft.own.writes.push(put_receipts(id, &receipts));
+        draft.receipts.insert(id, receipts);
         draft.own.effects.push(Effect::Answer(id, is_unable, reason, detail));
     }
 }
@@ -125,7 +133,7 @@ impl Writing<'_> {
 
     /// Until it has caught up, a start may lack a mayday that is still open.
     pub(super) fn tell_of_mayday_in_safe(&mut self) {
-        let has_mayday = self.sync.replica.maydays.open_of(self.sync.me).next().is_some();
+        let has_mayday = self.sync.replica.is_calling(self.sync.me);
         let is_sure = has_mayday || self.sync.progress.ready;
         let wrong = self.said_safe().filter(|(.., safe)| is_sure && safe.has_mayday != has_mayday);
         for (id, again) in Vec::from_iter(wrong.map(|(id, said, _)| (id, said.with_mayday(has_mayday)))) {

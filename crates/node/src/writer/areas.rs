@@ -31,7 +31,11 @@ impl Writing<'_> {
             if entry.expired && before.get(&id) == Some(&false) && saw_the_end() && fixes.is_outside(area, now) {
                 outside.push((id, Receipts::STAYED_OUTSIDE));
             }
-            if !self.sync.is_device || entry.is_dead() || !replica.binds(id, entry, me) || !replica.still_takes(id) {
+            if !self.sync.is_device
+                || !replica.is_in_force(id, entry)
+                || !replica.binds(id, entry, me)
+                || !replica.still_takes(id)
+            {
                 continue;
             }
             let receipts = replica.receipts_of(id);
@@ -39,12 +43,12 @@ impl Writing<'_> {
             let was_bound = before.get(&id) == Some(&true);
             let awaits_fix =
                 fixes.since.is_none() && has(Receipts::OUTSIDE) && now < self.sync.started_at + FIRST_FIX_WITHIN;
+            let mut others = replica.routes().evacuations.others(id);
             let is_bound = was_bound
                 || self.own.inbox.has(id)
-                || entry.replaces().iter().any(|old| before.get(old) == Some(&true) || self.own.inbox.has(*old))
-                || replica.holders_of_old_route(entry).contains(me.0)
-                || has(Receipts::APPLIED)
-                || has(Receipts::SHOWN)
+                || others.any(|other| before.get(&other) == Some(&true) || self.own.inbox.has(other))
+                || replica.holders(id).contains(me.0)
+                || [Receipts::APPLIED, Receipts::SHOWN, Receipts::UNSPARED].into_iter().any(has)
                 || !(awaits_fix || fixes.is_outside(area, now));
             self.own.inbox_may_grow |= is_bound && !was_bound;
             verdicts.insert(id, is_bound);

@@ -22,7 +22,7 @@ impl Drafting<'_> {
             // Its holder is told by the cancellation of the twin that was shown, which the issuer gives as well.
             let twin =
                 self.own.shown_twin(replica, id).filter(|_| self.own.unshown.contains(&id) || !self.own.inbox.has(id));
-            if twin.is_some_and(|(_, twin)| twin.cancel.is_none()) || self.own.awaits_route(replica, self.me, id) {
+            if twin.is_some_and(|(_, twin)| twin.cancel.is_none()) || self.own.holds_back_end(replica, self.me, id) {
                 continue;
             }
             if twin.is_none()

@@ -41,6 +41,8 @@ pub(super) struct Draft {
     /// The leader who has asked for it.
     pub(super) leader: Option<crate::leading::Asker>,
     pub(super) condition: Condition,
+    /// For a cancellation, the other routes that its caller saw standing.
+    pub(super) rivals_seen: BTreeSet<CommandId>,
     keys: BTreeSet<KeyHash>,
 }
 
@@ -124,10 +126,15 @@ impl Drafting<'_> {
             self.review_open_revocations(&mut draft);
         }
         let hash = |request: &Request| key_of(request).map(hash_of);
+        // A write waits for the batch that changes the fate of an order which it names.
+        let is_due = |draft: &Draft, request: &Request| {
+            let is_changed = |id| draft.changes_fate_of(self.lookup.replica, id);
+            draft.can_take(request, hash(request)) && !self.lookup.orders_named_by(request).into_iter().any(is_changed)
+        };
         while draft.own.acknowledgments.len() < BATCH_WRITES_MAX
-            && let Some((id, mut request)) =
-                self.own.requests.pop_front_if(|(_, request)| draft.can_take(request, hash(request)))
+            && let Some((id, mut request)) = self.own.requests.pop_front_if(|(_, request)| is_due(&draft, request))
         {
+            draft.rivals_seen = self.own.rivals_seen.remove(&id).unwrap_or_default();
             draft.leader = self.own.leaders.get(&id).copied();
             draft.condition = Condition::take_from(&mut request);
             match self.first_reply(&request, hash(&request)).transpose() {
@@ -137,6 +144,9 @@ impl Drafting<'_> {
                     refusal => replies.push((id, refusal)),
                 },
             }
+        }
+        if self.own.requests.is_empty() {
+            self.own.rivals_seen.clear();
         }
         if let Some(track) = &draft.track {
             draft.own.writes.push(put_track(self.own_track, track, &self.peaks_after(&draft.own.effects)));

@@ -21,6 +21,7 @@ impl Drafting<'_> {
             self.own.inbox_may_grow = true;
         } else if self.saver.has_room_for_lines() {
             self.draft_outlasting_twins(draft);
+            self.draft_routes_in_force(draft);
             self.draft_deliveries(draft);
         }
         // After a move, other commands bind it.
@@ -147,7 +148,7 @@ impl Drafting<'_> {
     /// a neighbour, who knows which moves came before.
     pub(super) fn surely_binds(&self, id: CommandId) -> bool {
         let entry = &self.replica.commands()[&id];
-        let binds_anywhere = self.incident.tree.is_post(id.issuer())
+        let binds_anywhere = self.incident.tree.is_post(entry.first_order(id).issuer())
             && entry.targets().any(|target| [self.incident.tree.top(), self.me].contains(&target));
         let was_placed = self.own.card.decided().earliest.is_some();
         (binds_anywhere || was_placed) && !entry.is_reassignment()
@@ -184,6 +185,10 @@ impl Drafting<'_> {
         };
         self.own.unshown.extend((kind == LineKind::Twin).then_some(id));
         self.draft_line(draft, kind, id, entry.body.as_deref().expect("a command that is due has its body"));
+        self.draft_receipts_for(draft, id);
+    }
+
+    pub(super) fn draft_receipts_for(&self, draft: &mut Draft, id: CommandId) {
         draft.own.effects.extend(self.receipts_for(id).map(|(id, rung)| Effect::Receipt(id, rung)));
     }
 
@@ -204,8 +209,8 @@ impl Drafting<'_> {
     }
 
     pub(super) fn draft_line(&self, draft: &mut Draft, kind: LineKind, id: CommandId, body: &Body) {
-        let at = self.replica.issued_by(id, self.now);
-        self.draft_words(draft, InboxLine { kind, id, at, action: body.action.clone(), text: body.text.clone() });
+        let (at, action) = (self.replica.issued_by(id, self.now), self.action_to_show(id, &body.action));
+        self.draft_words(draft, InboxLine { kind, id, at, action, text: body.text.clone() });
     }
 
     pub(super) fn draft_words(&self, draft: &mut Draft, line: InboxLine) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use echelon_api::{ApiError, ErrorCode, Request};
-use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Time};
+use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Sweep, Time};
 
 use crate::client::Outcome;
 
@@ -28,6 +28,9 @@ pub struct Own {
     /// The requests that this relay has taken from leaders' radios.
     pub leaders: BTreeMap<RequestId, crate::leading::Asker>,
 
+    /// For each cancellation that waits, the other routes that its caller saw standing.
+    pub(super) rivals_seen: BTreeMap<RequestId, BTreeSet<CommandId>>,
+
     pub inbox: Inbox,
     pub(super) alerts: Alerts,
     pub(super) patience: Patience,
@@ -41,7 +44,7 @@ pub struct Own {
     /// The commands whose cancellation is in the inbox.
     pub(super) cancellations: BTreeSet<CommandId>,
     /// The commands in the inbox that a later entry replaces.
-    superseded: BTreeSet<CommandId>,
+    pub(super) superseded: BTreeSet<CommandId>,
     /// Commands in the inbox that were swept before their cancellation came.
     pub(super) ended_unseen: BTreeMap<CommandId, Arc<Body>>,
     /// What has become of reassignments while the disk failed. Each is a rung of the order's receipts.
@@ -97,6 +100,7 @@ impl Own {
             LineKind::Cancelled if self.ended_unseen.remove(&line.id).is_some() => {}
             LineKind::Cancelled | LineKind::CancelledAlone => _ = self.cancellations.insert(line.id),
             _ => {
+                (_, _) = (self.superseded.remove(&line.id), self.cancellations.remove(&line.id));
                 self.superseded.extend(line.action.replaces().iter().filter(|&&old| self.inbox.has(old)));
                 self.inbox.enter(line.id, line.at);
             }
@@ -107,8 +111,10 @@ impl Own {
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, swept: &IdSet) {
         self.owed_outcomes.retain(|&(other, _)| other != id);
         let is_unannounced = !self.cancellations.remove(&id) & !self.unshown.remove(&id) && self.inbox.has(id);
-        let was_cancelled =
-            |entry: &Entry| (entry.cancel.is_some() || entry.header.expires_s.is_none()) && !entry.has_lapsed(id);
+        let was_cancelled = |entry: &Entry| {
+            let has_lapsed = entry.has_lapsed(id) || swept.contains(Sweep::mark_of_lapse(id.number));
+            (entry.cancel.is_some() || entry.header.expires_s.is_none()) && !has_lapsed
+        };
         let is_unannounced = !self.superseded.remove(&id) && is_unannounced;
         if let Some(entry) = entry.filter(|entry| is_unannounced && was_cancelled(entry)) {
             self.ended_unseen.extend(entry.body.map(|body| (id, body)));

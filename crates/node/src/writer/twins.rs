@@ -1,6 +1,8 @@
 //! What the writer does about [twins](crate::replica::Replica::twins): a device shows and obeys one of them, or none once one is
 //! cancelled, and their issuer ends them together.
 
+use std::collections::BTreeSet;
+
 use echelon_crdt::{CommandId, Entry, Receipts};
 use echelon_incident::NodeId;
 
@@ -44,7 +46,7 @@ impl Drafting<'_> {
     /// A lost disk's order may come back after its twin was cancelled, or bring the cancellation that its twin lacks.
     pub(super) fn cancel_twins_of_cancelled(&self, draft: &mut Draft) {
         for id in self.replica.twins_of_cancelled(self.me) {
-            draft.add_entry(id, self.cancelled(id, &self.replica.commands()[&id]));
+            draft.add_entry(id, self.cancelled(id, &self.replica.commands()[&id], &BTreeSet::new()));
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Logged, Row, put, put_mayday, put_receipts};
 use crate::replica::Call;
 use crate::replica::{is_mayday, parse_clearing};
-use crate::signing::{Statement, proof_of, seal_of, token};
+use crate::signing::{Statement, may_replace, proof_of, seal_of, token};
 use crate::sync::to_list;
 use crate::telemetry::{Update, badness};
 
@@ -304,11 +304,15 @@ impl Drafting<'_> {
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {
         let forgery =
             self.parse_command_id(name).and_then(|id| self.replicator.roster.forgeries.of(id)).map(|it| &it.forgery);
-        // A stolen relay's order is kept nowhere here, but its cancellation finds those who have it.
+        // A stolen relay's order is kept nowhere here, but its cancellation finds those who have it. A route is kept from now on, for the
+        // sake of its answers.
         if let Some(crate::wire::Forgery::Command(id, header, signed)) = forgery
             && let (Some(body), None) = (signed.body(), self.in_full(*id))
         {
-            let entry = self.cancelled(*id, &Entry::new(header.clone(), echelon_crdt::IssuedAt::Before(self.now)));
+            let mut entry = Entry::new(header.clone(), IssuedAt::Before(self.now));
+            entry.cancel = Some(self.signed_cancel(*id, &entry, Box::default()));
+            entry.body =
+                Some(body.clone()).filter(|it| !it.action.replaces().is_empty() && may_replace(self.incident, *id, it));
             draft.add_entry(*id, entry.clone());
             return Ok(Reply::Cancelled(self.describe(*id, &entry, body)));
         }
@@ -318,7 +322,7 @@ impl Drafting<'_> {
             return Err(self.already_replaced(id, "cancel"));
         }
         self.keep_old_clearing(draft, entry)?;
-        let command = self.describe(id, &self.draft_end(draft, id, entry), body);
+        let command = self.describe(id, &self.draft_end(draft, id, entry)?, body);
         Ok(Reply::Cancelled(echelon_api::Command { state: CommandState::Cancelled, ..command }))
     }
 
@@ -326,8 +330,16 @@ impl Drafting<'_> {
         entry.cancel.clone().filter(|_| !crate::signing::is_cancelled_by_thief(self.incident, id, entry))
     }
 
-    pub(super) fn cancelled(&self, id: CommandId, entry: &Entry) -> Entry {
-        let rivals = || self.replica.rivals_of(id).into_iter().take(Route::REPLACES_MAX).collect();
+    /// It leaves standing the rivals that do, or else those that its caller has `seen`.
+    pub(super) fn cancelled(&self, id: CommandId, entry: &Entry, seen: &BTreeSet<CommandId>) -> Entry {
+        let rivals = || {
+            let standing = self.replica.rivals_of(id).into_iter().filter(|_| !self.replica.is_void_route(id));
+            let mut all = Vec::from_iter(standing);
+            if all.is_empty() {
+                all.extend(seen);
+            }
+            all.into_iter().take(Route::REPLACES_MAX).collect()
+        };
         let cancel = self.valid_cancel(id, entry).unwrap_or_else(|| self.signed_cancel(id, entry, rivals()));
         Entry { cancel: Some(cancel), ..entry.clone() }
     }

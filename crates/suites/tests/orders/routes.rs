@@ -2,11 +2,14 @@
 
 mod answers;
 mod audience;
+mod ends;
+mod people;
 mod rivals;
+mod setbacks;
 
 use echelon_api::{
-    Command, CommandKind, CommandState, CommandsQuery, EntryType, ErrorCode, NewCommand, Position, Request, Stale,
-    StateFilter, body_of,
+    Command, CommandKind, CommandState, CommandsQuery, EntryType, ErrorCode, NewCommand, NewUnit, Position, Request,
+    Stale, StateFilter, body_of,
 };
 use echelon_crdt::{Action, CommandId, Header, Route, StreamId};
 use echelon_node::wire::Item;
@@ -93,6 +96,59 @@ fn evacuated(shape: &str, issuer: &str, order: NewCommand) -> (Cluster, String) 
     expect_all_confirm(&mut cluster, issuer, &id);
     cluster.run_for(10 * SECOND);
     (cluster, id)
+}
+
+/// Every radio has the new route.
+fn changed(cluster: &mut Cluster, issuer: &str, old: &String) -> String {
+    let new = cluster.at(issuer).issue(change(&[old]));
+    expect_all_confirm(cluster, issuer, &new);
+    cluster.run_for(10 * SECOND);
+    new
+}
+
+/// Each post changes the route, unaware of the other. `DEVICE` has both.
+fn rivals_of(cluster: &mut Cluster, old: &String) -> [String; 2] {
+    cluster.run_for(5 * SECOND);
+    let apart = cluster.cut("ic2");
+    let rivals = ["ic", "ic2"].map(|post| cluster.at(post).issue(change(&[old])));
+    cluster.mend(apart);
+    rivals.iter().for_each(|id| _ = cluster.expect_delivery(DEVICE, id));
+    cluster.run_for(10 * SECOND);
+    rivals
+}
+
+fn go_to(cluster: &mut Cluster, device: &str, crew: &str) {
+    cluster.walk(device, crew);
+    cluster.call(device, place(crew)).unwrap();
+    cluster.run_for(MINUTE);
+}
+
+fn new_radio(cluster: &mut Cluster, device: &str) {
+    cluster.kill(device);
+    let key = key_from(cluster, "ic", enrolment(replacement(device)));
+    cluster.start_new(device, &key);
+    cluster.run_for(30 * SECOND);
+}
+
+fn replace_stolen(cluster: &mut Cluster, unit: &str) {
+    cluster.kill(unit);
+    let new = NewUnit { unit: unit.to_owned(), replace: true, stolen: true, ..NewUnit::default() };
+    let key = key_from(cluster, "ic", Request::AddUnit { unit: new, key: None });
+    cluster.heal();
+    cluster.start_new(unit, &key);
+    cluster.run_for(2 * MINUTE);
+}
+
+/// The relay of `d1` changes the route, and is called stolen by `ic`, which has not heard of that route.
+fn route_by_thief(cluster: &mut Cluster, old: &String, expires_s: Option<u32>) -> String {
+    cluster.cut("d1");
+    let id = cluster.at("d1").issue(NewCommand { expires_s, ..change(&[old]) });
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.run_for(5 * SECOND);
+    cluster.kill("d1");
+    cluster.run_for(MINUTE);
+    replace_stolen(cluster, "d1");
+    id
 }
 
 fn assert_forgotten(cluster: &mut Cluster) {

@@ -24,8 +24,7 @@ impl Unproved {
     /// Takes out those that the unit may account for. With `among`, it tries only these.
     fn take_proved(&mut self, replica: &Replica, among: Option<&IdSet>) -> IdSet {
         let tried = among.map_or_else(|| self.devices.clone(), |among| among.intersection(&self.devices));
-        let proved =
-            tried.iter().filter(|&it| replica.may_account_for(self.account.unit, self.id, NodeId(it))).collect();
+        let proved = tried.iter().filter(|&it| replica.counts_for(self.id, &self.account, NodeId(it))).collect();
         self.devices = self.devices.minus(&proved);
         proved
     }

@@ -38,17 +38,10 @@ impl Replica {
 
     /// For an order that this node is about to sign.
     ///
-    /// A replacement follows the crews that its evacuation follows. So it names what the orders before it named, and what has been
-    /// proved to be earlier than those.
+    /// Every route follows the same crews, so it names what the first named. What is proved later is in the receipts.
     pub fn departures_to_sign(&self, target: NodeId, action: &Action) -> Box<[DepartureId]> {
-        let olds = action.replaces().iter().filter_map(|&old| Some((old, self.commands.get(&old)?.body.as_ref()?)));
-        let spared = olds.flat_map(|(old, body)| {
-            let earlier =
-                self.tree().departures().iter().map(|it| it.id()).filter(move |&it| self.is_proved_earlier(old, it));
-            body.departures.iter().copied().chain(earlier)
-        });
-        if !action.replaces().is_empty() {
-            return std::collections::BTreeSet::from_iter(spared).into_iter().collect();
+        if let Some(first) = action.replaces().iter().find_map(|old| self.commands.get(old)?.body.as_ref()) {
+            return first.departures.clone();
         }
         let to = Addressed { issuer: self.me, named: &self.named_by(target, action) };
         let came_at = |id| self.departures_came_at.get(&id).copied();
@@ -59,7 +52,8 @@ impl Replica {
     fn unnamed_among<'a>(&'a self, id: CommandId, all: &'a [Arc<Departure>]) -> Vec<(&'a Departure, IdSet)> {
         let entry = self.commands.get(&id).filter(|it| it.is_evacuation() && !all.is_empty());
         let Some(entry @ Entry { header, body: Some(body), .. }) = entry else { return Vec::new() };
-        let to = Addressed { issuer: entry.first_issuer(id), named: &self.named_by(header.target, &body.action) };
+        let to =
+            Addressed { issuer: entry.first_order(id).issuer(), named: &self.named_by(header.target, &body.action) };
         self.tree().followed_among(all, to, |it| body.departures.binary_search(&it.id()).is_ok()).collect()
     }
 
@@ -83,11 +77,11 @@ impl Replica {
         self.has_receipt(id, Receipts::EARLIER_DEPARTURES, NodeId(Receipts::mark_of(departure)))
     }
 
-    /// Those whom an order follows until they confirm it. A radio knows best whether it has shown the old route. The units learn that
+    /// Those whom an order follows until they confirm it. A radio knows best whether it has shown another route. The units learn that
     /// from those who hold the roll call.
-    pub(super) fn to_follow(&self, id: CommandId, entry: &Entry) -> IdSet {
+    pub(super) fn to_follow(&self, id: CommandId) -> IdSet {
         let mut radios = self.taken_along(id);
-        if self.is_of_device() && self.holders_of_old_route(entry).contains(self.me.0) {
+        if self.is_of_device() && self.bound_by_other_routes(id).contains(self.me.0) {
             radios.insert(self.me.0);
         }
         radios
@@ -150,7 +144,7 @@ impl Replica {
     /// The radios that an order binds wherever they are.
     pub fn followed(&self, id: CommandId) -> IdSet {
         let standing = self.commands.get(&id).filter(|entry| !entry.is_dead());
-        let taken = standing.map(|entry| self.to_follow(id, entry)).unwrap_or_default();
+        let taken = standing.map(|_| self.to_follow(id)).unwrap_or_default();
         let carried = self.rung_of(id, Receipts::CARRIED_OFF);
         if taken.is_empty() { carried } else { IdSet::union([carried, self.yet_to_apply(id, &taken)]) }
     }

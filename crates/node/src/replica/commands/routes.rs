@@ -3,31 +3,29 @@
 #[cfg(test)]
 mod model;
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use echelon_crdt::{AccountId, CommandId, Entry, IdSet, Receipts, Routes, fingerprint};
-use echelon_incident::NodeId;
+use echelon_crdt::{Body, CommandId, Entry, Routes};
 
 use crate::replica::Replica;
-use crate::signing::Statement;
-
-/// An "unable" that stays on a roll call though the route has changed.
-pub struct UnableBefore {
-    pub device: NodeId,
-    pub reason: String,
-    /// An account that follows this knew of the answer.
-    pub mark: AccountId,
-}
+use crate::signing::{is_thiefs_route, may_replace};
 
 impl Replica {
     pub fn routes(&self) -> Routes<'_> {
-        Routes { log: &self.commands, replacements: &self.replacements, sweeps: &self.sweeps }
+        Routes {
+            log: &self.commands,
+            replacements: &self.replacements,
+            evacuations: &self.evacuations,
+            sweeps: &self.sweeps,
+        }
+    }
+
+    /// The routes that were cancelled in favour of others.
+    pub fn withdrawn_routes(&self) -> impl Iterator<Item = (CommandId, &Entry)> {
+        self.withdrawn.iter().filter_map(|&id| Some((id, self.commands.get(&id)?)))
     }
 
     /// Those that stand, and the cancelled routes by which an evacuation goes on.
     pub fn evacuations_in_force(&self) -> impl Iterator<Item = (CommandId, &Entry)> {
-        let withdrawn = self.replacements.all().into_iter().filter_map(|id| Some((id, self.commands.get(&id)?)));
-        let withdrawn = withdrawn.filter(|(id, entry)| entry.is_dead() && self.routes().fate(*id).is_in_force());
+        let withdrawn = self.withdrawn_routes().filter(|&(id, _)| self.routes().fate(id).is_in_force());
         self.standing_evacuations().chain(withdrawn)
     }
 
@@ -41,6 +39,16 @@ impl Replica {
         }
         self.weigh_replacement(id);
         self.mark_replaced(id);
+        self.withdrawn.remove(&id);
+        self.withdrawn.extend(self.commands[&id].is_withdrawn(id).then_some(id));
+    }
+
+    pub(super) fn forget_route(&mut self, id: CommandId) {
+        self.withdrawn.remove(&id);
+        if self.evacuations.has(id) {
+            self.replacements.forget(|id| self.commands.contains_key(id));
+            self.evacuations.forget(id, |id| self.commands.contains_key(id));
+        }
     }
 
     /// A change of the tree may have told of a theft.
@@ -52,12 +60,29 @@ impl Replica {
     /// Neither a thief nor a radio's claim of an expiry can end an order by way of its replacement.
     fn weigh_replacement(&mut self, id: CommandId) {
         let entry = self.commands.get(&id).filter(|entry| !entry.replaces().is_empty());
-        let Some(entry @ Entry { header, body: Some(body), .. }) = entry else { return };
-        let is_stolen =
-            Statement::of_command(id, header, body).is_by_thief(&self.incident, id.issuer(), &body.signature);
+        let Some(entry) = entry else { return };
         let olds = Vec::from_iter(entry.replaces().iter().flat_map(|&old| self.retries_of(old).chain([old])));
-        self.replacements.set(id, &olds, !is_stolen && !self.is_only_said_expired(id));
+        self.evacuations.link(id, &olds);
+        self.replacements.set(id, &olds, !self.is_void_route(id) && !self.is_only_said_expired(id));
         olds.into_iter().for_each(|old| self.mark_replaced(old));
+    }
+
+    /// Whether it is a replacement that a stolen relay has signed.
+    pub fn is_void_route(&self, id: CommandId) -> bool {
+        let signed = self.commands.get(&id).and_then(|entry| Some((&entry.header, entry.body.as_ref()?)));
+        signed.is_some_and(|(header, body)| is_thiefs_route(&self.incident, id, header, body))
+    }
+
+    /// For a thief's order that is refused here. Others have taken it, and their answers count.
+    pub fn link_refused_route(&mut self, id: CommandId, body: &Body) {
+        if may_replace(&self.incident, id, body) {
+            self.evacuations.link(id, body.action.replaces());
+        }
+    }
+
+    /// Whether an order is to be obeyed, though it may have been cancelled in favour of another route.
+    pub fn is_in_force(&self, id: CommandId, entry: &Entry) -> bool {
+        !entry.is_dead() || (self.withdrawn.contains(&id) && self.routes().fate(id).is_in_force())
     }
 
     fn mark_replaced(&mut self, id: CommandId) {
@@ -91,47 +116,5 @@ impl Replica {
             && routes.left_open(id).next().is_some()
             && !self.replacements.has_replaced(id)
             && routes.others_standing(id).next().is_none()
-    }
-
-    /// The radios that have shown an order which this one replaces.
-    pub fn holders_of_old_route(&self, entry: &Entry) -> IdSet {
-        let rungs = entry.replaces().iter().flat_map(|&old| [Receipts::APPLIED, Receipts::SHOWN].map(|it| (old, it)));
-        IdSet::union(rungs.filter_map(|(old, rung)| self.receipts.get(&old)?.rung(rung)))
-    }
-
-    /// Those who said that they were unable to take another route of this evacuation, and have answered neither this order nor one that
-    /// replaces the other.
-    pub fn unable_before(&self, id: CommandId, entry: &Entry) -> Vec<UnableBefore> {
-        let Some(&first) = entry.replaces().first() else { return Vec::new() };
-        let is_later = |order| order == id || self.replacements.of(id).any(|new| new == order);
-        let others = BTreeSet::from_iter(self.replacements.of(first).chain([first]).filter(|&order| !is_later(order)));
-        let orders = others.iter().copied().chain([id]);
-        let receipts = BTreeMap::from_iter(orders.filter_map(|order| Some((order, self.receipts_of(order)?))));
-        let last_to_answer = |order: CommandId, device: NodeId| {
-            let all = receipts.get(&order)?;
-            self.amendments.with_replaced(device).filter(|&radio| all.answer(radio).is_some()).last()
-        };
-        let mut unable = Vec::new();
-        for (&order, all) in receipts.iter().filter(|(order, _)| **order != id) {
-            let on_rungs = all.ladder().filter(|&(rung, _)| Receipts::answer_on(rung) == Some(true));
-            let radios = on_rungs.flat_map(|(_, radios)| radios.iter().map(NodeId));
-            let radios = BTreeSet::from_iter(radios.chain(all.later_answers().map(|(radio, _)| radio)));
-            for radio in radios.into_iter().filter(|&radio| all.answer(radio) == Some(true)) {
-                let device = self.amendments.current_radio(radio);
-                let mut later = self.replacements.of(order).chain([id]);
-                if last_to_answer(order, device) == Some(radio)
-                    && later.all(|new| last_to_answer(new, device).is_none())
-                {
-                    let said = all.said(radio).filter(|said| said.is_unable);
-                    let [mark @ .., _, _] = fingerprint(&(order, radio, all.setbacks(radio))).to_be_bytes();
-                    unable.push(UnableBefore {
-                        device,
-                        reason: said.map(|it| it.reason.to_string()).unwrap_or_default(),
-                        mark,
-                    });
-                }
-            }
-        }
-        unable
     }
 }

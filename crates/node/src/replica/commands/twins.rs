@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use echelon_crdt::{Body, CommandId, Entry, Join, Receipts};
+use echelon_crdt::{Body, CommandId, Entry, IdSet, Join, Receipts};
 use echelon_incident::NodeId;
 
 use crate::replica::Replica;
@@ -60,6 +60,15 @@ impl Replica {
     pub fn is_lesser_twin(&self, id: CommandId, is_listed: impl Fn(CommandId) -> bool) -> bool {
         let is_dead = self.commands.get(&id).is_some_and(Entry::is_dead);
         self.twins(id).any(|(twin, entry)| (entry.is_dead(), twin) < (is_dead, id) && is_listed(twin))
+    }
+
+    /// Twins expire apart. These radios have had only tries that have expired, though this one stands.
+    pub fn with_only_expired_twins(&self, id: CommandId) -> IdSet {
+        let twins = self.commands.get(&id).filter(|entry| !entry.is_dead()).into_iter().flat_map(|_| self.twins(id));
+        let (expired, others): (Vec<_>, _) = twins.partition(|(_, twin)| twin.expired);
+        let applied =
+            |all: Vec<(CommandId, _)>| self.on_any_of(all.into_iter().map(|(id, _)| id), &[Receipts::APPLIED]);
+        applied(expired).minus(&applied(others)).minus(&self.rung_of(id, Receipts::APPLIED))
     }
 
     /// With those of its twins. Until a cancellation has reached all of them, it is they that differ.

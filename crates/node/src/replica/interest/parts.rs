@@ -41,9 +41,13 @@ impl Interest {
     pub fn wants_ended_body(&self, replica: &Replica, id: CommandId) -> bool {
         let entry = replica.commands().get(&id).filter(|entry| entry.is_dead() && entry.body.is_some());
         entry.is_some_and(|entry| {
-            (!self.is_device() && self.wants_body(replica, id, entry))
+            let tells_more = || {
+                replica.is_end_of_another(id) || replica.is_from_outside(id, entry) || replica.is_in_force(id, entry)
+            // Only its words show that its twin is replaced too.
+            || (entry.replaced && replica.twins(id).next().is_some())
+            };
+            ((!self.is_device() || tells_more()) && self.wants_body(replica, id, entry))
                 || self.may_have_lost_entry(replica, id, entry)
-                || (replica.is_end_of_another(id) && self.wants_body(replica, id, entry))
                 // Only the list shows a device which of the receipts it shares.
                 || (entry.list().is_some() && self.has_leaver_of(replica, id))
         })
@@ -70,14 +74,14 @@ impl Interest {
         entry.cancel.is_some() && self.served().any(may_have_shown)
     }
 
-    /// Whether a cancellation takes its order's text along. It does only after a device that has left, as all other sides have
+    /// Whether a cancellation takes its order's text along. It does only after a device that has left, or for a route that goes on, as all other sides have
     /// had the order, or get it in the comparison that follows a start.
     pub fn wants_words_with_cancel(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let has_had_it = match self.members().iter().next().filter(|_| self.is_device()) {
             Some(device) => replica.binds(id, entry, NodeId(device)),
             None => self.wants_body(replica, id, entry),
         };
-        !has_had_it && self.may_have_lost_entry(replica, id, entry)
+        (!has_had_it || replica.is_in_force(id, entry)) && self.may_have_lost_entry(replica, id, entry)
     }
 
     /// The fullest form of the command that it needs.

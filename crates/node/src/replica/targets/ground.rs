@@ -25,7 +25,7 @@ impl Replica {
     pub fn ground_of(&self, id: CommandId, entry: &Entry) -> Vec<NodeId> {
         let (tree, target) = (self.tree(), entry.header.target);
         let parts = |unit| {
-            let is_in_place = tree.may_command(id.issuer(), target) && tree.contains(target, unit);
+            let is_in_place = tree.may_command(entry.first_order(id).issuer(), target) && tree.contains(target, unit);
             let own = if is_in_place { IdSet::default() } else { tree.units_of_tier(unit, Tier::Crew) };
             let crews = IdSet::union([own, self.crews_moving_out_of(unit)]);
             let bound = crews.iter().filter(|&crew| self.binds_anyone_in(id, entry, NodeId(crew)));
@@ -47,7 +47,9 @@ impl Replica {
     /// The units whose orders can bind this device, from the lowest of its own chain.
     pub fn issuers_over_us(&self) -> Vec<NodeId> {
         let (mut issuers, interest) = (Vec::from_iter(self.superiors()), self.own_interest());
-        let followers = self.standing().filter(|&id| self.followed(id).contains(self.me.0));
+        let followers = self
+            .standing()
+            .filter(|&id| self.followed(id).contains(self.me.0) || self.is_from_outside(id, &self.commands[&id]));
         for other in interest.other_chains(self.tree()).chain(followers.map(|id| id.issuer())) {
             if !issuers.contains(&other) {
                 issuers.push(other);

@@ -167,8 +167,12 @@ impl Listing<'_> {
                 _ => interest.served().any(|served| all.meets(served)),
             })
         };
+        let is_near = |id: CommandId| {
+            near.contains(id.issuer().0)
+                || (replica.routes().evacuations.has(id) && interest.holds_roll_call(replica, id))
+        };
         for (&id, entry) in replica.commands().range(ids.clone()) {
-            if near.contains(id.issuer().0)
+            if is_near(id)
                 || replica.receipts.get(&id).is_some_and(has_come)
                 || (entry.is_evacuation() && interest.wants_body(replica, id, entry))
             {
@@ -183,7 +187,7 @@ impl Listing<'_> {
             });
         }
         for (&id, receipts) in replica.receipts.range(ids) {
-            if near.contains(id.issuer().0) || has_come(receipts) {
+            if is_near(id) || has_come(receipts) {
                 self.receipts(id, receipts);
             }
         }

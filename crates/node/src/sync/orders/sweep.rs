@@ -59,7 +59,9 @@ impl Replicating<'_> {
         for (stream, over) in self.sweepable() {
             self.recall_sweep(stream);
             let last = self.replica.sweeps().get(&stream).map(|last| last.numbers.clone()).unwrap_or_default();
-            let Some(numbers) = widened(&last, &over) else { continue };
+            let has_lapsed = |id| self.replica.commands().get(&id).is_some_and(|entry| entry.has_lapsed(id));
+            let lapses = over.iter().filter(|&number| has_lapsed(stream.command(number))).map(Sweep::mark_of_lapse);
+            let Some(numbers) = widened(&last, &IdSet::union([&over, &lapses.collect()])) else { continue };
             over.intersection(&numbers).iter().for_each(|number| self.count_unconfirmed(stream.command(number)));
             let signature = Statement::Sweep(stream, &numbers).sign(self.signing_key);
             self.merge_sweep(stream, Arc::new(Sweep { numbers, signature }), None);
@@ -98,6 +100,25 @@ impl Replicating<'_> {
             self.answer_source(source, Key::Sweep(id.stream), true);
         }
         is_swept
+    }
+
+    /// The same for its receipts, answers and accounts. Those of a route are needed for as long as its evacuation goes on.
+    pub(in crate::sync) fn refuses_receipts_as_swept(&mut self, id: CommandId, source: Source) -> bool {
+        (self.replica.commands().contains_key(&id) || !self.replica.routes().goes_on(id))
+            && self.refuses_as_swept(id, source)
+    }
+
+    /// At each compaction, for those that were kept past their routes' sweeps.
+    pub(in crate::sync) fn drop_swept_receipts(&mut self) {
+        let replica = &*self.replica;
+        let is_bare = |id: &CommandId| !replica.commands().contains_key(id) && !replica.routes().goes_on(*id);
+        for id in Vec::from_iter(replica.receipts.keys().copied().filter(is_bare)) {
+            self.recall_sweep(id.stream);
+            if self.replica.is_swept(id) {
+                self.replica.receipts.remove(&id);
+                self.saver.mark(self.now, Row::Receipts(id));
+            }
+        }
     }
 
     /// The signature has been checked.

@@ -18,12 +18,14 @@ impl Replicating<'_> {
             return self.answer_source(Some(from), Key::Account(id, account.id()), false);
         }
         let is_full = held.iter().filter(|other| other.unit == account.unit).count() >= 2 * ACCOUNTS_MAX;
-        if self.refuses_as_swept(id, Some(from)) {
+        if self.refuses_receipts_as_swept(id, Some(from)) {
             return;
         }
         if is_full {
             self.counters.records_over_limit += 1;
-        } else if !Statement::Account(id, account).is_by(self.incident, account.unit, &account.signature) {
+        } else if !(Statement::Account(id, account).is_by(self.incident, account.unit, &account.signature)
+            || (account.is_removal && self.replica.is_account_by_thief(id, account)))
+        {
             self.counters.signatures_refused += 1;
             self.ask_for_unit(account.unit, Some(from));
             // The change that gives that unit its key may be on its way.

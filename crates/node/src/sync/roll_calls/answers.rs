@@ -47,6 +47,8 @@ impl Replicating<'_> {
         self.spread_answer(id, device, &joined, Some(from));
         if device == self.me && joined.safe().is_some() {
             self.stand_by_first_answer(id, false);
+        } else if device == self.me {
+            self.stand_by_last_route(id);
         }
     }
 
@@ -56,19 +58,35 @@ impl Replicating<'_> {
         self.merge_receipts(id, Receipts::APPLIED, &IdSet::of(self.me.0), None);
         let Some(receipts) = self.replica.receipts.get(&id) else { return };
         let said = receipts.say(self.me, is_unable, self.incarnation, &self.replica.earlier_starts(self.own_track));
+        let said = self.replica.answers_of(id).follow(self.me, said);
+        let last_answered = &mut self.state.roll_calls.last_answered;
+        self.replica.routes().evacuations.others(id).for_each(|other| _ = last_answered.remove(&other));
+        last_answered.retain(|id| self.replica.commands().contains_key(id));
+        last_answered.insert(id);
         self.put_own_answer(id, said.because(reason).with(detail));
+    }
+
+    /// Says this start's last answer to an order's evacuation again, if a lost disk's on another route counts in its place.
+    fn stand_by_last_route(&mut self, id: CommandId) {
+        let is_last = |route: &CommandId| self.state.roll_calls.last_answered.contains(route);
+        let last = self.replica.routes().evacuations.others(id).chain([id]).find(is_last);
+        let Some(id) = last.filter(|&id| self.replica.answers_of(id).is_overruled(self.me)) else { return };
+        let said = self.replica.receipts.get(&id).and_then(|all| all.said(self.me));
+        if let Some(said) = said.filter(|said| said.by.last() == Some(self.incarnation)).cloned() {
+            self.give_own_answer(id, said.is_unable, &said.reason, said.detail);
+        }
     }
 
     /// A lost disk's first answer may have come. An answer of an earlier start waits for a whole comparison, which may also bring
     /// one that followed it.
     pub(crate) fn stand_by_first_answer(&mut self, id: CommandId, has_compared: bool) {
-        let Some(receipts) = self.replica.receipts.get(&id) else { return };
-        let Some(first) = receipts.said(self.me) else { return };
-        if has_compared || first.by.last() == Some(self.incarnation) {
+        let is_due = |first: &Said| has_compared || first.by.last() == Some(self.incarnation);
+        if let Some(receipts) = self.replica.receipts.get(&id).filter(|all| all.said(self.me).is_some_and(is_due)) {
             let (earlier, has_run) = (self.replica.earlier_starts(self.own_track), |start| self.saver.has_run(start));
             let again = receipts.say_again(self.me, self.incarnation, &earlier, has_run);
             again.into_iter().for_each(|again| self.put_own_answer(id, again));
         }
+        self.stand_by_last_route(id);
     }
 
     /// After a comparison of commands.

@@ -23,9 +23,6 @@ use crate::replica::Replica;
 use crate::sync::spread::Way;
 use crate::sync::{Departure, Leavers, Replicating};
 
-/// The holder of a radio on one of these rungs has seen the command.
-const SHOWN: [u8; 2] = [Receipts::APPLIED, Receipts::SHOWN];
-
 impl RollCalls {
     /// Whether this disk has held one of its node's commands ever since the issue.
     pub fn has_kept(&self, id: CommandId, saver: &Saver) -> bool {
@@ -213,7 +210,9 @@ impl Replicating<'_> {
             return;
         }
         let replaced = earlier.minus(&IdSet::of(device.0));
-        let was_shown = |all: &Receipts| SHOWN.iter().filter_map(|&rung| all.rung(rung)).any(|by| by.meets(&replaced));
+        let was_shown = |all: &Receipts| {
+            Receipts::HAVE_SHOWN.iter().filter_map(|&rung| all.rung(rung)).any(|by| by.meets(&replaced))
+        };
         let shown = Vec::from_iter(self.replica.receipts.iter().filter(|(_, all)| was_shown(all)).map(|(&id, _)| id));
         shown.into_iter().for_each(|id| self.list_heirs_of(id, &replaced));
         for rung in Receipts::LISTS.into_iter().chain(Receipts::INHERITED) {
@@ -230,7 +229,7 @@ impl Replicating<'_> {
     pub(super) fn pass_outcome_to_heirs(&mut self, id: CommandId, rung: u8, radios: &IdSet) {
         if Receipts::INHERITED.contains(&rung) && self.speaks_for_heirs(id) {
             self.merge_receipts(id, rung, &self.replica.amendments.successors_of(radios), None);
-        } else if SHOWN.contains(&rung) {
+        } else if Receipts::HAVE_SHOWN.contains(&rung) {
             self.list_heirs_of(id, radios);
         }
     }

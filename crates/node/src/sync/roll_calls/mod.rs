@@ -33,6 +33,8 @@ pub struct RollCalls {
     held_answers: BTreeMap<(CommandId, u8), Time>,
     /// The commands of its own that its disk held at the start.
     issued_on_disk: BTreeSet<CommandId>,
+    /// On a device, for each evacuation, the route that this start has answered last.
+    last_answered: BTreeSet<CommandId>,
 }
 
 impl RollCalls {
@@ -44,6 +46,7 @@ impl RollCalls {
             are_departures_weighed: false,
             lost_newcomers: BTreeMap::new(),
             held_answers: BTreeMap::new(),
+            last_answered: BTreeSet::new(),
             issued_on_disk: replica.own_commands().map(|(&id, _)| id).collect(),
         }
     }

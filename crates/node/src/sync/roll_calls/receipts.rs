@@ -17,7 +17,7 @@ impl Replicating<'_> {
         if let Some(exchange) = source.and_then(|id| self.peers.exchange_mut(id)) {
             exchange.outbox.receipts_delivered(id, rung, devices);
         }
-        if self.refuses_as_swept(id, source) {
+        if self.refuses_receipts_as_swept(id, source) {
             return;
         }
         let held = self.replica.receipts.get(&id).and_then(|receipts| receipts.rung(rung));

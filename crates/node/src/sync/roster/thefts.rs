@@ -114,6 +114,9 @@ impl Replicating<'_> {
         if self.is_settled(subject) || evidence.thief(&self.replica.incident).is_none() {
             return;
         }
+        if let Forgery::Command(id, _, signed) = &evidence.forgery {
+            signed.body().into_iter().for_each(|body| self.replica.link_refused_route(*id, body));
+        }
         self.keep_evidence(&evidence, source);
         let tree = &self.incident.tree;
         let held = &mut self.state.roster.forgeries.held;

@@ -52,7 +52,7 @@ impl Drafting<'_> {
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
         let names = self.sorted_names(&devices.intersection(&roll.unable));
-        let mut reasons = if names.is_empty() { BTreeMap::new() } else { self.reasons(id, entry, &roll) };
+        let mut reasons = if names.is_empty() { BTreeMap::new() } else { self.reasons(id, &roll) };
         let unable = BTreeMap::from_iter(
             names.into_iter().map(|name| (name.clone(), reasons.remove(&name).unwrap_or_default())),
         );

@@ -4,18 +4,18 @@ use echelon_api::{Answer, NewAccount, NewAnswer, WhyNotSafe};
 
 use super::*;
 
-fn say(cluster: &mut Cluster, device: &str, id: &str, reply: Answer, text: &str) {
+pub fn say(cluster: &mut Cluster, device: &str, id: &str, reply: Answer, text: &str) {
     let answer = NewAnswer { reply, text: Some(text.to_owned()), people: None, given: None };
     cluster.call(device, Request::Answer { id: id.to_owned(), answer, key: None }).unwrap();
     cluster.run_for(10 * SECOND);
 }
 
-fn account_for(cluster: &mut Cluster, device: &str, id: &str) {
+pub fn account_for(cluster: &mut Cluster, device: &str, id: &str) {
     let account = NewAccount { names: vec![device.to_owned()], text: "by voice".to_owned(), ..NewAccount::default() };
     cluster.call("ic", Request::Account { id: id.to_owned(), account, key: None }).unwrap();
 }
 
-fn not_safe(cluster: &mut Cluster, id: &str) -> Vec<(String, WhyNotSafe)> {
+pub fn not_safe(cluster: &mut Cluster, id: &str) -> Vec<(String, WhyNotSafe)> {
     cluster.at("ic").roll_call(id).not_safe.unwrap().into_iter().map(|it| (it.device, it.why)).collect()
 }
 

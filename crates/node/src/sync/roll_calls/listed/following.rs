@@ -42,7 +42,9 @@ impl Replicating<'_> {
 
     /// At every tick.
     pub(in crate::sync) fn review_departures(&mut self) {
-        self.replica.routes().replacements.all().into_iter().for_each(|id| self.follow_old_route(id));
+        Vec::from_iter(self.replica.evacuations_in_force().map(|(id, _)| id))
+            .into_iter()
+            .for_each(|id| self.bind_holders(id));
         self.replica.unheard.crews().iter().for_each(|crew| self.replica.review_unheard_in(NodeId(crew)));
         let are_weighed = std::mem::replace(&mut self.state.roll_calls.are_departures_weighed, true);
         let all = self.replica.evacuations().take_while(|_| !self.replica.tree().departures().is_empty());
@@ -70,22 +72,29 @@ impl Replicating<'_> {
         }
     }
 
-    /// A replacement also goes after those who show the old route outside its target, and those whom the old order follows.
-    fn follow_old_route(&mut self, id: CommandId) {
-        let replica = &*self.replica;
-        let entry = replica.commands().get(&id).filter(|entry| !entry.is_dead() && !entry.replaces().is_empty());
-        let Some(entry) = entry.filter(|_| self.route.interest.holds_roll_call(replica, id)) else { return };
-        let carried = entry.replaces().iter().map(|&old| replica.rung_of(old, Receipts::CARRIED_OFF));
-        let owed = replica.yet_to_apply(id, &IdSet::union(carried.chain([replica.holders_of_old_route(entry)])));
-        if !owed.is_empty() {
-            let radios = replica.on_roster(&owed).minus(&replica.bound_by(id, entry));
-            self.merge_receipts(id, Receipts::CARRIED_OFF, &radios, None);
+    /// Whoever has shown an evacuation is bound by each route that is in force. Those who hold the roll call record that where the
+    /// radio's own units could not tell: it is outside the target, or is a new one that a fix could spare.
+    fn bind_holders(&mut self, id: CommandId) {
+        let (replica, entry) = (&*self.replica, &self.replica.commands()[&id]);
+        let may_gain = replica.routes().evacuations.has(id) || (entry.is_evacuation() && entry.area().is_some());
+        if !may_gain || !replica.routes().fate(id).is_in_force() || !self.route.interest.holds_roll_call(replica, id) {
+            return;
+        }
+        // One that has confirmed this route may yet come back on a disk that has only another.
+        let owed = replica.on_roster(&replica.with_heirs(replica.bound_by_other_routes(id)));
+        let outside_target = if owed.is_empty() { owed } else { owed.minus(&replica.bound_by(id, entry)) };
+        let heirs = entry.area().map(|_| replica.amendments.successors_of(&replica.holders(id))).unwrap_or_default();
+        let heirs = heirs.minus(&replica.rung_of(id, Receipts::APPLIED));
+        for (rung, radios) in [(Receipts::CARRIED_OFF, outside_target), (Receipts::UNSPARED, heirs)] {
+            if !radios.is_empty() {
+                self.merge_receipts(id, rung, &radios, None);
+            }
         }
     }
 
     /// Whenever an order has changed, and before any part of it is passed on.
     pub(in crate::sync) fn weigh_departures_from(&mut self, id: CommandId) {
-        self.follow_old_route(id);
+        self.bind_holders(id);
         let replica = &*self.replica;
         let mut later = Vec::new();
         if !self.is_device {
@@ -96,7 +105,8 @@ impl Replicating<'_> {
             return;
         }
         let holds_roll_call = self.route.interest.holds_roll_call(replica, id);
-        let first = replica.commands()[&id].replaces().first().unwrap_or(&id);
+        let first = replica.commands()[&id].first_order(id);
+        let proved = replica.on_any_of(replica.routes().evacuations.others(id), &[Receipts::EARLIER_DEPARTURES]);
         let (issued, known) = (first.earliest(replica.commands(), self.now), self.known_on_the_ground(id));
         let [mut earlier, mut taken, mut others] = <[IdSet; 3]>::default();
         for (departure, radios, is_record) in later {
@@ -105,8 +115,11 @@ impl Replicating<'_> {
                 true => self.also_owed(id, departure, &radios, &known),
                 false => IdSet::default(),
             };
-            if (is_bound || !owed.is_empty()) && replica.held_departure_before(departure, issued) {
-                earlier.insert(Receipts::mark_of(departure.id()));
+            let mark = Receipts::mark_of(departure.id());
+            if (is_bound || !owed.is_empty())
+                && (proved.contains(mark) || replica.held_departure_before(departure, issued))
+            {
+                earlier.insert(mark);
             } else {
                 taken.insert_all(&if is_bound && holds_roll_call { radios } else { IdSet::default() });
                 others.insert_all(&owed);

@@ -18,7 +18,7 @@ impl Replicating<'_> {
         };
         let unconfirmed = |(&id, _): (&CommandId, _)| {
             let has_obeyed_unheard = |radio| {
-                !super::SHOWN.iter().any(|&rung| replica.has_receipt(id, rung, radio))
+                !Receipts::HAVE_SHOWN.iter().any(|&rung| replica.has_receipt(id, rung, radio))
                     && !tree.contains(id.issuer(), replica.crew_of(radio))
                     && replica.card(radio).past.order == Some(id.mark())
             };
