@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { assertUnsaid, cancelAll, json, open, ROSTER, rig, until, useIncident } from "./incident.js";
 import { assertAccessible, button, PHONE, see } from "./rig.js";
 import { LAPTOP } from "./screens.js";
@@ -155,7 +156,7 @@ test("a post does not headline a cancellation above its own evacuation of the sa
   await assertUnsaid(ic, /Cancelled: Evacuate/);
 });
 
-test("a leader's count turns to each new evacuation, and is always that of the unit in its heading", async () => {
+test("a leader's count turns to each new evacuation, and its heading names the unit that it counts", async () => {
   for (const unit of ["Alpha", "Hotshots"]) rig.run("lead", "Chen", "--of", unit);
   const chen = await open("Chen", {}, PHONE);
   const unit = chen.getByRole("region", { name: "Your unit" });
@@ -170,10 +171,34 @@ test("a leader's count turns to each new evacuation, and is always that of the u
 
   evacuate("ic", "Everyone now");
   await see(unit.locator("p.words"), "Everyone now");
-  await see(unit, "1 of 1 not safe");
-  await button(chen, "Evacuate Alpha…").tap();
-  await button(chen, "Go back").tap();
-  await see(unit, "Who in Alpha");
-  assert.doesNotMatch(await unit.innerText(), /of 1 not safe/);
   await see(unit, "3 of 3 not safe");
+  await button(chen, "Evacuate Hotshots…").tap();
+  await button(chen, "Go back").tap();
+  assert.match(await unit.innerText(), /Who in Alpha is not safe.*3 of 3 not safe/s);
+});
+
+test("a leader's phone shows the newest maydays while older pages are still on their way", async () => {
+  rig.run("lead", "Ortiz", "--of", "Alpha");
+  const call = (/** @type {string} */ id) => ({
+    id,
+    device: id,
+    crew: "Far",
+    text: `Call ${id}`,
+    age_ms: 0,
+    position: null,
+    last_position: null,
+    last_position_age_ms: null,
+  });
+  const list = { unit: "Alpha", next: "0", total: 30, rest: "more", maydays: [call("First")] };
+  const ortiz = await rig.open("about:blank", PHONE);
+  await ortiz.route(/v1\/maydays\?.*unit=Alpha/, async (route) => {
+    if (route.request().url().includes("from=")) return;
+    await setTimeout(200);
+    await route.fulfill({ json: list }).catch(() => {});
+  });
+  await ortiz.goto(rig.run("console", "--node", "Ortiz"));
+  await see(ortiz, "Call First");
+  await see(ortiz, "29 older maydays not listed");
+  Object.assign(list, { total: 31, maydays: [call("Second")] });
+  for (const words of ["Call Second", "Call First"]) await see(ortiz, words);
 });

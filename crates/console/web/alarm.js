@@ -86,10 +86,11 @@ export class Alarm {
   /**
    * Sounds if any of these is new, and says whether one was.
    * @param {string[]} ids
+   * @param {string[]} [fresh] If only these can be new.
    */
-  check(ids) {
+  check(ids, fresh) {
     const known = this.#known;
-    const isNews = known !== undefined && ids.some((id) => !known.has(id));
+    const isNews = known !== undefined && ids.some((id) => !known.has(id) && fresh?.includes(id) !== false);
     if (isNews && isOn()) play(TUNES.news, false);
     if (isNews) vibrate();
     this.#known = new Set(ids);

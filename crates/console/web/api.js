@@ -79,6 +79,19 @@ export function getByAir(path, query = {}, stop = undefined) {
   return call(`${path}?${new URLSearchParams(query)}`, { priority: "low", signal: either.signal });
 }
 
+/** @type {Promise<unknown>} */
+let turn = Promise.resolve();
+
+/**
+ * For reads by air that can wait. They share one of the browser's six connections, so that a mayday finds one free.
+ * @type {typeof get}
+ */
+export function getInTurn(path, query) {
+  const read = turn.then(() => getByAir(path, query));
+  turn = read.catch(() => {});
+  return read;
+}
+
 /**
  * @param {string} path
  * @param {Record<string, string>} query

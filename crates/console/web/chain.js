@@ -45,3 +45,12 @@ export function formerUnit({ kind, issuer, target, target_names }, status) {
   if (!(target_names ?? [target]).some((name) => own.includes(name))) return { target, target_names };
   return own.includes(issuer) ? undefined : { target: issuer };
 }
+
+/**
+ * The units that a radio leads, but for those that are known to be within another of them.
+ * @param {Status} status
+ */
+export function unitsLed({ leads = [], chain }) {
+  const own = chain.map(({ unit }) => unit).filter((unit) => leads.includes(unit));
+  return leads.filter((unit) => !own.slice(0, -1).includes(unit));
+}

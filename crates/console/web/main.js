@@ -7,6 +7,9 @@ import { h, show } from "./dom.js";
 import { signIn } from "./sign-in.js";
 import { unitPage } from "./unit/page.js";
 
+// In a browser that is too old, a note has taken the page's place.
+if (!document.getElementById("page")) await new Promise(() => {});
+
 /** @type {import("./types.js").Status} */
 const status = await signIn("/v1/status", [
   "Open the link that ",

@@ -1,8 +1,8 @@
 // What a device's page and a unit's both do with maydays.
 
-import { AlreadySaved, get, getByAir, isConflict, Refusal } from "./api.js";
+import { AlreadySaved, get, isConflict, Refusal } from "./api.js";
 import { h, quoted } from "./dom.js";
-import { HOLD_BY_AIR_S, HOLD_S } from "./feed.js";
+import { HOLD_S } from "./feed.js";
 import { headline } from "./news.js";
 import { ago, callersWords } from "./words.js";
 
@@ -15,16 +15,14 @@ export const MAYDAYS_AT_ONCE = 1000;
 /**
  * @param {Maydays | undefined} last
  * @param {number} wanted
- * @param {string} unit The one that this radio leads, if its list is wanted.
  */
-export async function readMaydays(last, wanted = MAYDAYS_AT_ONCE, unit = "") {
-  const [read, wait] = unit ? [getByAir, HOLD_BY_AIR_S] : [get, HOLD_S];
+export async function readMaydays(last, wanted = MAYDAYS_AT_ONCE) {
   /** @type {Maydays} */
-  const first = await read("/v1/maydays", { after: last?.next ?? "", wait, unit });
+  const first = await get("/v1/maydays", { after: last?.next ?? "", wait: HOLD_S });
   const all = new Map(first.maydays.map((call) => [call.id, call]));
   for (let { rest } = first; rest && all.size < wanted; ) {
     /** @type {Maydays} */
-    const page = await read("/v1/maydays", { from: rest, unit });
+    const page = await get("/v1/maydays", { from: rest });
     for (const call of page.maydays) all.set(call.id, call);
     rest = page.rest;
   }

@@ -18,6 +18,7 @@ import { number } from "./words.js";
  * @property {boolean} [isGrave]
  * @property {boolean} [needsWords] Whether its title could mislead without its words, which then get a line of their own.
  * @property {boolean} [isAside] Whether it was meant for others, and so comes after all else.
+ * @property {boolean} [isOld] Whether it ended at an unknown time before the page opened, and so comes after what did not.
  * @property {boolean} [mayRecur] Whether it is new again each time that it comes back, as a warning is.
  *
  * @typedef {Story & {open: () => void}} Item A story, and how to bring it into view.
@@ -135,7 +136,7 @@ export class News {
   view(elsewhere = []) {
     const all = [...this.#inView, ...this.#outOfView, ...elsewhere];
     const now = performance.now();
-    this.#arrivals = new Map(all.map(({ key }) => [key, this.#arrivals.get(key) ?? now]));
+    this.#arrivals = new Map(all.map(({ key, isOld }) => [key, this.#arrivals.get(key) ?? (isOld ? 0 : now)]));
     const arrival = (/** @type {Item} */ { key }) => this.#arrivals.get(key) ?? now;
     const unread = [...this.#outOfView, ...elsewhere].filter((item) => this.isUnread(item));
     const waiting = unread.sort((a, b) => Number(a.isAside ?? 0) - Number(b.isAside ?? 0) || arrival(b) - arrival(a));

@@ -41,6 +41,7 @@
  * @property {"given" | "not_sent" | "unknown"} state
  * @property {boolean} trying
  * @property {string} [error]
+ * @property {string} [order]
  * @property {number} age_ms
  *
  * @typedef {object} Status

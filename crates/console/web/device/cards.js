@@ -41,9 +41,9 @@ export const version = ({ id, state, unmoved, withdrawn }) => `${id} ${state} ${
 /**
  * @param {Order} order
  * @param {RepeatReason | undefined} reason Why the inbox has it as a repeat.
- * @param {{status: Status, at: Moment, answers: Answers, fix: import("./own-fix.js").OwnFix, isEvacuating: boolean}} setting
+ * @param {{status: Status, at: Moment, answers: Answers, fix: import("./own-fix.js").OwnFix, isEvacuating: boolean, isCutOff: boolean, isCalling: boolean}} setting
  */
-export function orderCard(order, reason, { status, at, answers, fix, isEvacuating }) {
+export function orderCard(order, reason, { status, at, answers, fix, isEvacuating, isCutOff, isCalling }) {
   const { id, kind, state, target, clears, note, unmoved, replaces, zone, withdrawn, awaits } = order;
   const said = answers.said(order);
   const title = clears
@@ -141,6 +141,15 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
         said?.people ? ` · ${people(said.people)}` : null,
       ),
     mayAnswer &&
+      given &&
+      isCutOff &&
+      h("p.repeat", { key: "cut off" }, "This radio is cut off, so command may not have your answer. Say it by voice."),
+    mayAnswer &&
+      given === "accepted" &&
+      kind === "evacuate" &&
+      isCalling &&
+      h("p", { key: "calling" }, "While your mayday is up, “I am safe” counts only as Accepted."),
+    mayAnswer &&
       given === "unable" &&
       !answers.unsaved(id) &&
       button("", "Say why…", () => askWhy(answers, order), { key: "why" }),
@@ -217,7 +226,7 @@ function safeButton(answers, order, given) {
       body: () => [
         // The heading takes the focus, so that no keyboard comes up over the button.
         h("h2", { id: "question", tabindex: -1, autofocus: true }, "Are you safe?"),
-        h("p", {}, "Say so only once you are out of danger. Command then stops looking for you."),
+        h("p", {}, "Say so only once you are out of danger. Command stops looking for you when it hears this."),
         h("label", { key: "text" }, "Where (optional)", h("input", { name: "text", value: before?.text })),
         h("label", { key: "people" }, "How many people, counting you (optional)", h("input", count)),
       ],

@@ -1,17 +1,20 @@
 // A leader's part of the phone's page: evacuating the unit, and who in it is not safe. Each read of the unit takes air.
 
 import { commandPath, get, getByAir, isNotFound } from "../api.js";
+import { unitsLed } from "../chain.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote, folded, lacksRelay } from "../doubt.js";
 import { Feed, HOLD_BY_AIR_S } from "../feed.js";
-import { askToAccount } from "../unit/accounts.js";
+import { askToAccount, askToTakeBack } from "../unit/accounts.js";
 import { changeRoute } from "../unit/compose.js";
 import { title } from "../unit/progress.js";
 import { askToCancel } from "../unit/roll-call.js";
 import { isLiveEvacuation, isSurelyWhole, safetyFigure, whyWords } from "../unit/safety.js";
 import { zoneField, zoneIn } from "../unit/zone.js";
 import { ago, number } from "../words.js";
+import { UnableInUnit } from "./unable-in-unit.js";
+import { evacuationsIn } from "./unit-reads.js";
 
 /** @import { RollCall, Tallies, Tally } from "../types.js" */
 
@@ -21,17 +24,16 @@ const ROWS_MAX = 100;
 export class Leader {
   #isOpen = false;
   #isRelayLost = false;
+  #unable;
   /** Whether an evacuation's question ended with no reply. Its roll call opens if the relay gives it after all. */
   #awaitsRelay = false;
-  /** @type {string | undefined} The unit, and then the evacuation, that the leader has chosen. */
-  #unit;
-  /** @type {string | undefined} */
+  /** @type {string | undefined} The evacuation that the leader has chosen. */
   #order;
-  /** @type {{unit: string, list: Tallies, at: number} | undefined} */
+  /** @type {{units: string, evacuations: Tally[], at: number} | undefined} */
   #listed;
   /** @type {Set<string>} The evacuations that this page has heard of, from the radio or from the relay. */
   #known = new Set();
-  /** @type {RollCall | undefined} A roll call that was read for another unit or evacuation than the one that is now wanted. */
+  /** @type {RollCall | undefined} A roll call that was read for another evacuation than the one that is now wanted. */
   #outdated;
   /** Gives up the read that is under way. */
   #interrupt = () => {};
@@ -45,21 +47,33 @@ export class Leader {
    * @param {import("../contact.js").Contact} contact
    * @param {import("./own-fix.js").OwnFix} fix
    * @param {import("./orders.js").Orders} orders
+   * @param {import("../news.js").News} news
    */
-  constructor(contact, fix, orders) {
+  constructor(contact, fix, orders, news) {
     this.orders = orders;
+    const isEvacuating = () => orders.evacuations.length > 0 || this.#order !== undefined;
+    this.#unable = new UnableInUnit(() => (isEvacuating() ? this.#units : []), news, contact.status.node);
     this.contact = contact;
     this.fix = fix;
   }
 
-  get unit() {
-    const { leads = [] } = this.contact.status;
-    return leads.find((unit) => unit === this.#unit) ?? leads[0];
+  /** A roll call counts them all. */
+  get #units() {
+    return unitsLed(this.contact.status);
   }
 
   /** @returns {Tally[]} */
   get #evacuations() {
-    return this.#listed?.unit === this.unit ? (this.#listed?.list.tallies.filter(isLiveEvacuation) ?? []) : [];
+    return this.#listed?.units === this.#units.join() ? this.#listed.evacuations : [];
+  }
+
+  /** The news that has no heading on the page. */
+  get unheaded() {
+    const open = (/** @type {string} */ id) => () => {
+      this.#show(id);
+      document.querySelector(".leader")?.scrollIntoView();
+    };
+    return this.#unable.stories.map((story) => ({ ...story, open: open(story.id) }));
   }
 
   get #call() {
@@ -89,17 +103,17 @@ export class Leader {
    * @param {AbortSignal} signal
    */
   async #read(last, signal) {
-    const { unit } = this;
-    if (!unit || !this.#isOpen || document.hidden) return undefined;
-    const isListOld = this.#listed?.unit !== unit || performance.now() - this.#listed.at > LIST_LASTS_MS;
+    const units = this.#units;
+    if (units.length === 0 || !this.#isOpen || document.hidden) return undefined;
+    const isListOld = this.#listed?.units !== units.join() || performance.now() - this.#listed.at > LIST_LASTS_MS;
     // The roll call of an order that has just been given does not wait for the list.
     if (isListOld && (!this.#order || this.#order === last?.id)) {
-      /** @type {Tallies | undefined} With no relay in reach, the radio's own orders are all that it has. */
-      const list = await getByAir("/v1/tallies", { unit, stale: "ok" }, signal).catch(() =>
-        get("/v1/tallies", { stale: "ok" }),
-      );
+      /** @type {(unit: string) => Promise<Tallies>} With no relay in reach, the radio's own orders are all that it has. */
+      const read = (unit) =>
+        getByAir("/v1/tallies", { unit, stale: "ok" }, signal).catch(() => get("/v1/tallies", { stale: "ok" }));
+      const evacuations = await evacuationsIn(units, read);
       signal.throwIfAborted();
-      this.#listed = list && { unit, list, at: performance.now() };
+      this.#listed = { units: units.join(), evacuations, at: performance.now() };
       // The newest is first. An older one's all-clear must not pass for its count.
       if (this.#learn(this.#evacuations.slice(0, 1).map(({ id }) => id))) this.#order = undefined;
       this.#learn(this.#evacuations.map(({ id }) => id));
@@ -114,7 +128,7 @@ export class Leader {
       isNotFound(error) ? undefined : Promise.reject(error),
     );
     signal.throwIfAborted();
-    this.#isRelayLost = call !== undefined && lacksRelay(call, unit);
+    this.#isRelayLost = call !== undefined && units.some((unit) => lacksRelay(call, unit));
     // The radio's own part counts only its holder, and must not pass for the unit.
     if (call && isLiveEvacuation(call)) return !this.#isRelayLost ? call : last?.id === id ? last : undefined;
     this.#listed = undefined;
@@ -180,6 +194,7 @@ export class Leader {
     const { at, error } = this.#feed;
     const isOld = Boolean(error) || this.#isRelayLost;
     const { not_safe = [], text } = call;
+    const accounted = (call.accounted ?? []).toSorted((a, b) => (a.age_ms ?? Infinity) - (b.age_ms ?? Infinity) || 0);
     const isSure = isSurelyWhole(call) && !isOld && !this.contact.isLost;
     const row = (/** @type {import("../types.js").NotSafe} */ it) => {
       const way = this.fix.wayTo(it.position ?? null)?.[0];
@@ -192,6 +207,13 @@ export class Leader {
       );
     };
     const [names, isRelayed] = [not_safe.map(({ device }) => device), this.#isHeld];
+    const accountRow = (/** @type {(typeof accounted)[number]} */ it) =>
+      h(
+        "li",
+        { key: it.device },
+        h("p", {}, h("b", {}, quoted(it.device)), " by ", quoted(it.by), ": ", quoted(it.text)),
+        button("", "Not safe after all…", () => askToTakeBack(call, it, isRelayed)),
+      );
     const [by, latest] = [this.contact.status.node, () => this.#call];
     const whenSent = (/** @type {string} */ id) => this.#show(id);
     return [
@@ -206,6 +228,13 @@ export class Leader {
         button("", "Account for…", () => askToAccount(call, names, { by, latest, isRelayed }), {
           key: "account",
         }),
+      accounted.length > 0 &&
+        h(
+          "details",
+          { key: "accounted" },
+          h("summary", {}, `${number(accounted.length)} accounted for`),
+          h("ol.nearby", {}, accounted.slice(0, ROWS_MAX).map(accountRow)),
+        ),
       this.#mayChange(call) &&
         button("", "Change route…", () => changeRoute(call, { zone: () => this.#zoneField(), whenSent, isRelayed }), {
           key: "change",
@@ -220,42 +249,36 @@ export class Leader {
    * @param {RollCall} call
    */
   #mayChange({ issuer }) {
-    const { chain, posts = [] } = this.contact.status;
-    const above = [...chain.slice(chain.findIndex(({ unit }) => unit === this.unit) + 1), ...posts];
+    const { chain, posts = [], leads = [] } = this.contact.status;
+    const above = [...chain.slice(chain.findLastIndex(({ unit }) => leads.includes(unit)) + 1), ...posts];
     return !above.some(({ unit }) => unit === issuer);
   }
 
   #whyNone() {
     const { chain } = this.contact.status;
-    if (chain.some(({ unit, in_reach }) => unit === this.unit && !in_reach))
+    if (chain.some(({ unit, in_reach }) => this.#units.includes(unit) && !in_reach))
       return "Its relay is out of reach, so this radio can't tell. Count them by voice.";
     return !this.#listed || this.#evacuations.length > 0 ? "Asking its relay…" : "No evacuation is known here.";
   }
 
   view() {
-    const { unit } = this;
     const { leads = [], revoked } = this.contact.status;
-    if (!unit || revoked) return null;
+    if (leads.length === 0 || revoked) return null;
     const call = this.#call;
     const ontoggle = (/** @type {Event} */ event) => {
       this.#isOpen = /** @type {HTMLDetailsElement} */ (event.target).open;
       if (!this.#isOpen) this.#listed = undefined;
       this.#feed.refresh();
     };
-    const evacuate = (/** @type {string} */ led) => () => {
-      this.#unit = led;
-      if (led !== unit) this.#turnTo(undefined);
-      this.#evacuate(led);
-    };
     const others = this.#evacuations.filter(({ id }) => call && id !== call.id);
     return h(
       "section.card.leader",
       { key: "leader", "aria-label": "Your unit" },
-      leads.map((led) => button("evacuates", ["Evacuate ", quoted(led), "…"], evacuate(led), { key: led })),
+      leads.map((led) => button("evacuates", ["Evacuate ", quoted(led), "…"], () => this.#evacuate(led), { key: led })),
       h(
         "details",
         { key: "roll call", open: this.#isOpen, ontoggle },
-        h("summary", {}, "Who in ", quoted(unit), " is not safe"),
+        h("summary", {}, "Who in ", quoted(this.#units.join(" and ")), " is not safe"),
         h(
           "div",
           {},

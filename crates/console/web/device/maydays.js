@@ -4,7 +4,7 @@ import { Alarm } from "../alarm.js";
 import { explain, isConflict } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote, doubtsOf, lacksRelay } from "../doubt.js";
+import { doubtNote, doubtsOf } from "../doubt.js";
 import { EndedMaydays, endingLines, storyOfEnding } from "../ended-maydays.js";
 import { Feed } from "../feed.js";
 import {
@@ -20,6 +20,7 @@ import {
 } from "../maydays.js";
 import { headline } from "../news.js";
 import { ago, count, HOUR_MS, lastSeen } from "../words.js";
+import { UnitMaydays } from "./unit-reads.js";
 import { Unsent } from "./unsent.js";
 
 /** @import { Contact } from "../contact.js" */
@@ -27,8 +28,6 @@ import { Unsent } from "./unsent.js";
 
 export const CLEARED = "A mayday of yours was cleared";
 
-/** More would take the air that the calls themselves need. */
-const LEADERS_MAYDAYS = 50;
 const LATE_MS = 30_000;
 /** A longer text has no room for more words. */
 const SHORT_TEXT_BYTES = 900;
@@ -55,12 +54,8 @@ export class TeamMaydays {
     () => 0,
   );
   #unitAlarm = new Alarm();
-  #isRelayLost = false;
-  /** @type {Feed<Maydays>} On a leader's radio, those of the unit, which may reach beyond the strike team. */
-  #ofUnit = new Feed(
-    (last) => this.#readUnit(last),
-    (list) => (list && !this.#isRelayLost ? 0 : 3000),
-  );
+  /** On a leader's radio, those of its units, which may reach beyond the strike team. */
+  #ofUnit;
 
   /**
    * @param {Contact} contact
@@ -69,6 +64,11 @@ export class TeamMaydays {
   constructor(contact, fix) {
     this.fix = fix;
     this.contact = contact;
+    this.#ofUnit = new UnitMaydays(contact, () => {
+      const beyond = this.#beyondTeam().map(({ id }) => id);
+      // An older call that a later page has brought is no news.
+      this.#unitAlarm.check(beyond, this.#ofUnit.newest);
+    });
     this.#unsent = new Unsent("maydays", contact.status, withLateness, ({ trouble }, refusal) => {
       // A conflict shows that an earlier try was saved, without the words on its lateness.
       this.#refusal = trouble && refusal && !isConflict(refusal) ? explain(refusal) : "";
@@ -120,22 +120,10 @@ export class TeamMaydays {
     return list;
   }
 
-  /** @param {Maydays | undefined} last */
-  async #readUnit(last) {
-    const [unit] = this.contact.status.leads ?? [];
-    if (!unit) return undefined;
-    const list = await readMaydays(last, LEADERS_MAYDAYS, unit);
-    this.#isRelayLost = lacksRelay(list, unit);
-    // No call may leave the page just because the relay has.
-    if (this.#isRelayLost) return last;
-    this.#unitAlarm.check(this.#beyondTeam(list).map(({ id }) => id));
-    return list;
-  }
-
-  /** @param {Maydays | undefined} list */
-  #beyondTeam(list) {
+  /** Their ages are as of the team's list, which is read far more often. */
+  #beyondTeam() {
     const known = new Set(this.#feed.value?.maydays.map(({ id }) => id));
-    return list?.maydays.filter((call) => !known.has(call.id) && !this.#isOwn(call)) ?? [];
+    return this.#ofUnit.asOf(this.#feed.at).filter((call) => !known.has(call.id) && !this.#isOwn(call));
   }
 
   /**
@@ -150,18 +138,11 @@ export class TeamMaydays {
   view(hasNotice) {
     const { value: list, at } = this.#feed;
     const own = list?.maydays.filter((call) => this.#isOwn(call)) ?? [];
-    // Ages are shown as of the team's list, which is read far more often.
-    const lag = Math.max(0, this.#ofUnit.at.elapsed - at.elapsed);
-    const aged = (/** @type {number | null} */ age) => (age === null ? null : age + lag);
-    const beyond = this.#beyondTeam(this.#ofUnit.value).map((it) => ({
-      ...it,
-      age_ms: aged(it.age_ms),
-      last_position_age_ms: aged(it.last_position_age_ms),
-    }));
+    const beyond = this.#beyondTeam();
     const others = [...(list?.maydays.filter((call) => !this.#isOwn(call)) ?? []), ...beyond];
     const cleared = list?.cleared?.find(({ id, learned_ms }) => learned_ms < HOUR_MS && !hasNotice(id));
     return [
-      others.length > 0 && this.#others(others, beyond.length > 0 ? this.#ofUnit.value?.unit : undefined),
+      others.length > 0 && this.#others(others, beyond.length > 0 ? this.#ofUnit.units.join(" and ") : undefined),
       this.#waiting(),
       own.length > 0 && this.#own(byCaller(own)),
       own.length === 0 &&
@@ -196,6 +177,7 @@ export class TeamMaydays {
    */
   #others(open, unit) {
     const { value, at } = this.#feed;
+    const { unlisted, isRelayLost } = this.#ofUnit;
     const [callers, radios] = [byCaller(open), countRadios(open)];
     const places = countPlaces(open) > radios && ` from ${countPlaces(open)} places`;
     const way = (/** @type {Mayday} */ call) => {
@@ -230,7 +212,8 @@ export class TeamMaydays {
         "div",
         { tabindex: 0 },
         callers.map(card),
-        unit && this.#isRelayLost && h("p.doubt", {}, "⚠ The relay is out of reach, so these may have been cleared."),
+        unit && unlisted > 0 && h("p.doubt", {}, `⚠ ${count(unlisted, "older mayday")} not listed here.`),
+        unit && isRelayLost && h("p.doubt", {}, "⚠ The relay is out of reach, so these may have been cleared."),
         doubtNote(value, "There may be more."),
       ),
     );
@@ -262,7 +245,7 @@ export class TeamMaydays {
       ),
       revoked
         ? h("p", {}, "Clear it on your new radio, or ask your crew boss to.")
-        : button("", "Clear…", () => askToClear(calls), { "aria-label": "Clear my mayday" }),
+        : button("", "Clear…", () => askToClear(calls, contact), { "aria-label": "Clear my mayday" }),
     ];
     return h(
       "section.own-mayday",
@@ -273,13 +256,18 @@ export class TeamMaydays {
   }
 }
 
-/** @param {Mayday[]} open */
-function askToClear(open) {
+/**
+ * @param {Mayday[]} open
+ * @param {Contact} contact
+ */
+function askToClear(open, contact) {
   ask({
     body: () => [
       heading("Clear your mayday?"),
       wordsOf(open),
       h("p", {}, "This tells every unit that you no longer need help."),
+      contact.isCutOff &&
+        h("p", {}, h("b", {}, "This radio is cut off, so command may go on looking for you. Say it by voice too.")),
     ],
     yes: () => "I no longer need help",
     act: (writer) => clear(writer, open, ""),

@@ -149,6 +149,11 @@ export class Orders {
     return (this.#feed.value ?? []).filter((order) => rank(order) === 0).map(({ id }) => id);
   }
 
+  /** The ids of the orders that are over. */
+  get ended() {
+    return (this.#feed.value ?? []).filter(({ state }) => state !== "standing").map(({ id }) => id);
+  }
+
   get isEvacuating() {
     return this.#mustLeave(this.#feed.value);
   }
@@ -204,8 +209,11 @@ export class Orders {
     return this.#feed.value?.some(({ clears }) => clears === mayday) ?? false;
   }
 
-  /** The cards that must be acted on, and then those that are only news. */
-  view() {
+  /**
+   * The cards that must be acted on, and then those that are only news.
+   * @param {boolean} isCalling Whether this radio has a mayday open.
+   */
+  view(isCalling) {
     const orders = this.#feed.value;
     const list = this.#list;
     const doubted = this.contact.doubtedEvacuations.map(doubtedEvacuationCard);
@@ -215,8 +223,16 @@ export class Orders {
     const isNone = doubted.length === 0 && !list.standing && !orders.some(({ state }) => state === "standing");
     const none = isNone && h("p.empty", { key: "none" }, words);
     const sure = orders.filter((order) => rank(order) === 0).length;
-    const { status } = this.contact;
-    const setting = { status, at: this.#feed.at, answers: this.#answers, fix: this.#fix, isEvacuating: sure > 0 };
+    const { status, isCutOff } = this.contact;
+    const setting = {
+      status,
+      at: this.#feed.at,
+      answers: this.#answers,
+      fix: this.#fix,
+      isEvacuating: sure > 0,
+      isCutOff,
+      isCalling,
+    };
     const cards = orders.map((order) => orderCard(order, this.#entries.get(order.id)?.reason, setting));
     // An evacuation that is sure comes before one that is in doubt.
     const notes = [doubtsOf(list), unlistedNote(list, "Ask your crew boss for them.")];

@@ -22,7 +22,7 @@ export function devicePage(contact) {
   const maydays = new TeamMaydays(contact, fix);
   const news = new News(contact.status);
   const [messages, mates] = [new MessageCards(contact), new Mates(contact.status.node)];
-  const [leader, requests] = [new Leader(contact, fix, orders), new Requests()];
+  const [leader, requests] = [new Leader(contact, fix, orders, news), new Requests()];
   contact.afterEachRead = () => {
     requests.note(contact.status);
     leader.note();
@@ -51,8 +51,8 @@ export function devicePage(contact) {
       contact.status.maybe_capabilities &&
         banner("warn", "Check your capabilities", "Your radio can't tell which were set last. Set them again."),
     );
-    const [{ live, past }, { send, latest, earlier }] = [orders.view(), messages.view()];
-    const asked = requests.view(contact.status);
+    const [{ live, past }, { send, latest, earlier }] = [orders.view(maydays.callers.has(node)), messages.view()];
+    const asked = requests.view(contact.status, orders.ended);
     const over = [...past, ...maydays.endings(news)];
     const main = h(
       "main",
@@ -86,7 +86,7 @@ export function devicePage(contact) {
       h(
         "div.device",
         { class: contact.isLost && "lost" },
-        h("div.reading", {}, bar, warnings, main, soundSwitch(), news.view()),
+        h("div.reading", {}, bar, warnings, main, soundSwitch(), news.view(leader.unheaded)),
         h("div.calling", {}, h("div.callers", {}, calls), h("footer", {}, isLent ? h("div.mayday-room") : call)),
       ),
       ...dialogs(news.overQuestion(), isLent && call),

@@ -35,8 +35,11 @@ export class Requests {
     if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
   }
 
-  /** @param {Status} status */
-  view({ requests = [], chain }) {
+  /**
+   * @param {Status} status
+   * @param {string[]} ended The ids of the orders that are over.
+   */
+  view({ requests = [], chain }, ended) {
     const card = (/** @type {Request} */ request) => {
       const { id, unit, kind, text, state, trying, error, age_ms } = request;
       const isBad = hasFailed(request);
@@ -63,8 +66,18 @@ export class Requests {
     };
     // One that was given must not pass for a later one that was not.
     const sinceGiven = (/** @type {Request} */ it) => (it.id === this.#open?.id ? this.#open.at.elapsed : it.age_ms);
+    const isOver = (/** @type {Request} */ it) => it.kind === "evacuate" && ended.includes(it.order ?? "");
+    /** @type {(refused: Request, place: number) => boolean} Whether the leader's next request has put it right. */
+    const isMended = ({ kind, unit, error }, place) => {
+      const next = requests.slice(0, place).findLast((it) => !it.error);
+      return (
+        kind === "evacuate" && Boolean(error) && next?.state === "given" && next.kind === kind && next.unit === unit
+      );
+    };
     const shown = requests.filter((it, place) =>
-      it.state === "given" ? place === 0 && sinceGiven(it) < GIVEN_SHOWN_MS : it.age_ms < HOUR_MS,
+      it.state === "given"
+        ? place === 0 && sinceGiven(it) < GIVEN_SHOWN_MS && !isOver(it)
+        : it.age_ms < HOUR_MS && !isMended(it, place),
     );
     const isUrgent = (/** @type {Request} */ it) =>
       it.state !== "given" && (it.trying || (it === requests[0] && it.age_ms < FAILED_LEADS_MS));

@@ -143,6 +143,23 @@ export function accountButton(desk, call) {
 }
 
 /**
+ * @param {RollCall} call
+ * @param {{device: string, by: string, text: string}} account
+ * @param {() => boolean} [isRelayed]
+ */
+export function askToTakeBack(call, { device, by, text }, isRelayed) {
+  ask({
+    body: () => [
+      heading("Take back that ", quoted(device), " is safe?"),
+      h("p.reach", {}, quoted(by), " said: ", quoted(text)),
+    ],
+    yes: () => "Take it back",
+    isRelayed,
+    act: (writer) => writer.post(accountPath(call), { names: [device], remove: true }),
+  });
+}
+
+/**
  * For a device's card, while an evacuation's roll call is open.
  * @param {Desk} desk
  * @param {string} name
@@ -151,16 +168,7 @@ export function accountButtonOf(desk, name) {
   const call = desk.tab === "orders" ? desk.rollCall : undefined;
   if (!call || !isLiveEvacuation(call)) return null;
   const account = call.accounted?.find(({ device }) => device === name);
-  const takeBack = () =>
-    ask({
-      body: () => [
-        heading("Take back that ", quoted(name), " is safe?"),
-        h("p.reach", {}, quoted(account?.by ?? ""), " said: ", quoted(account?.text ?? "")),
-      ],
-      yes: () => "Take it back",
-      act: (writer) => writer.post(accountPath(call), { names: [name], remove: true }),
-    });
-  if (account) return button("small", "Not safe after all…", takeBack, { key: "take back" });
+  if (account) return button("small", "Not safe after all…", () => askToTakeBack(call, account), { key: "take back" });
   const isSought = call.not_safe?.some(({ device, why }) => device === name && why !== "mayday");
   return (
     isSought &&

@@ -94,6 +94,8 @@ export class Desk {
   #stories = [];
   /** @type {Status["chain"]} The units that it is also under, while a move is unsaved. */
   #otherChains = [];
+  /** @type {Set<string> | undefined} The orders that had ended when the page opened. */
+  #endedBefore;
   #slot;
   #unitKey = "";
   /** @type {string | undefined} The mayday that the reader is looking at. */
@@ -356,6 +358,7 @@ export class Desk {
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
     const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
+    this.#endedBefore ??= new Set(all.tallies.filter(({ state }) => state !== "standing").map(({ id }) => id));
     const ownLive = all.tallies.filter((order) => isLiveEvacuation(order) && !above.includes(order.issuer));
     const covers = (/** @type {Tally} */ ended) => (/** @type {Tally} */ live) =>
       this.bindsAll(live) || addressee(live) === addressee(ended);
@@ -365,7 +368,8 @@ export class Desk {
       const story = storyOf(order, from);
       const isBesideLive =
         kind === "evacuate" && state === "cancelled" && (this.fromAbove.length > 0 || ownLive.some(covers(order)));
-      return story ? { ...story, ...(isBesideLive && endBesideLive(order)), id } : [];
+      const isOld = state === "cancelled" && this.#endedBefore?.has(id);
+      return story ? { ...story, ...(isBesideLive && endBesideLive(order)), id, isOld } : [];
     });
     this.#alarms.orders.check(this.#stories.filter((story) => this.news.isUnread(story)).map(({ key }) => key));
     this.#allOrders = all.tallies;

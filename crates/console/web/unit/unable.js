@@ -11,16 +11,19 @@ import { addressee } from "../words.js";
 const REREAD_MS = 5000;
 
 export class Unable {
-  /** @type {Map<string, {counts: string, at: number, stories: (Story & {id: string})[]}>} By order. */
+  /** @type {Map<string, {counts: string, at: number, stories: (Story & {id: string, name: string})[]}>} By order. */
   #known = new Map();
   #orders;
   #onChange;
+  #way;
 
   /**
    * @param {() => Tally[]} orders
    * @param {(withdrawn: Story[]) => void} onChange
+   * @param {{read: typeof get, rereadMs: number}} way
    */
-  constructor(orders, onChange) {
+  constructor(orders, onChange, way = { read: get, rereadMs: REREAD_MS }) {
+    this.#way = way;
     this.#orders = orders;
     this.#onChange = onChange;
     this.feed = new Feed(
@@ -37,8 +40,8 @@ export class Unable {
     const [before, known] = [this.stories, new Map()];
     for (const order of this.#orders().filter(({ state, unable }) => state === "standing" && unable > 0)) {
       const [last, counts, at] = [this.#known.get(order.id), `${order.unable} ${order.accepted}`, performance.now()];
-      const isFresh = last?.counts === counts && at - last.at < REREAD_MS;
-      known.set(order.id, isFresh ? last : { counts, at, stories: await storiesOf(order) });
+      const isFresh = last?.counts === counts && at - last.at < this.#way.rereadMs;
+      known.set(order.id, isFresh ? last : { counts, at, stories: await storiesOf(order, this.#way.read) });
     }
     this.#known = known;
     const keys = new Set(this.stories.map(({ key }) => key));
@@ -46,13 +49,17 @@ export class Unable {
   }
 }
 
-/** @param {Tally} order */
-async function storiesOf(order) {
+/**
+ * @param {Tally} order
+ * @param {typeof get} read
+ */
+async function storiesOf(order, read) {
   /** @type {RollCall} */
-  const { id, kind, unable, reasons = {} } = await get(commandPath(order.id), { safety: "false", stale: "ok" });
+  const { id, kind, unable, reasons = {} } = await read(commandPath(order.id), { safety: "false", stale: "ok" });
   const deed = { evacuate: "evacuate", reassign: "move", notice: "follow a notice" }[kind];
   return unable.map((name) => ({
     id,
+    name,
     key: `${id} unable ${name} ${JSON.stringify(reasons[name] ?? "")}`,
     title: `${name} is unable to ${deed}`,
     words: reasons[name] ?? `the order is to ${addressee(order)}`,
