@@ -48,6 +48,13 @@ class BacklogTest(FakeGpsCase):
         eventually(self.latitudes)
         self.assert_is_older_than(made_by, "it passed for new")
 
+    def test_open_a_synchronised_clock_that_is_steadily_ahead_of_the_receiver_gives_a_doubt(self) -> None:
+        self.is_synchronised, self.lags, self.ahead = True, False, timedelta(seconds=-180)
+        self.start_radio()
+        eventually(lambda: len(self.latitudes()) > 5)
+        with self.assertRaisesRegex(AssertionError, "bug 6324"):
+            self.assertIn("clock", str(self.read("status", "--node", DEVICE).get("doubts")), "bug 6324")
+
     def test_a_machine_s_clock_that_is_fast_and_not_synchronised_makes_no_fix_old(self) -> None:
         self.lags, self.ahead = False, timedelta(seconds=-300)
         self.start_radio()

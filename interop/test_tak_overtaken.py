@@ -104,3 +104,16 @@ class OvertakenTest(GatewayCase):
         eventually(lambda: mate.send(mate.position(OUTSIDE)) or self.latitudes().count(OUTSIDE[0]) > 4)
         [mayday] = self.maydays()
         self.assertEqual((mayday["last_position"] or mayday["position"])["lat"], INSIDE[0])
+
+    def test_open_a_second_gateway_moves_no_mayday_that_is_raised_on_the_radio(self) -> None:
+        holder = self.alone()
+        self.start("second", "tak", "--node", DEVICE, "--listen", "127.0.0.1:8088", "--certs", self.memory)
+        mate = self.handset("MATE", 8088)
+        eventually(lambda: mate.send(mate.position(OUTSIDE)) or self.latitudes())
+        eventually(lambda: holder.send(holder.position(INSIDE)) or self.latitudes()[-1] == INSIDE[0])
+        self.run_verb("mayday", "Trapped", "--node", DEVICE)
+        mate.expect("b-a-o-tbl")
+        count = len(self.telemetry())
+        eventually(lambda: mate.send(mate.position(OUTSIDE)) or len(self.telemetry()) > count + 2)
+        with self.assertRaisesRegex(AssertionError, "bug 6321"):
+            self.assertEqual(self.maydays()[0]["last_position"]["lat"], INSIDE[0], "bug 6321")

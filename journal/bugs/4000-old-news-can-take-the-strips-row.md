@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 4000: On a page that has just opened, old news can take the strip's row from new
 
@@ -12,5 +12,8 @@ It is still in that button's list and under **Reports**. An injury that comes on
 ## Cause
 The strip orders its items by when the page first drew each (`news.js`). While a page loads, that is the order in which its reads return. A cancellation has no age to sort by.
 
+## Fix
+A cancellation that the page's first read already has comes after everything else.
+
 ## Test
-None.
+The first in `plain.test.js`, which holds that read until the injury is on show.

@@ -120,6 +120,18 @@ fn a_run_that_is_under_way_at_the_answer_finishes_and_what_it_has_started_is_end
 }
 
 #[test]
+#[should_panic(expected = "bug 6322")]
+fn open_a_run_that_has_failed_is_still_a_fault_after_a_restart() {
+    let mut incident = with_alarm(Some("exit 7"));
+    let id = evacuate(&incident);
+    await_fault(&incident, Some("exit status: 7"));
+    incident.ok(&format!("cancel {id} --wait"));
+    incident.stop(DEVICE, Signal::TERM);
+    incident.start(DEVICE);
+    assert!(incident.ok(&format!("status {DEVICE}")).contains("alarm may not sound"), "bug 6322");
+}
+
+#[test]
 fn the_service_lets_an_alarm_reach_a_sound_server() {
     let unit = include_str!("../../../packaging/echelon@.service");
     let families = unit.lines().filter_map(|line| line.strip_prefix("RestrictAddressFamilies="));

@@ -51,6 +51,7 @@ fn no_verb_covers_an_unable_unseen_or_takes_an_old_route_or_a_spare_for_the_pres
     incident.until(&format!("orders {old}"), |call| call["reasons"][DEVICE] == "Stuck");
     let account = format!("account {old} {DEVICE} {MATE} --text voice");
     incident.refused(&account, "Stuck");
+    incident.refused(&format!("account {old} {MATE} --text per {DEVICE}"), "put the text in quotes");
     assert!(incident.ok(&format!("{account} --despite-unable")).contains("UNABLE: Stuck"));
 
     let new =

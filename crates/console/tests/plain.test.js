@@ -2,14 +2,14 @@
 
 import assert from "node:assert/strict";
 import { afterEach, test } from "node:test";
-import { assertUnsaid, cancelAll, clearMaydays, json, open, rig, until, useIncident } from "./incident.js";
+import { assertUnsaid, cancelAll, clearMaydays, json, open, rig, until, untilPlaced, useIncident } from "./incident.js";
 import { loaded } from "./pace.js";
 import { assertAccessible, button, PHONE, see } from "./rig.js";
 import { seeInView } from "./screens.js";
 
 useIncident();
 afterEach(async () => {
-  await clearMaydays("Ortiz");
+  await clearMaydays("Ortiz", "Baker", "Chen");
   cancelAll();
 });
 
@@ -92,4 +92,55 @@ test("a browser that is too old says so", async () => {
   await page.addInitScript("delete Array.prototype.toSorted");
   await page.goto(rig.run("console", "--node", "Ortiz"));
   await seeInView(page, /This browser is too old/);
+});
+
+test("with no relay, a team-mate's mayday is not shown as surely open", async () => {
+  rig.run("mayday", "Trapped", "--node", "Baker");
+  const ortiz = await open("Ortiz", { "/v1/status": { chain: [{ unit: "Engine 7", in_reach: false }] } });
+  await see(ortiz.getByRole("region", { name: "Maydays of your team-mates" }), "these may have been cleared");
+});
+
+test("a cancelled evacuation still lists who was not safe", async () => {
+  rig.run("cancel", json("order", "evacuate", "Valley", "Called off", "--wait").id, "--wait");
+  const ic = await open("ic");
+  await ic.locator("button.order", { hasText: "Called off" }).click();
+  await button(ic, "3 Not safe").click();
+  for (const _ of ["under way", "new", "drawn"]) await ic.waitForResponse("**/v1/commands/*");
+  await ic.getByRole("button", { name: "3 Not safe", pressed: true }).waitFor();
+});
+
+test("a leader's page shows no id, and says when it has no position to give as a zone", async () => {
+  rig.run("lead", "Chen", "--of", "Valley");
+  const requests = [{ id: "R", unit: "Valley", kind: "cancel", text: "an.id", state: "given", age_ms: 0 }];
+  const chen = await open("Chen", { "/v1/status": { leads: ["Valley"], requests } }, PHONE);
+  await see(chen, "Given: your cancellation");
+  await assertUnsaid(chen, /an\.id/);
+  await button(chen, "Evacuate Valley…").tap();
+  await chen.getByText("Give a zone").tap();
+  await see(chen, "Your radio has no position, so type one");
+});
+
+/**
+ * For an open bug, which keeps these words from ever coming.
+ * @param {import("playwright-core").Locator} words
+ */
+const expectMissing = (words, timeout = 2000) =>
+  assert.rejects(words.first().waitFor({ timeout }), { name: "TimeoutError" });
+
+test("open_6323: a question warns of a zone that is far from everyone", async () => {
+  rig.run("emit", "--node", "Ortiz", "--position", "39.8,-121.5");
+  await untilPlaced({ Ortiz: 39.8 });
+  const ic = await open("ic");
+  await button(ic, "Evacuate everyone…").click();
+  await ic.getByText("Give a zone").click();
+  await ic.getByRole("textbox", { name: "Zone" }).fill("39.8, 121.5");
+  await expectMissing(ic.getByRole("dialog").getByText(/\d km/));
+});
+
+test("open_4131: a leader's phone tells of someone who falls silent, with the roll call shut", async () => {
+  rig.run("lead", "Chen", "--of", "Valley");
+  json("order", "evacuate", "Valley", "Leave", "--wait");
+  const not_safe = [{ device: "Baker", why: "silent", silent_ms: 70_000 }];
+  const chen = await open("Chen", { "/v1/commands/[^/]+": { not_safe } }, PHONE);
+  await expectMissing(chen.getByText("Baker is silent"), 12_000);
 });

@@ -112,7 +112,9 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         CommandState::Expired if is_missing => {
             ended("ENDED") + " The radio no longer holds it, and did not see how it ended."
         }
-        CommandState::Expired => ended("ENDED"),
+        CommandState::Expired => {
+            ended("ENDED") + &order.note.as_ref().map(|note| format!(" {note}")).unwrap_or_default()
+        }
         CommandState::Standing => {
             let mut hint =
                 if can_answer { format!(" Answer ACCEPT {number} or UNABLE {number}.") } else { String::new() };
@@ -287,6 +289,12 @@ mod tests {
             let text = order(&repeat, &Book::default(), true);
             assert!(text.starts_with(&format!("{applied}\nREPEAT: ")) && text.contains(words), "{text}");
         }
+    }
+
+    #[test]
+    fn an_order_that_has_expired_keeps_the_nodes_note() {
+        let expired = Command { note: Some("Ask your crew boss.".into()), ..command(1, CommandState::Expired) };
+        assert!(order(&expired.into(), &Book::default(), true).contains("Ask your crew boss."));
     }
 
     #[test]

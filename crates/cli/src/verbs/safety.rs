@@ -1,12 +1,38 @@
 //! Accounts for people, and shows who is safe from an evacuation.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use echelon_api::{Accounted, ErrorCode, NewAccount, NotSafe, Request, RollCall, SafeAnswer, WhyNotSafe};
 use echelon_daemon::CallError;
 
 use super::KeyArg;
 use crate::output::{age, last_position, line, table};
 use crate::session::{SessionArgs, call};
+
+/// A name that follows `--text`, when the account has its names or its kind already. It is probably a word that lacks its quotes.
+struct StrayWord(Option<String>);
+
+impl clap::FromArgMatches for StrayWord {
+    fn from_arg_matches(matches: &clap::ArgMatches) -> Result<Self, clap::Error> {
+        let places = Vec::from_iter(matches.indices_of("names").into_iter().flatten());
+        let after = matches.index_of("text").and_then(|text| places.iter().position(|&place| place > text));
+        let stray = after.filter(|&first| first > 0 || matches.contains_id("kind"));
+        Ok(Self(stray.and_then(|first| matches.get_many("names")?.nth(first).cloned())))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|stray| *self = stray)
+    }
+}
+
+impl clap::Args for StrayWord {
+    fn augment_args(verb: clap::Command) -> clap::Command {
+        verb
+    }
+
+    fn augment_args_for_update(verb: clap::Command) -> clap::Command {
+        verb
+    }
+}
 
 #[derive(clap::Args)]
 pub struct AccountArgs {
@@ -28,13 +54,20 @@ pub struct AccountArgs {
     #[arg(long, conflicts_with = "remove")]
     despite_unable: bool,
     #[command(flatten)]
+    stray: StrayWord,
+    #[command(flatten)]
     key: KeyArg,
     #[command(flatten)]
     session: SessionArgs,
 }
 
 pub fn account(args: AccountArgs) -> Result<()> {
-    let AccountArgs { id, names, kind, text, remove, despite_unable, key, session } = args;
+    let AccountArgs { id, names, kind, text, remove, despite_unable, stray, key, session } = args;
+    if let Some(word) = stray.0 {
+        bail!(
+            "nothing was saved, as {word:?} follows --text. If it is a name, put it before that. If not, put the text in quotes"
+        );
+    }
     let (session, seen_unable) = (session.open()?, (!despite_unable && !remove).then(Default::default));
     let account = NewAccount { names, kind, text: text.unwrap_or_default(), remove, seen_unable };
     let saved =

@@ -130,7 +130,9 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
         answerButton(answers, order, "unable", "Unable", given),
         kind === "evacuate" && safeButton(answers, order, given),
       ),
-    isStanding && why && h("p", { key: "reason" }, "Your reason: ", quoted(why)),
+    isStanding &&
+      why &&
+      h("p", { key: "reason" }, given ? "Your reason: " : "Your reason on the old route: ", quoted(why)),
     isStanding &&
       given === "safe" &&
       h(

@@ -159,7 +159,11 @@ export class Leader {
   }
 
   #zoneField() {
-    return zoneField("Where I am", (take) => take(this.fix.now?.position));
+    const { now } = this.fix;
+    const note = now
+      ? `That is your radio's position from ${ago(now.age)}.`
+      : "Your radio has no position, so type one.";
+    return zoneField("Where I am", (take) => take(this.fix.now?.position), note);
   }
 
   /** @param {string} unit */

@@ -214,6 +214,9 @@ export class TeamMaydays {
         callers.map(card),
         unit && unlisted > 0 && h("p.doubt", {}, `⚠ ${count(unlisted, "older mayday")} not listed here.`),
         unit && isRelayLost && h("p.doubt", {}, "⚠ The relay is out of reach, so these may have been cleared."),
+        this.contact.status.chain[0]?.in_reach === false &&
+          !(unit && isRelayLost) &&
+          h("p.doubt", { key: "no relay" }, "⚠ Your crew's relay is out of reach, so these may have been cleared."),
         doubtNote(value, "There may be more."),
       ),
     );

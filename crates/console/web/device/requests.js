@@ -41,7 +41,9 @@ export class Requests {
    */
   view({ requests = [], chain }, ended) {
     const card = (/** @type {Request} */ request) => {
-      const { id, unit, kind, text, state, trying, error, age_ms } = request;
+      const { id, unit, kind, state, trying, error, age_ms } = request;
+      // That of a cancellation is an id, which no page shows.
+      const text = kind === "cancel" ? "" : request.text;
       const isBad = hasFailed(request);
       // The strip of news may have room for the first words alone.
       const outcome = { given: "Given", not_sent: "NOT SENT", unknown: "MAY NOT BE SENT" }[state];

@@ -88,6 +88,8 @@ export function askToAccount(call, names, { by, latest, picture, isRelayed }) {
       ),
       h("div.ticks", { role: "group", "aria-label": "Those who are safe" }, boxes()),
       unableNote(),
+      names.length === 0 &&
+        h("p", { key: "none" }, "None of those who are not safe is in the chosen unit. Choose another."),
       offered.length > 1 &&
         h(
           "div.chips",

@@ -418,7 +418,8 @@ export class Desk {
         call = { ...call, safe: undefined, accounted: undefined, not_safe: undefined, safe_answers: undefined };
       }
       // Once an evacuation has ended, what matters is who has yet to hear of that.
-      if (this.order === order && this.part === "not_safe" && !(call.not_safe && call.state !== "cancelled"))
+      const isJustCancelled = call.state === "cancelled" && !(last?.id === order && last.state === "cancelled");
+      if (this.order === order && this.part === "not_safe" && (!call.not_safe || isJustCancelled))
         this.part = "pending";
       // One who has not moved may have answered, so only the names give the count of those who have not.
       if (call.kind === "reassign" && !call.applied_names) call = await read(true);

@@ -39,8 +39,9 @@ export function zoneOnMap(desk) {
 /**
  * @param {string} label Of the button that spares typing it.
  * @param {(take: (point: Position | undefined) => void) => void} pick
+ * @param {string} [note] About what that button gives.
  */
-export function zoneField(label, pick) {
+export function zoneField(label, pick, note) {
   const take = (/** @type {Position | undefined} */ point) => {
     const field = document.querySelector("dialog [name=zone]");
     if (point && field instanceof HTMLInputElement) field.value = place(point);
@@ -63,6 +64,7 @@ export function zoneField(label, pick) {
       input,
       button("small", label, () => pick(take)),
     ),
+    note && h("p.note", {}, note),
   );
 }
 

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod conditions;
+mod cut_off;
 mod forged;
 mod judged;
 mod leavers;
