@@ -150,8 +150,8 @@ test("a safe that waits for the radio outlasts a reload, and is dropped after a 
     await see(page, "has not confirmed this answer");
     await page.reload();
     if (hasCalled) rig.run("mayday", "Trapped", "--node", "Ortiz");
-    if (hasCalled) await see(page, "has said something else since");
     await page.unroute("**/reply");
+    if (hasCalled) await see(page, "has said something else since");
     if (!hasCalled) await see(page, "You said that you are safe: Zone 1 · 4 people");
     assert.equal(json("orders", id, "--node", "Ortiz").accepted, hasCalled ? 0 : 1);
     rig.run("cancel", id, "--wait");
