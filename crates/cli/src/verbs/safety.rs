@@ -36,6 +36,9 @@ impl clap::Args for StrayWord {
 
 #[derive(clap::Args)]
 pub struct AccountArgs {
+    // It must be read before the names are taken.
+    #[command(flatten)]
+    stray: StrayWord,
     /// The evacuation
     id: String,
     /// The devices whose holders are safe
@@ -53,8 +56,6 @@ pub struct AccountArgs {
     /// Cover even those of the names who have answered `unable`, once you have read why
     #[arg(long, conflicts_with = "remove")]
     despite_unable: bool,
-    #[command(flatten)]
-    stray: StrayWord,
     #[command(flatten)]
     key: KeyArg,
     #[command(flatten)]
