@@ -150,7 +150,7 @@ export function orderCard(order, reason, { status, at, answers, fix, isEvacuatin
       given === "accepted" &&
       kind === "evacuate" &&
       isCalling &&
-      h("p", { key: "calling" }, "While your mayday is up, “I am safe” counts only as Accepted."),
+      h("p", { key: "calling" }, "With a mayday open, “I am safe” counts only as Accepted."),
     mayAnswer &&
       given === "unable" &&
       !answers.unsaved(id) &&
