@@ -70,3 +70,46 @@ Simulations run beside tests that have deadlines in real time. At nice 19 a thre
 We first put the builds there too, which was wrong. A writer that gets no CPU holds the file system's locks: eight of them on one core stalled another process's fsync for up to 1.5 s at nice 19, and 2.6 s in the idle class, in one trial each.
 
 The longest test is `long_items::an_issuer_sweeps_all_that_has_ended_however_many_commands_stand_in_between`, at over ten minutes on a busy machine. We had guessed that a lone division's search for relays slowed it. A profile of five seconds says otherwise: 58% is `Framing::role`, which looks through a link's whole backlog of 17,000 notices twice for each frame, and 26% is the tick. An index of evacuations would remove only one of those scans, and was not built.
+
+## Eight cores
+
+CI moved from 32 cores to 8, with a limit of 90 minutes. The same script took 133 there, beside other work. Its Rust tests took 456 minutes of CPU, and its build folder 23 GB.
+
+### Where the time went
+
+Each of the 2,433 tests in virtual time was timed in a process of its own, on 32 cores. Seven were still running when the times were taken, and are among the slow ones below.
+
+| tests that take under | how many | minutes of CPU |
+| ---: | ---: | ---: |
+| 3 s | 2,034 | 14 |
+| 10 s | 2,225 | 32 |
+| 20 s | 2,296 | 49 |
+| 30 s | 2,332 | 64 |
+
+So one test in eighteen took over five sixths of the time. The manual already called a test over 20 s slow, but only 47 were marked. Now they all are, and they make up the stage `long`. No test lost a seed, a step or a limit.
+One that is over 20 s stays in CI, as its sample of nets: `some_seeds_on_nets_show_nothing_wrong`.
+
+The builds are the floor that is left. These are minutes of CPU, on a busy machine:
+
+| build | minutes |
+| --- | ---: |
+| the release | 34 |
+| the libraries for the tests | 33 |
+| the tests | 31, of which the node's own unit tests are the longest single job |
+
+### Options
+
+| choice | why, or why not |
+| --- | --- |
+| No line tables in the tests' build | Chosen. The programs and libraries take 2.1 GB, and the compiler's cache 3.6 more, which CI turns off. A panic still gives its file and line |
+| One program for all suites | Not tried. It would save links, but those are cheap without line tables, and each edit would build every area |
+| `opt-level = 1` for our own crates | The libraries and the program then built in 10 minutes of CPU, on built dependencies. It is good for a quick turn on one test, but slows every simulation, so CI keeps 2. By how much was not measured |
+| A list of slow tests in one file | Rejected. `#[ignore]` also works with plain `cargo test`, and moves with its test |
+| `cargo nextest` | Chosen, though it was passed over before. It keeps one test on each core across all programs, where the script started every program at once with a thread for each core. It also packs the tests for a machine that can't build |
+| Simulations after the stages in real time | They would add six minutes or more. The stages in real time mostly wait, so the simulations run beside them, pinned to half of the cores and in the idle class |
+
+The tests of the checker, the node and the other crates that use no clock moved from `tests` to `simulations`, so they no longer compute beside real processes at the same priority.
+
+### A wrong guess
+
+We took the dependence of `test-build` on `clippy` for needless, and removed it. Both lock the same folder, so one waited anyway. The tests now go first, as they have the longest single job.
