@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use echelon_incident::{DepartureId, NodeId, Topology};
+use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::{Account, AccountId, Entry, IdSet, Join, Said, fingerprint};
@@ -81,6 +81,8 @@ impl Receipts {
     pub const CREWS_ASKED: u8 = 50;
     /// The [marks](Self::mark_of) of the departures that are proved to be earlier than an evacuation which does not name them.
     pub const EARLIER_DEPARTURES: u8 = 51;
+    /// The same rung has the marks of what a post has found in cards that the issuer is not sent.
+    pub const FINDINGS: u8 = Self::EARLIER_DEPARTURES;
     /// Those who have said "safe", knowing of no setback. Any later answer of theirs counts in its place.
     pub const SAFE: u8 = 52;
     pub const RUNGS: u8 = 53;
@@ -95,9 +97,9 @@ impl Receipts {
     /// These are matters of the call sign, so a new radio inherits them.
     pub const INHERITED: [u8; 3] = [Self::OVERRULED, Self::MOVED, Self::CARRIED_OFF];
 
-    /// A number that stands for a departure in a set.
-    pub fn mark_of(departure: DepartureId) -> u32 {
-        Self::MARKS.start + (fingerprint(&departure) % Self::MARKS.len() as u64) as u32
+    /// A number that stands for a departure or a finding in a set.
+    pub fn mark_of(fact: impl Serialize) -> u32 {
+        Self::MARKS.start + (fingerprint(&fact) % Self::MARKS.len() as u64) as u32
     }
 
     pub fn is_of_devices(rung: u8) -> bool {

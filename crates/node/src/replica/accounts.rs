@@ -5,7 +5,7 @@ use std::sync::Arc;
 use echelon_crdt::{Account, CommandId, Ground, Incarnation, Receipts, Safe, Track, TrackId};
 use echelon_incident::NodeId;
 
-use super::{Interest, Replica};
+use super::{Finding, Interest, Replica};
 use crate::signing::Statement;
 
 /// A unit is refused past this many for one order. Others take twice as many of it, as a lost disk may have given some.
@@ -57,16 +57,21 @@ impl Replica {
         self.amendments.with_replaced(device).any(|radio| self.maydays.open_of(radio).next().is_some())
     }
 
-    /// A removal counts from any unit. An account needs one that is or has been above the order's issuer, or any radio that the
-    /// device's holder has had.
+    /// A removal counts from any unit. An account needs one that is or has been above the order's issuer, or the device's holder.
     pub fn counts_for(&self, id: CommandId, account: &Account, device: NodeId) -> bool {
-        let is_above = |node| self.tree().has_ever_commanded(account.unit, node);
+        account.is_removal
+            || self.tree().has_ever_commanded(account.unit, id.issuer())
+            || self.has_been_above(account.unit, device)
+            || self.has_finding(id, Finding::WasAbove(account.unit, device))
+    }
+
+    /// By the cards that are held, of any radio that the device's holder has had.
+    pub fn has_been_above(&self, unit: NodeId, device: NodeId) -> bool {
+        let is_above = |node| self.tree().has_ever_commanded(unit, node);
         let was_above = |radio| {
             is_above(self.crew_of(radio)) || self.card(radio).past.visits.0.iter().any(|visit| is_above(visit.crew))
         };
-        account.is_removal
-            || is_above(id.issuer())
-            || self.amendments.with_replaced(self.amendments.current_radio(device)).any(was_above)
+        self.amendments.with_replaced(self.amendments.current_radio(device)).any(was_above)
     }
 
     /// Whether an account names a radio that the device's holder has had. A call sign that has gone home may be given to anyone.

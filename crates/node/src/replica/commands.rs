@@ -1,6 +1,7 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
 mod evacuation;
+mod findings;
 mod followed;
 mod old_reassignments;
 mod routes;
@@ -15,6 +16,7 @@ use echelon_crdt::{
 };
 use echelon_incident::{NodeId, Topology};
 
+pub use self::findings::Finding;
 pub(super) use self::followed::TakenAlong;
 use super::Replica;
 use crate::replica::repack::repack;

@@ -39,6 +39,7 @@ use amendments::Amendments;
 pub use amendments::NAME_WAIT;
 use borders::Borders;
 pub use check::{Breach, Checked, Invariant};
+pub use commands::Finding;
 use echelon_crdt::{
     Card, CommandId, CommandLog, Gaps, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps,
     Time, Track, TrackId, Values,

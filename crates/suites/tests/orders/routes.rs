@@ -3,6 +3,7 @@
 mod answers;
 mod audience;
 mod ends;
+mod open;
 mod people;
 mod rivals;
 mod setbacks;

@@ -126,7 +126,7 @@ impl Replica {
     /// division, which then gets no more of their cards. So they stay on until a post says that they [went home](Receipts::WENT_HOME).
     pub fn retirees_taken_along(&self, id: CommandId) -> Vec<(NodeId, IdSet)> {
         let retired = self.taken_along(id).intersection(self.tree().retired());
-        let open = retired.minus(self.amendments.shut_out()).minus(&self.rung_of(id, Receipts::WENT_HOME));
+        let open = retired.minus(self.amendments.shut_out()).minus(&self.gone_home(id));
         let departures = if open.is_empty() { Vec::new() } else { self.later_departures(id) };
         let serving = departures.into_iter().filter(|(departure, _)| !self.tree().is_retired(departure.crew));
         serving.map(|(departure, radios)| (departure.crew, radios.intersection(&open))).collect()

@@ -50,6 +50,21 @@ impl Replicating<'_> {
         self.send_maydays_of_those_out(&account.devices);
     }
 
+    /// At every tick, as the card that proves an account may come after it.
+    pub(super) fn vouch_for_accounts(&mut self) {
+        let (replica, tree) = (&*self.replica, self.replica.tree());
+        let of_units = tree
+            .is_post(self.me)
+            .then(|| replica.evacuations())
+            .into_iter()
+            .flatten()
+            .filter(|(id, _)| !tree.is_post(id.issuer()));
+        let findings = of_units.map(|(id, _)| (id, replica.findings_for_accounts(id)));
+        for (id, marks) in Vec::from_iter(findings.filter(|(_, marks)| !marks.is_empty())) {
+            self.merge_receipts(id, Receipts::FINDINGS, &marks, None);
+        }
+    }
+
     /// These have just come to count as safe or accounted for. A unit that one of them has left lacks its open maydays.
     pub(super) fn send_maydays_of_those_out(&mut self, devices: &IdSet) {
         let replica = &*self.replica;

@@ -39,6 +39,9 @@ impl Replicating<'_> {
         self.saver.note_receipts(self.now, self.replica, id, rung, &new);
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);
+        if let Some(recorder) = self.saver.units_recorder().filter(|_| rung == Receipts::FINDINGS) {
+            recorder.review_accounts(self.now, self.replica, None);
+        }
         if !Receipts::is_of_devices(rung) {
             return;
         }

@@ -1,6 +1,6 @@
 //! Whom an evacuation binds, where it is sent and who is on its roll are the same for every route.
 
-use echelon_api::{Answer, Area, WhyNotSafe};
+use echelon_api::{Answer, Area, NewAccount, WhyNotSafe};
 
 use super::answers::{account_for, not_safe, say};
 use super::*;
@@ -197,4 +197,51 @@ fn someone_who_has_left_gets_the_new_route_again_on_a_disk_that_has_only_the_old
     cluster.restart(DEVICE, disk);
     cluster.run_for(2 * MINUTE);
     assert_eq!(shown(&mut cluster, DEVICE), [new]);
+}
+
+#[test]
+fn the_issuer_counts_an_account_from_a_crew_that_it_never_hears_of() {
+    let (mut cluster, id) = evacuated("2x1x1x1", "d1", evacuation("d1"));
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.relink(CREW, "d2-s1");
+    cluster.run_for(MINUTE);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    go_to(&mut cluster, DEVICE, "d2-s1-c1");
+    let account = NewAccount { names: vec![DEVICE.to_owned()], text: "by voice".to_owned(), ..NewAccount::default() };
+    cluster.call("d2-s1-c1", Request::Account { id: id.clone(), account, key: None }).unwrap();
+    cluster.expect("it counts", |it| it.at("d1").roll_call(&id).not_safe.unwrap().is_empty());
+}
+
+#[test]
+fn the_issuer_awaits_a_released_radio_whenever_the_posts_do() {
+    let mut cluster = Cluster::changing("2x1x3x1", false, &[], 1);
+    cluster.run_for(20 * SECOND);
+    let ridge = cluster.cut(STRIKE);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.kill("d1");
+    cluster.mend(ridge);
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.relink(CREW, "d2-s1");
+    cluster.run_for(MINUTE);
+    go_to(&mut cluster, DEVICE, "d2-s1-c1");
+    cluster.kill(DEVICE);
+    cluster.call("ic", retirement("d2-s1-c1", true)).unwrap();
+    cluster.start("d1", StartDisk::Kept);
+    let expect_awaited = |cluster: &mut Cluster, is_awaited: bool| {
+        cluster.run_for(2 * MINUTE);
+        for node in ["ic", "d1"] {
+            assert_eq!(cluster.at(node).roll_call(&id).pending.contains(&DEVICE.to_owned()), is_awaited, "on {node}");
+        }
+    };
+    expect_awaited(&mut cluster, false);
+    let ridge = cluster.cut(DEVICE);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.walk(DEVICE, "d2-s1-c2");
+    cluster.call(DEVICE, place("d2-s1-c2")).unwrap();
+    cluster.set_disk_full(DEVICE, true);
+    cluster.mend(ridge);
+    expect_awaited(&mut cluster, true);
+    cluster.kill(DEVICE);
+    cluster.call("ic", retirement("d2-s1-c2", true)).unwrap();
+    expect_awaited(&mut cluster, false);
 }

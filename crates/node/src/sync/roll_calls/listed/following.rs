@@ -7,6 +7,7 @@ use echelon_crdt::{CommandId, IdSet, Receipts};
 use echelon_incident::{Cause, Departure, NodeId, Tier, TreeChange};
 
 use crate::peer::Part;
+use crate::replica::Finding;
 use crate::sync::Replicating;
 
 impl Replicating<'_> {
@@ -45,6 +46,7 @@ impl Replicating<'_> {
         Vec::from_iter(self.replica.evacuations_in_force().map(|(id, _)| id))
             .into_iter()
             .for_each(|id| self.bind_holders(id));
+        self.vouch_for_accounts();
         self.replica.unheard.crews().iter().for_each(|crew| self.replica.review_unheard_in(NodeId(crew)));
         let are_weighed = std::mem::replace(&mut self.state.roll_calls.are_departures_weighed, true);
         let all = self.replica.evacuations().take_while(|_| !self.replica.tree().departures().is_empty());
@@ -67,9 +69,16 @@ impl Replicating<'_> {
         let heard = replica.retirees_taken_along(id).into_iter().filter(|&(crew, _)| self.progress.heard.has(crew));
         let confirming = if replica.commands()[&id].cancel.is_some() { Receipts::ENDED } else { Receipts::APPLIED };
         let awaited = IdSet::union(heard.map(|(_, radios)| radios)).minus(&replica.rung_of(id, confirming));
-        if !awaited.is_empty() {
-            self.merge_receipts(id, Receipts::WENT_HOME, &awaited.minus(&replica.leaving()), None);
+        let went = replica.rung_of(id, Receipts::WENT_HOME).minus(&replica.rung_of(id, confirming));
+        if awaited.is_empty() && went.is_empty() {
+            return;
         }
+        let (leaving, home) = (replica.leaving(), replica.gone_home(id));
+        let going = awaited.minus(&leaving);
+        let turning = IdSet::union([&going, &home.intersection(&replica.staying_on())]).intersection(&went);
+        let turn = |radio| Receipts::mark_of(Finding::Turned(radio, replica.turns_of(id, radio)));
+        self.merge_receipts(id, Receipts::FINDINGS, &turning.iter().map(NodeId).map(turn).collect(), None);
+        self.merge_receipts(id, Receipts::WENT_HOME, &going, None);
     }
 
     /// Whoever has shown an evacuation is bound by each route that is in force. Those who hold the roll call record that where the
