@@ -22,4 +22,4 @@ Models testing real processes from outside, and reading the manual's limits.
 If the last route's issuer is gone for good, the earlier orders are never swept. A second write to one evacuation waits for one more fsync. The labels change the wire.
 
 ## Test
-`orders/routes/ends.rs`. The huddle has no test of its own.
+`orders/routes/ends.rs`, and `a_call_off_reaches_a_mate_that_has_the_withdrawal_of_each_route`.

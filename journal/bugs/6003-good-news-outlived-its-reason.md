@@ -17,4 +17,4 @@ Models testing real processes from outside.
 If the radio that a thief revoked is later revoked again while silent, the old rung counts again.
 
 ## Test
-`no_account_passes_from_someone_who_has_gone_home_to_a_newcomer_with_that_call_sign`, `a_route_that_replaces_only_a_retry_takes_the_first_try_off_every_radio` and `a_retry_that_outlasts_its_first_try_awaits_a_radio_that_has_only_that`. The first row has no test of its own.
+`a_radio_whose_revocation_is_void_is_outside_only_while_it_is_heard`, `no_account_passes_from_someone_who_has_gone_home_to_a_newcomer_with_that_call_sign`, `a_route_that_replaces_only_a_retry_takes_the_first_try_off_every_radio` and `a_retry_that_outlasts_its_first_try_awaits_a_radio_that_has_only_that`.

@@ -92,7 +92,7 @@ impl Drafting<'_> {
                 _ => false,
             };
             if let Some(body) = entry.body.as_ref().filter(|_| is_due && self.may_show(id)) {
-                self.draft_line(draft, LineKind::Repeat, id, body);
+                self.draft_line(draft, LineKind::OrderUnknown, id, body);
                 self.draft_receipts_for(draft, id);
             }
         }

@@ -78,6 +78,30 @@ fn a_cancellation_and_a_new_route_reach_a_mate_that_has_the_old_order() {
 }
 
 #[test]
+fn a_call_off_reaches_a_mate_that_has_the_withdrawal_of_each_route() {
+    let mut cluster = crews(3, 0.0, 1);
+    let old = cluster.at("d1").evacuate(CREW);
+    cluster.run_for(MINUTE);
+    let apart = cluster.cut("d1");
+    let change = NewCommand { replaces: vec![old], ..evacuation("") };
+    let routes = ["ic", "d1"].map(|unit| (unit, cluster.at(unit).issue(change.clone())));
+    cluster.mend(apart);
+    cluster.run_for(MINUTE);
+    let apart = cluster.cut("d1");
+    routes.iter().for_each(|(unit, id)| _ = cluster.call(unit, cancel(id)).unwrap());
+    cluster.mend(apart);
+    cluster.run_for(MINUTE);
+    let cut = miss(&mut cluster, DEVICE);
+    cluster.call("ic", cancel(&routes[0].1)).unwrap();
+    expect_receipts(&mut cluster, &routes[0].1, &[DEVICE]);
+    leave_relays(&mut cluster, 3);
+    cluster.mend(cut);
+    cluster.expect("it is off", |it| {
+        routes.iter().all(|(_, id)| it.at(DEVICE).entries_for(id).contains(&EntryType::Cancelled))
+    });
+}
+
+#[test]
 fn a_mate_that_knows_of_the_cancellation_never_takes_the_order_from_one_that_does_not() {
     let mut cluster = crews(3, 0.0, 1);
     let first = miss(&mut cluster, MATE);

@@ -128,6 +128,28 @@ fn no_fix_spares_the_new_radio_of_someone_who_has_been_told_to_leave() {
 }
 
 #[test]
+fn a_radio_whose_revocation_is_void_is_outside_only_while_it_is_heard() {
+    let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
+    stay_at(&mut cluster, OUTSIDE, 20);
+    let id = cluster.at("ic2").issue(drainage());
+    stay_at(&mut cluster, OUTSIDE, 10);
+    assert_eq!(cluster.at("ic").roll_call(&id).outside, Some(1));
+    cluster.cut(DEVICE);
+    revoke(&mut cluster, DEVICE);
+    cluster.run_for(MINUTE);
+    let ic = cluster.id("ic");
+    cluster.start_new("ic", &cluster.authority().replace_post(ic, 7, None).to_text());
+    cluster.run_for(2 * MINUTE);
+    let read = |query| cluster.call("ic2", Request::Deeds { name: "ic".to_owned(), query }).map(body_of!(Deeds));
+    let serial = echelon_api::Deeds::read_whole(1, read).unwrap().serial;
+    for part in cluster.authority().revoke_post(ic, serial, &[]) {
+        cluster.call("ic2", warrant(&part)).unwrap();
+    }
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(cluster.at("ic2").roll_call(&id).pending, [DEVICE]);
+}
+
+#[test]
 fn someone_who_has_left_the_area_by_one_rival_gets_the_other() {
     let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
     stay_at(&mut cluster, OUTSIDE, 20);
@@ -216,10 +238,10 @@ fn the_issuer_counts_an_account_from_a_crew_that_it_never_hears_of() {
 fn the_issuer_awaits_a_released_radio_whenever_the_posts_do() {
     let mut cluster = Cluster::changing("2x1x3x1", false, &[], 1);
     cluster.run_for(20 * SECOND);
-    let ridge = cluster.cut(STRIKE);
+    ["d1", STRIKE].into_iter().for_each(|unit| _ = cluster.cut(unit));
     let id = cluster.at("d1").evacuate("d1");
     cluster.kill("d1");
-    cluster.mend(ridge);
+    cluster.heal();
     cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
     cluster.relink(CREW, "d2-s1");
     cluster.run_for(MINUTE);
@@ -230,7 +252,8 @@ fn the_issuer_awaits_a_released_radio_whenever_the_posts_do() {
     let expect_awaited = |cluster: &mut Cluster, is_awaited: bool| {
         cluster.run_for(2 * MINUTE);
         for node in ["ic", "d1"] {
-            assert_eq!(cluster.at(node).roll_call(&id).pending.contains(&DEVICE.to_owned()), is_awaited, "on {node}");
+            let roll = cluster.at(node).roll_call(&id);
+            assert_eq!(roll.pending.contains(&DEVICE.to_owned()), is_awaited, "on {node}: {roll:?}");
         }
     };
     expect_awaited(&mut cluster, false);
