@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use echelon_api::{ApiError, Deeds, DeedsQuery, ErrorCode};
-use echelon_crdt::{SECOND, Time};
+use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{Act, Amendment, Deed, NodeId, TreeChange, signature_digest};
 use ed25519_dalek::Signature;
 
@@ -86,7 +86,19 @@ impl View<'_> {
         unheard.extend(lost.map(|unit| self.name(unit)));
         unheard.sort();
         unheard.dedup();
-        (stale || !unheard.is_empty(), unheard)
+        (stale || !unheard.is_empty() || self.lacks_history(), unheard)
+    }
+
+    /// The records of those who have gone home come last of all. The lists of them come first, and say which there must be.
+    fn lacks_history(&self) -> bool {
+        let (tree, listed) = (&self.incident.tree, self.incident.tree.listed_as_gone());
+        let retirees = tree.all_changes().filter_map(|held| held.change.retirees());
+        let retired = IdSet::union(retirees.flat_map(|it| [&it.units, &it.devices]));
+        let is_unnamed = |node| match tree.is_device(node) {
+            true => self.replica.lacks_name(node),
+            false => !tree.is_placed(node),
+        };
+        !listed.minus(&retired).is_empty() || listed.iter().map(NodeId).any(is_unnamed)
     }
 
     /// A page is for a range of nodes, so none is missed as records come and go. `None` for the last page.

@@ -343,3 +343,22 @@ fn a_thiefs_order_under_the_id_of_an_old_one_does_not_get_its_age() {
 fn a_post_that_was_off_does_not_trust_the_age_of_a_thiefs_order() {
     assert!(!passes_for_earlier(true, false), "bug 2360");
 }
+
+#[test]
+fn a_new_posts_list_of_deeds_is_stale_until_the_history_of_those_who_have_gone_is_back() {
+    let mut cluster = Cluster::changing("1x1x1x1", false, &[], 1);
+    let crews = Vec::from_iter((0..130).map(|number| format!("Crew {number}")));
+    crews.iter().for_each(|crew| _ = cluster.call("ic", addition(crew, STRIKE)).unwrap());
+    enrol(&mut cluster, newcomer("Ortiz", &crews[0]));
+    crews.iter().for_each(|crew| _ = cluster.call("ic", retirement(crew, true)).unwrap());
+    cluster.run_for(3 * MINUTE);
+    let all = deeds(&mut cluster, "ic", "ic", 0).deeds.len();
+    cluster.start_new("ic", &cluster.authority().replace_post(NodeId::IC, 7, None).to_text());
+    let is_current = |cluster: &mut Cluster| {
+        cluster.run_for(SECOND);
+        let read = |query| cluster.call("ic", Request::Deeds { name: "ic".to_owned(), query }).map(body_of!(Deeds));
+        let list = Deeds::read_whole(1, read).ok().filter(|list| !list.stale);
+        list.inspect(|list| assert_eq!(list.deeds.len(), all)).is_some()
+    };
+    assert!(cluster.run_until(5 * MINUTE, is_current));
+}
