@@ -259,7 +259,8 @@ impl Interest {
             let tops = self.tops.iter().filter(|_| !self.is_device());
             return IdSet::union(tops.map(|&top| devices.intersection(&replica.tree().units_in(top))));
         }
-        let here = IdSet::union(self.served().map(|served| devices.intersection(served)));
+        let served = self.served().map(|served| devices.intersection(served));
+        let here = IdSet::union(served.chain([self.keeps_for_ic(replica, devices)]));
         match replica.commands().get(&id).filter(|_| Receipts::LISTS.contains(&rung)) {
             Some(entry) => {
                 let has_gone =

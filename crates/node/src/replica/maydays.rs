@@ -5,7 +5,7 @@ mod locations;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use echelon_crdt::{
-    Card, Clearing, EventId, Fix, SECOND, Sample, Seal, Sighting, SourceId, Time, Witness, fingerprint,
+    Card, Clearing, EventId, Fix, IdSet, SECOND, Sample, Seal, Sighting, SourceId, Time, Witness, fingerprint,
 };
 use echelon_incident::{NodeId, RadioSignature};
 use locations::Locations;
@@ -328,6 +328,7 @@ impl Interest {
             || self.holds_commands_of(replica.tree(), replica.crew_of(device))
             || self.serves(replica.amendments.current_radio(device))
             || self.counts_as_out(replica, device)
+            || !self.keeps_for_ic(replica, &IdSet::of(device.0)).is_empty()
     }
 }
 

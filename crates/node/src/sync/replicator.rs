@@ -184,11 +184,13 @@ impl Replicating<'_> {
             Change::Tree(ref reshaping) => {
                 self.answer_all_as_crew();
                 self.review_departures_after(&reshaping.change);
+                reshaping.change.retirees().is_some().then(|| self.fetch_what_ic_alone_has());
             }
             Change::RetirementSaved => self.state.roll_calls.weigh_departures_again(),
             Change::Amendment(ref amendment) => {
                 self.note_arrival_of(crate::peer::Key::Amendment(amendment.id()));
                 self.tell_of_shut_out();
+                (!amendment.retires().is_empty()).then(|| self.fetch_what_ic_alone_has());
                 let home = amendment.newcomer().and_then(|newcomer| self.replica.tree().parent(newcomer.device));
                 home.into_iter().for_each(|crew| self.add_unheard_newcomers(crew));
             }

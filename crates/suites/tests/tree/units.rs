@@ -4,6 +4,7 @@ mod conflicts;
 mod departures;
 mod former_issuers;
 mod hosted;
+mod last_holder;
 mod lost_radios;
 mod moves;
 mod namesakes;

@@ -7,12 +7,21 @@ use echelon_incident::NodeId;
 use crate::DiskError;
 use crate::disk::Row;
 use crate::disk::record::Fact;
+use crate::peer::Cue;
 use crate::replica::{HiddenSpan, is_mayday};
 use crate::sync::Replicating;
 
 const PLACES_IN_A_TICK: u64 = 20_000;
 
 impl Replicating<'_> {
+    /// Some radios have left the roster, so a witness may have more to keep.
+    pub(in crate::sync) fn fetch_what_ic_alone_has(&mut self) {
+        if !self.route.interest.keeps_for_ic(self.replica, &self.incident.tree.devices()).is_empty() {
+            let upstreams = self.peers.values_mut().filter(|peer| peer.is_upstream).flat_map(|peer| &mut peer.exchange);
+            upstreams.for_each(|with| with.resync.note(self.now, Cue::MayDiffer));
+        }
+    }
+
     /// Before a critical event of the device is given its place, and at every tick while any is hidden.
     pub(super) fn weigh_ward(&mut self, device: NodeId) {
         let (is_hidden, next) = (self.replica.has_only_witnessed(device), self.saver.next_ledger().counts.criticals);

@@ -1,0 +1,60 @@
+//! With no deputy, one lost disk of `ic` loses no one who has left the roster in trouble.
+
+use echelon_api::{Answer, NewDevice};
+
+use super::*;
+
+/// It is `unable`, has a mayday open, and then dies. `leave` takes it off the roster.
+fn assert_outlasts_a_lost_disk(mut cluster: Cluster, caller: &str, leave: impl FnOnce(&mut Cluster)) {
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(caller, &id);
+    cluster.call(caller, answer(&id, Answer::Unable)).unwrap();
+    let mayday = cluster.at(caller).emit(critical("mayday", "Trapped"));
+    cluster.run_for(20 * SECOND);
+    cluster.kill(caller);
+    leave(&mut cluster);
+    // The second loss comes after the witness has restarted and compacted.
+    for wait in [30 * SECOND, 11 * MINUTE] {
+        cluster.run_for(wait);
+        cluster.restart("ic", StartDisk::Empty);
+        cluster.run_for(MINUTE);
+        expect_open(&mut cluster, &["ic"], &[&mayday]);
+        assert_eq!(list(&mut cluster, "ic").maydays[0].device, caller);
+        let call = cluster.at("ic").roll_call(&id);
+        assert!(call.unable == [caller] && call.not_safe.iter().flatten().any(|it| it.device == caller), "{call:?}");
+        assert_eq!((list(&mut cluster, "d1").total, cluster.at("d1").criticals().len()), (0, 0));
+        cluster.restart("d1", StartDisk::Kept);
+    }
+    clear(&mut cluster, "ic", &mayday);
+    cluster.run_for(MINUTE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    assert_eq!(list(&mut cluster, "ic").total, 0);
+}
+
+#[test]
+fn the_caller_of_a_division_that_has_gone_home() {
+    for (is_enrolled, is_revoked) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+        if is_enrolled {
+            let key = key_from(&mut cluster, "ic", enrolment(replacement(FAR)));
+            cluster.start_new(FAR, &key);
+        }
+        assert_outlasts_a_lost_disk(cluster, FAR, |cluster| {
+            is_revoked.then(|| revoke(cluster, FAR));
+            cluster.call("ic", retirement("d2", true)).unwrap();
+            cluster.run_for(5 * SECOND);
+            ["d2", "d2-s1", "d2-s1-c1"].into_iter().for_each(|unit| cluster.kill(unit));
+        });
+    }
+}
+
+#[test]
+fn a_revoked_caller_who_worked_for_ic() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+    let key = key_from(&mut cluster, "ic", enrolment(NewDevice { replace: true, ..newcomer(FAR, "ic") }));
+    cluster.sever(|lower, upper| lower == FAR && upper != "ic");
+    cluster.bring_in_range(FAR, "ic");
+    cluster.start_new(FAR, &key);
+    assert_outlasts_a_lost_disk(cluster, FAR, |cluster| revoke(cluster, FAR));
+}
