@@ -217,6 +217,8 @@ improved since the baseline. On seed 9703 the first order and the held maydays w
 
 ## One sync for an order
 
+This was later undone, as its cost is [a bug](bugs/5011-a-lost-order-with-no-warning.md).
+
 The fix of [203](bugs/203-commits-lost-in-silence.md) gave every commit a second sync, for the file that says where the log ends. An order waited for both on each radio.
 
 `strace` on one device for ten seconds of a drill, and `perf` on 60 of them, gave this account of each second, with one event and a fifth of an order in it:

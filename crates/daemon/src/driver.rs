@@ -35,7 +35,7 @@ use crate::folder::AddressBook;
 use crate::handle::{Message, Responder};
 use crate::monitor::{self, MismatchLog, Monitor};
 use crate::reader::time_reads;
-use crate::writer::{Batch, Losses, News, Storage};
+use crate::writer::{Losses, News, Storage};
 
 /// Clients' requests are numbered from zero.
 const MONITORS_REQUEST: RequestId = RequestId::MAX;
@@ -233,8 +233,8 @@ impl Driver {
             match output {
                 Output::Send { peer, heard_at, bytes } => self.send(node, peer, heard_at.map(Address::socket), bytes),
                 Output::Frame { role, bytes } => self.modems.queue(role, bytes),
-                Output::Persist(writes) => {
-                    if let Err(refusal) = storage.submit(Batch { writes, is_for_client: node.is_saving_for_client() }) {
+                Output::Persist(batch) => {
+                    if let Err(refusal) = storage.submit(batch) {
                         self.finish_batch(node, Err(refusal));
                     }
                 }

@@ -17,14 +17,6 @@ use crate::boot::{Opened, Stopgap};
 const LULL: Duration = Duration::from_millis(400);
 /// How soon an idle store acts on damage that a read has met.
 const LOOK_PERIOD: Duration = Duration::from_secs(2);
-/// On a device, the next event's commit comes sooner, and syncs the witness for both.
-const WITNESS_WAIT: Duration = Duration::from_secs(1);
-
-pub struct Batch {
-    pub writes: Vec<Write>,
-    /// Whether a client waits to hear that its own write is saved. No other node has that yet.
-    pub is_for_client: bool,
-}
 
 /// What was found wrong with the store when it was opened.
 #[derive(Clone, Copy, Default)]
@@ -46,7 +38,7 @@ pub enum News {
 
 impl Storage {
     /// Gives the cause if it refuses the batch at once.
-    pub fn submit(&self, batch: Batch) -> Result<(), DiskError> {
+    pub fn submit(&self, batch: Vec<Write>) -> Result<(), DiskError> {
         match self {
             Self::Open(writer) => {
                 writer.batches.send(batch).expect("the store's thread is running");
@@ -86,7 +78,7 @@ impl Storage {
 /// Dropping it finishes the batch that is out and closes the store.
 pub struct Writer {
     // The order matters: the thread ends once this sender is gone.
-    batches: std::sync::mpsc::Sender<Batch>,
+    batches: std::sync::mpsc::Sender<Vec<Write>>,
     results: mpsc::UnboundedReceiver<Result<(), StoreError>>,
     _thread: JoinOnDrop,
     pub losses: Losses,
@@ -96,15 +88,14 @@ pub struct Writer {
 impl Writer {
     /// Neither channel holds more than one item, as the node has one batch out at a time.
     pub fn start(mut store: Store, losses: Losses) -> io::Result<Self> {
-        let (batches, incoming) = std::sync::mpsc::channel::<Batch>();
+        let (batches, incoming) = std::sync::mpsc::channel::<Vec<Write>>();
         let (outgoing, results) = mpsc::unbounded_channel();
         let has_passed = store.has_passed();
         let thread = thread::Builder::new().name("store".into()).spawn(move || {
             loop {
                 // No one listens once the node is stopping.
                 match incoming.recv_timeout(if store.is_untidy() { LULL } else { LOOK_PERIOD }) {
-                    Ok(Batch { writes, is_for_client: true }) => _ = outgoing.send(store.commit(&writes)),
-                    Ok(Batch { writes, .. }) => _ = outgoing.send(store.commit_in_one_sync(&writes)),
+                    Ok(batch) => _ = outgoing.send(store.commit(&batch)),
                     Err(RecvTimeoutError::Disconnected) => return,
                     Err(RecvTimeoutError::Timeout) => match store.check_if_suspect() {
                         Err(damage @ StoreError::Damaged(_)) => {
@@ -115,7 +106,6 @@ impl Writer {
                         _ => {}
                     },
                 }
-                store.sync_witness(WITNESS_WAIT);
             }
         })?;
         Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)), losses, has_passed })

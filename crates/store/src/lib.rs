@@ -225,12 +225,6 @@ impl Store {
     /// On a full disk, a batch with a row that [is vital](Write::is_vital) takes room from the reserve. Others are refused
     /// until the reserve is whole again.
     pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
-        self.commit_in_one_sync(batch).inspect(|()| self.sync_witness(Duration::ZERO))
-    }
-
-    /// As [`Self::commit`], and the batch is as safe. But if the power is cut before [`Self::sync_witness`], and the log is also
-    /// damaged, nothing tells that the batch is missing. So it is for rows that the node would get again.
-    pub fn commit_in_one_sync(&mut self, batch: &[Write]) -> Result<(), StoreError> {
         self.may_keep_batch = false;
         let marked = self.salvage.is_some().then(|| salvage::marking_deletions(batch));
         self.try_commit(marked.as_deref().unwrap_or(batch), batch.iter().any(Write::is_vital)).map_err(|error| {
@@ -240,11 +234,6 @@ impl Store {
                 _ => error,
             }
         })
-    }
-
-    /// Syncs the record of the last commit, if one has lacked that for at least `wait`. The commit stands even if this fails.
-    pub fn sync_witness(&mut self, wait: Duration) {
-        let _ = self.witness.as_mut().map(|witness| witness.sync_after(wait));
     }
 
     /// Gives the cause of a failure, even if the disk may have kept the batch.
@@ -294,7 +283,7 @@ impl Store {
         let frames = format::log_frames(&self.db).unwrap_or(0);
         self.is_untidy = frames >= format::CHECKPOINT_PAGES;
         let end = self.log.as_ref().and_then(|log| End::of(log, frames)).unwrap_or_default();
-        if let Some(witness) = &mut self.witness {
+        if let Some(witness) = &self.witness {
             let _ = witness.note(LastCommit { seal: self.seal, end });
         }
     }
@@ -371,7 +360,6 @@ impl Drop for Store {
     /// Leaves a sound store as one file, and a suspect one as it was found.
     fn drop(&mut self) {
         self.audit = None;
-        self.sync_witness(Duration::ZERO);
         if !self.is_suspect.load(Ordering::Relaxed) {
             let _ = format::empty_log(&self.db);
         }

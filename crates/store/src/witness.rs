@@ -10,7 +10,6 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,11 +39,7 @@ impl LastCommit {
     }
 }
 
-pub struct Witness {
-    file: File,
-    /// When it was first written since its last sync.
-    unsynced_since: Option<Instant>,
-}
+pub struct Witness(File);
 
 impl Witness {
     /// Takes its room now, as the disk may be full when it is needed. What it says stays as it is.
@@ -55,21 +50,15 @@ impl Witness {
             file.sync_all()?;
             File::open(folder)?.sync_all()?;
         }
-        Ok(Self { file, unsynced_since: None })
+        Ok(Self(file))
     }
 
-    /// That outlasts the process at once, and a power cut once it is synced.
-    pub fn note(&mut self, LastCommit { seal, end }: LastCommit) -> io::Result<()> {
+    pub fn note(&self, LastCommit { seal, end }: LastCommit) -> io::Result<()> {
         let salt = u64::from(end.salt[0]) << 32 | u64::from(end.salt[1]);
         let numbers = [seal.total.cast_unsigned(), seal.commits.cast_unsigned(), salt, end.frames];
         let mut bytes = numbers.map(u64::to_be_bytes).concat();
         bytes.extend(xxh3_64(&bytes).to_be_bytes());
-        self.unsynced_since.get_or_insert_with(Instant::now);
-        self.file.write_all_at(&bytes, 0)
-    }
-
-    /// Syncs it if a note has waited at least this long.
-    pub fn sync_after(&mut self, wait: Duration) -> io::Result<()> {
-        self.unsynced_since.take_if(|since| since.elapsed() >= wait).map_or(Ok(()), |_| self.file.sync_data())
+        self.0.write_all_at(&bytes, 0)?;
+        self.0.sync_data()
     }
 }

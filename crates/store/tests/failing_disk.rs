@@ -5,7 +5,6 @@ mod common;
 use std::ffi::c_int;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
 
 use common::*;
 use echelon_node::Write;
@@ -52,6 +51,8 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
             let before = SYNCS.load(SeqCst);
             store.commit(&[put(row)]).unwrap();
             assert_eq!(SYNCS.load(SeqCst), before + 2, "one for the log, and one for the witness");
+            let witness = rustix::fs::stat(data.path().join("store/last-commit")).unwrap();
+            assert_eq!(LAST_SYNCED_INODE.load(SeqCst), witness.st_ino, "no power cut may take the witness back");
         }
         let saved = all(&reader);
 
@@ -79,18 +80,6 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
 
         store.commit(&[put(4)]).unwrap();
         assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), 3);
-
-        // An order that a radio has been sent waits for one sync. The witness names it at once, and is synced later.
-        let (before, witness) = (SYNCS.load(SeqCst), data.path().join("store/last-commit"));
-        let noted = std::fs::read(&witness).unwrap();
-        store.commit_in_one_sync(&[put(4)]).unwrap();
-        let log = rustix::fs::stat(data.path().join("store/node.sqlite-wal")).unwrap();
-        store.sync_witness(Duration::from_secs(3_600));
-        assert_eq!((SYNCS.load(SeqCst), LAST_SYNCED_INODE.load(SeqCst)), (before + 1, log.st_ino));
-        assert_ne!(std::fs::read(&witness).unwrap(), noted);
-        (0..2).for_each(|_| store.sync_witness(Duration::ZERO));
-        let witness = rustix::fs::stat(witness).unwrap();
-        assert_eq!((SYNCS.load(SeqCst), LAST_SYNCED_INODE.load(SeqCst)), (before + 2, witness.st_ino));
 
         // With lulls to tidy in, no commit of telemetry takes more than its two syncs, and a failure to tidy loses nothing.
         let mut tidied = 0;

@@ -147,10 +147,6 @@ impl Saver {
         self.out.is_none()
     }
 
-    pub fn is_saving_for_client(&self) -> bool {
-        self.out.as_ref().is_some_and(|batch| !batch.acknowledgments.is_empty())
-    }
-
     pub fn is_dirty(&self, row: Row) -> bool {
         self.dirty.contains(&row)
     }

@@ -223,11 +223,6 @@ impl Node {
         self.saver.disk_mut()
     }
 
-    /// Whether the batch that is out has a client's write.
-    pub fn is_saving_for_client(&self) -> bool {
-        self.saver.is_saving_for_client()
-    }
-
     /// An error means that nothing of the batch was written.
     pub fn handle_persisted(&mut self, now: Micros, result: Result<(), DiskError>) {
         let refusal = |error| {
