@@ -84,6 +84,8 @@ pub struct Due {
     pub id: RequestId,
     pub asker: Asker,
     pub request: Request,
+    /// For a cancellation, the other routes that its caller saw standing.
+    pub rivals: Vec<String>,
 }
 
 #[derive(Default)]
@@ -205,7 +207,9 @@ impl Serving {
         let id = self.next_id();
         let held = self.calls.get_mut(&key)?;
         match std::mem::replace(&mut held.stage, Stage::Running(id)) {
-            Stage::Resting(request, asker) => Some(Due { id, asker, request: *request }),
+            Stage::Resting(request, asker) => {
+                Some(Due { id, asker, request: *request, rivals: held.aside.rivals.take().unwrap_or_default() })
+            }
             _ => None,
         }
     }

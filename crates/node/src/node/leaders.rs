@@ -302,11 +302,13 @@ impl Node {
     }
 
     fn serve_due_calls(&mut self) {
-        while let Some(Due { id, asker, request }) = self.leading.serving.next_due(self.now) {
+        while let Some(Due { id, asker, request, rivals }) = self.leading.serving.next_due(self.now) {
             if let Request::RollCall { id: order, .. } = &request {
                 let mark = self.lookup().mark_of_roll_call(order);
                 self.leading.serving.set_mark(id, mark);
             }
+            let rivals = rivals.iter().take(Route::REPLACES_MAX).filter_map(|it| self.lookup().parse_command_id(it));
+            self.own.note_rivals_seen(id, rivals.collect());
             self.own.leaders.insert(id, asker);
             self.take_request(id, request);
         }

@@ -1,6 +1,7 @@
 //! A leader orders and counts a unit from a handheld.
 
 mod accounts;
+mod cancellations;
 mod captured;
 mod lanes;
 mod reads;
