@@ -6,7 +6,7 @@ Each was only late, and came too close to the release to be traced. None has a t
 
 | scenario | build | result |
 | --- | --- | --- |
-| `echelon sim --swarm-scenario 750119 --reach --routes --leaders` | `7d14ccc3` | A leader's order was neither given nor refused in time |
+| `echelon sim --swarm-scenario 750119 --reach --routes --leaders` | `7d14ccc3` | A leader's order was neither given nor refused in time. It is fixed, as [6205](6205-a-request-hangs-when-its-leader-leaves.md) |
 | `echelon sim --swarm-scenario 750143 --reach` | `7d14ccc3` | The position and presence of a mayday's caller were late |
 | `scenarios/reach-no-relay.toml`, seed 12101 | `578d68a4` | Two maydays were late at `ic` |
 

@@ -17,6 +17,7 @@ Someone said `safe`, and measured fixes then put them in the area. The roll call
 | A client gave positions beside gpsd | The same, and gpsd's fixes had only their earliest time, which passed for the latest | Also, they have both bounds |
 | The disk stalled, with gpsd | The follower waited for each fix to be saved before it polled again | It waits 2 s. The node judges each fix as it comes |
 | The radio had left the issuer's division, and lost its disk | It never got the area again, and the issuer gets none of its positions | A standing order to an area goes after every radio that has had it |
+| The same, and it died before it had the order back | Only the units above it saw its position | Its crew records a setback for the start that gave that position |
 
 Fixes that go on coming during a stall would have filled the queue of writes within an hour, and a mayday would then be `busy`. So telemetry has its own 1,024 places.
 

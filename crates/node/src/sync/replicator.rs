@@ -116,6 +116,7 @@ impl Replicating<'_> {
         self.queue_cards_of_other_teams();
         self.confirm_tree_changes();
         self.review_departures();
+        self.tell_issuers_of_returns();
         self.review_possible_targets();
         self.list_untold_retirees();
         self.list_unconfirmed_movers();

@@ -100,7 +100,7 @@ impl Replicating<'_> {
         self.spread_answer(id, self.me, &said, None);
     }
 
-    fn spread_answer(&mut self, id: CommandId, device: NodeId, said: &Said, source: Source) {
+    pub(super) fn spread_answer(&mut self, id: CommandId, device: NodeId, said: &Said, source: Source) {
         said.place_in_set().into_iter().for_each(|rung| self.merge_receipts(id, rung, &IdSet::of(device.0), source));
         if said.is_first() {
             return;

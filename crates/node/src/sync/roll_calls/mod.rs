@@ -8,6 +8,7 @@ mod leavers;
 pub(super) mod listed;
 mod receipts;
 mod retirees;
+mod returns;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -6,6 +6,21 @@ use super::*;
 
 const INSIDE: f64 = -900.0;
 const OUTSIDE: f64 = 5_000.0;
+const AWAY: &str = "d2-s1-c1";
+
+/// `DEVICE` has said "safe" on an order of `d1`, and has then joined a crew of `d2`.
+fn safe_and_gone() -> (Cluster, String) {
+    let mut cluster = Cluster::changing("2x1x1x1", true, &[], 1);
+    cluster.run_for(20 * SECOND);
+    let id = cluster.at("d1").issue(NewCommand { target: "d1".into(), ..drainage() });
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.at(DEVICE).emit(north(OUTSIDE));
+    cluster.call(DEVICE, safe_at(&id, "Zone 3", None)).unwrap();
+    cluster.walk(DEVICE, AWAY);
+    cluster.call(DEVICE, place(AWAY)).unwrap();
+    cluster.run_for(MINUTE);
+    (cluster, id)
+}
 
 /// A handset's fix, which was measured this long ago.
 fn from_handset(cluster: &mut Cluster, metres: f64, age_ms: u64) {
@@ -42,17 +57,8 @@ fn a_fix_that_comes_late_ends_safe_unless_it_is_from_before_the_answer() {
 
 #[test]
 fn a_radio_that_has_left_the_issuers_division_and_lost_its_disk_still_withdraws_safe() {
-    const AWAY: &str = "d2-s1-c1";
     for lost in [&[DEVICE][..], &[DEVICE, AWAY, "d2-s1", "d2"]] {
-        let mut cluster = Cluster::changing("2x1x1x1", true, &[], 1);
-        cluster.run_for(20 * SECOND);
-        let id = cluster.at("d1").issue(NewCommand { target: "d1".into(), ..drainage() });
-        cluster.expect_delivery(DEVICE, &id);
-        cluster.at(DEVICE).emit(north(OUTSIDE));
-        cluster.call(DEVICE, safe_at(&id, "Zone 3", None)).unwrap();
-        cluster.walk(DEVICE, AWAY);
-        cluster.call(DEVICE, place(AWAY)).unwrap();
-        cluster.run_for(MINUTE);
+        let (mut cluster, id) = safe_and_gone();
         let safe_on_issuer = |cluster: &mut Cluster| read(cluster, "d1", &id).unwrap().safe;
         lost.iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
         cluster.run_for(MINUTE);
@@ -95,4 +101,20 @@ fn a_repeat_of_a_fix_from_the_way_out_is_no_return() {
     cluster.call(DEVICE, answer(&id, Answer::Safe)).unwrap();
     assert_eq!(cluster.call(DEVICE, write).unwrap(), first);
     assert!(!tally(&mut cluster, DEVICE).withdrawn);
+}
+
+#[test]
+fn the_issuer_hears_of_a_leavers_return_though_its_radio_dies_before_it_has_the_order_back() {
+    let (mut cluster, id) = safe_and_gone();
+    cluster.partition([&["ic", "ic2", "d2", "d2-s1"], &[AWAY, DEVICE]]);
+    [AWAY, DEVICE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+    cluster.call(DEVICE, place(AWAY)).unwrap();
+    for _ in 0..20 {
+        cluster.run_for(2 * SECOND);
+        cluster.at(DEVICE).emit(north(INSIDE));
+    }
+    cluster.kill(DEVICE);
+    assert_eq!(read(&mut cluster, "d1", &id).unwrap().safe, Some(1));
+    cluster.heal();
+    cluster.expect("the issuer has heard", |it| read(it, "d1", &id).unwrap().safe == Some(0));
 }
