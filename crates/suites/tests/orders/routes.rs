@@ -113,7 +113,7 @@ fn rivals_of(cluster: &mut Cluster, old: &String) -> [String; 2] {
     let apart = cluster.cut("ic2");
     let rivals = ["ic", "ic2"].map(|post| cluster.at(post).issue(change(&[old])));
     cluster.mend(apart);
-    rivals.iter().for_each(|id| _ = cluster.expect_delivery(DEVICE, id));
+    rivals.iter().for_each(|id| cluster.expect_delivery(DEVICE, id));
     cluster.run_for(10 * SECOND);
     rivals
 }

@@ -19,7 +19,7 @@ fn requests_that_wait_for_one_relay_refuse_no_evacuation_by_another() {
     cluster.cut(CREW);
     for turn in 0..20 {
         cluster.begin_call(DEVICE, account(&id, FAR, turn % 2 == 1));
-        cluster.begin_call(DEVICE, issue(NewCommand::new(CommandKind::Evacuate, "d1", &turn.to_string())));
+        cluster.begin_call(DEVICE, issue(NewCommand::new(CommandKind::Evacuate, "d1", turn.to_string())));
     }
     cluster.run_for(SECOND);
     evacuates_at_once(&mut cluster, CREW);
@@ -30,7 +30,7 @@ fn waiting_notices_refuse_no_evacuation() {
     let mut cluster = led("d1");
     cluster.cut(DEVICE);
     for turn in 0..20 {
-        cluster.begin_call(DEVICE, issue(NewCommand::new(CommandKind::Notice, "d1", &turn.to_string())));
+        cluster.begin_call(DEVICE, issue(NewCommand::new(CommandKind::Notice, "d1", turn.to_string())));
     }
     assert_eq!(ask(&mut cluster, issue(evacuation("d1"))).unwrap_err().code, ErrorCode::OutcomeUnknown);
     cluster.heal();
