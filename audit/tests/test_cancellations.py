@@ -46,6 +46,15 @@ class Cancelled(Staged):
         self.read(DEVICE, "inbox", -20, entries=[])
         self.assert_wrong(inbox_is_durable)
 
+    def test_open_an_order_that_was_shown_unsaved_and_never_confirmed_may_be_lost(self) -> None:
+        self.fault("full", [DEVICE], -45, -25)
+        self.enter(self.order, -35)
+        self.fault("kill", [DEVICE], -25, -24)
+        self.read(DEVICE, "inbox", -20, entries=[])
+        violations = self.failures(inbox_is_durable).violations
+        with self.assertRaisesRegex(AssertionError, "bug 4152"):
+            self.assertEqual(violations, [], "bug 4152")
+
     def test_a_repeat_from_neighbours_that_all_held_it(self) -> None:
         self.lose_inbox(-20)
         self.enter(self.order, -2, "repeat")

@@ -33,4 +33,5 @@ A crowd that joins one crew on radios with a key-up of 100 ms also overloads its
 
 ## Test
 `open_deadlines::open_a_crowded_net_keeps_its_teams_maydays_current`, which plays a flood of 130 maydays at 9.6 kbps, and then crews of 30. The roll call that names a leaver has no test of its own.
+`open_bugs::scenarios` plays [two crews that merge](1160-two-crews-merge.toml) on narrowband, with no fault, and has evacuations that are late.
 `nets::an_overloaded_net_carries_evacuations_their_receipts_and_single_maydays_first` holds the part that is mended.

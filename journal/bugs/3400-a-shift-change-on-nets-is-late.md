@@ -18,4 +18,4 @@ Those three are mended. On `99eb7760`, seeds 9101 and 9103 keep every promise. I
 What is left is mostly bytes, and the order of the tiers. The team's 50 enrolments take 4.5 kB, which is two transfers on the team's net and then two on each crew's. Signing them as one batch would save about 3 kB on each, and was not built.
 
 ## Test
-None for what is left. A run takes over a minute, and its failure rests on the draw. `net_catching_up` has one for the retired radio.
+What is left shares the expected failures of [1550](1550-nets-that-do-not-recover.md) and [3342](3342-new-relay-has-little-slack.md), as each step of catching up costs a round of the net. Its own run takes over a minute, and rests on the draw. `net_catching_up` has one for the retired radio.

@@ -2,7 +2,7 @@ Status: open
 
 # 4062: Three late results that are not traced
 
-Each was only late, and came too close to the release to be traced. None has a test.
+Each was only late, and came too close to the release to be traced.
 
 | scenario | build | result |
 | --- | --- | --- |
@@ -11,3 +11,6 @@ Each was only late, and came too close to the release to be traced. None has a t
 | `scenarios/reach-no-relay.toml`, seed 12101 | `578d68a4` | Two maydays were late at `ic` |
 
 In three seeds of that last scenario, the slowest maydays took 42 to 52 s to show on the mates' pages, where the goal is 10. The medians were 0.7 to 3.2 s.
+
+## Test
+`open_bugs::huddles::open_a_mayday_shows_on_every_mates_page_within_seconds`. The second row has none.

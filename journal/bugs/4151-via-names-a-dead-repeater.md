@@ -15,4 +15,4 @@ Nothing depends on `via`, but each radio's page shows it as a banner.
 It is not traced. The deputy has it first, so our guess is that the deputy briefly believes in a way to `ic` through the repeater, and passes that down.
 
 ## Test
-None. The field check's rule "via names a repeater only where it has been" fails if a run meets it.
+`open_bugs::health::open_no_radio_says_that_it_is_reached_through_a_dead_repeater_that_it_never_used`. The field check's rule "via names a repeater only where it has been" fails if a run meets it.

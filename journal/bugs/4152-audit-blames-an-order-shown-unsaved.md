@@ -17,4 +17,4 @@ Let the audit accept the loss of such an entry, and require in its place that no
 That replaces `test_a_full_disk_shows_an_entry_that_it_then_loses`, so it needs a second reader. The short plan does not have story 7.
 
 ## Test
-None.
+`test_open_an_order_that_was_shown_unsaved_and_never_confirmed_may_be_lost`, in `audit/tests/test_cancellations.py`.

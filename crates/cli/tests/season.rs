@@ -7,6 +7,8 @@ mod daily_roster;
 mod ground;
 #[path = "season/new_addresses.rs"]
 mod new_addresses;
+#[path = "season/open.rs"]
+mod open;
 #[path = "season/refusals.rs"]
 mod refusals;
 #[path = "season/single_resources.rs"]

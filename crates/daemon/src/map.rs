@@ -184,4 +184,18 @@ mod tests {
             assert_eq!(refusal.map(|it| it.to_string().contains("vector")), is_vector.then_some(true), "{format}");
         }
     }
+
+    /// No folder is read-only for root, so the log's name is taken instead. Either way SQLite can't make that file.
+    #[test]
+    #[should_panic(expected = "bug 5025")]
+    fn open_tiles_in_wal_mode_are_read_where_no_log_can_be_made() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("map.mbtiles");
+        let tables = "PRAGMA journal_mode = WAL; CREATE TABLE metadata (name, value);
+            CREATE TABLE tiles AS SELECT 0 AS zoom_level, 0 AS tile_column, 0 AS tile_row, x'00' AS tile_data;";
+        Connection::open(&path).unwrap().execute_batch(tables).unwrap();
+        std::os::unix::fs::symlink("no/such/folder", folder.path().join("map.mbtiles-wal")).unwrap();
+        let refusal = MapFiles { tiles: Some(path), overlay: None }.check().err();
+        assert!(refusal.is_none(), "bug 5025: {refusal:?}");
+    }
 }

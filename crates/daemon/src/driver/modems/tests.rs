@@ -1,3 +1,5 @@
+mod open;
+
 use std::fs::File;
 use std::future::poll_fn;
 use std::io::{Read, Write};
