@@ -137,5 +137,5 @@ fn a_node_logs_that_its_unit_is_of_an_earlier_release() {
     let mut packet = [0; 256];
     eventually(|| crew.recv(&mut packet).ok().filter(|_| packet[0] < 0xc0));
     crew.send_to(&[0xc2, 0, 0, 0, 3], device.listen).unwrap();
-    assert!(device.line_with("it speaks wire version 1 or 2 and this node speaks 9").contains(CREW));
+    assert!(device.line_with("it speaks wire version 1 or 2 and this node speaks 10").contains(CREW));
 }
