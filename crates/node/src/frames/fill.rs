@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Action, Entry, EventId, IdSet, MILLISECOND, Receipts, SECOND, Time};
+use echelon_crdt::{Action, Entry, EventId, IdSet, IssuedAt, MILLISECOND, Receipts, SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Grant};
 
@@ -71,11 +71,13 @@ impl Exchange {
     fn is_order_awaited(&self, replica: &Replica, now: Time) -> bool {
         let is_behind = self.is_catching_up(false);
         let is_notice = |entry: &Entry| entry.standing().is_some_and(|body| body.action == Action::Notice);
-        self.outbox.has_any(Class::Orders, |key| match key {
+        if self.interest.is_device() {
+            return self.outbox.has_any(Class::Orders, |key| !matches!(key, Key::Command(_, Part::Header)));
+        }
+        self.outbox.pressing_orders().any(|key| match key {
             Key::Command(_, Part::Header) => false,
             Key::Command(id, Part::Body)
-                if !self.interest.is_device()
-                    && let Some(entry) = replica.commands().get(&id)
+                if let Some(entry) = replica.commands().get(&id)
                     && (entry.issued.time() < now - NOTICE_AWAITED_FOR || (is_behind && is_notice(entry))) =>
             {
                 let is_lacked = || {
@@ -93,6 +95,19 @@ impl Exchange {
             }
             _ => true,
         })
+    }
+
+    /// Sets aside what no unit will ever wait for: headers, and notices that are old however closely they come to be dated.
+    pub(super) fn sift_orders(&mut self, replica: &Replica, now: Time) {
+        let is_old_notice = |entry: &Entry| {
+            entry.body.as_ref().is_some_and(|body| body.action == Action::Notice)
+                && entry.issued.time() + IssuedAt::ERROR_MAX < now - NOTICE_AWAITED_FOR
+        };
+        self.outbox.sift_orders(|key| match key {
+            Key::Command(_, Part::Header) => false,
+            Key::Command(id, Part::Body) => !replica.commands().get(&id).is_some_and(is_old_notice),
+            _ => true,
+        });
     }
 }
 

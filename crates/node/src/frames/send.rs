@@ -35,6 +35,7 @@ impl Framing<'_> {
 
     /// Sends what is due on one link, and sets when to look at it again.
     pub fn send(&mut self, id: NodeId) {
+        self.peers.exchange_mut(id).into_iter().for_each(|exchange| exchange.sift_orders(self.replica, self.now));
         let (hello_at, frame_at) = if self.is_on_net(id) {
             self.peers.nets.iter_mut().for_each(|nets| nets.is_stirred = true);
             (None, None)

@@ -1,6 +1,6 @@
 //! What one neighbour has yet to acknowledge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use echelon_crdt::{CommandId, EventId, IdSet, Join, Receipts, Time, TrackId};
@@ -17,6 +17,8 @@ type Carried = (u64, u64, u8);
 const GATHERED_FOR_TICKS: u8 = 3;
 /// Enough to keep a link busy.
 const BACKFILL_PIECES_MAX: u32 = 16;
+/// Fewer orders are as quick to look through as to sift.
+const SIFTED_ORDERS_MIN: u32 = 32;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -24,6 +26,8 @@ pub struct Outbox {
     keys: BTreeMap<(Class, Key), Option<Box<Carried>>>,
     /// How many keys each class has. Each turn of a link asks about every class, and nearly all are empty.
     counts: [u32; Class::ALL.len()],
+    /// In a backlog of orders, those that `sift_orders` has left, and any that have come since.
+    pressing: Option<BTreeSet<Key>>,
     /// The devices that each `Key::Receipts` stands for.
     receipts: BTreeMap<(CommandId, u8), IdSet>,
     /// Receipts that wait for the rest of their roll call, and for how many ticks they have.
@@ -70,6 +74,24 @@ impl Outbox {
         debug_assert!(key.classes().contains(&class), "{key:?} would never leave {class:?}");
         self.counts[class as usize] += u32::from(self.keys.insert((class, key), None).is_none());
         self.end_unmoved(class, key);
+        self.pressing.iter_mut().filter(|_| class == Class::Orders).for_each(|keys| _ = keys.insert(key));
+    }
+
+    /// Each turn of a link asks whether anyone waits for its orders, and a backlog is mostly of those that no one ever will.
+    pub fn sift_orders(&mut self, may_press: impl Fn(Key) -> bool) {
+        if self.counts[Class::Orders as usize] < SIFTED_ORDERS_MIN {
+            self.pressing = None;
+            return;
+        }
+        let mut keys = self.pressing.take().unwrap_or_else(|| self.queued(Class::Orders).collect());
+        keys.retain(|&key| self.is_queued(Class::Orders, key) && may_press(key));
+        self.pressing = Some(keys);
+    }
+
+    /// The queued orders in their order, but for those that have been sifted out.
+    pub fn pressing_orders(&self) -> impl Iterator<Item = Key> + '_ {
+        let sifted = self.pressing.iter().flatten().copied().filter(|&key| self.is_queued(Class::Orders, key));
+        self.queued(Class::Orders).take_while(|_| self.pressing.is_none()).chain(sifted)
     }
 
     /// For a card that says nothing new of where its device is.
@@ -618,6 +640,26 @@ mod tests {
         };
         assert!(goes(10_000));
         assert!(goes(40_000), "bug 2039");
+    }
+
+    /// Bug 5027.
+    #[test]
+    fn a_backlog_of_orders_is_looked_through_once() {
+        let stream = echelon_crdt::StreamId { issuer: NodeId(1), epoch: 1, incarnation: [1; 4] };
+        let (mut outbox, looks) = (Outbox::default(), std::cell::Cell::new(0));
+        let body = |number| Key::Command(stream.command(number), Part::Body);
+        (1..=17_000).for_each(|number| outbox.mark(Class::Orders, body(number)));
+        for _ in 0..100 {
+            outbox.sift_orders(|key| {
+                looks.set(looks.get() + 1);
+                [body(7), body(9_000)].contains(&key)
+            });
+        }
+        assert_eq!(looks.get(), 17_000 + 99 * 2);
+
+        outbox.forget(body(7));
+        [17_001, 3].into_iter().for_each(|number| outbox.mark(Class::Orders, body(number)));
+        assert_eq!(Vec::from_iter(outbox.pressing_orders()), [3, 9_000, 17_001].map(body));
     }
 
     /// Bug 2344.

@@ -72,11 +72,15 @@ fn rank_and_bytes(replica: &Replica, now: Time, key: Key) -> (Rank, usize) {
     }
 }
 
-fn queued_bodies<'a>(replica: &'a Replica, outbox: &'a Outbox) -> impl Iterator<Item = (CommandId, &'a Entry)> {
-    outbox.queued(Class::Orders).filter_map(|key| match key {
+fn bodies(replica: &Replica, keys: impl Iterator<Item = Key>) -> impl Iterator<Item = (CommandId, &Entry)> {
+    keys.filter_map(|key| match key {
         Key::Command(id, Part::Body) => Some((id, replica.commands().get(&id)?)),
         _ => None,
     })
+}
+
+fn queued_evacuations<'a>(replica: &'a Replica, outbox: &'a Outbox) -> impl Iterator<Item = (CommandId, &'a Entry)> {
+    bodies(replica, outbox.pressing_orders()).filter(|(_, entry)| is_evacuation(entry))
 }
 
 fn is_evacuation(entry: &Entry) -> bool {
@@ -88,7 +92,7 @@ pub fn is_new_evacuation(entry: &Entry, now: Time) -> bool {
 }
 
 pub fn evacuating_issuers(replica: &Replica, outbox: &Outbox) -> BTreeSet<NodeId> {
-    queued_bodies(replica, outbox).filter(|(_, entry)| is_evacuation(entry)).map(|(id, _)| id.issuer()).collect()
+    queued_evacuations(replica, outbox).map(|(id, _)| id.issuer()).collect()
 }
 
 impl Exchange {
@@ -135,7 +139,7 @@ impl Exchange {
 
     /// Before each frame of orders.
     pub fn send_headers_ahead(&mut self, replica: &Replica) {
-        let evacuations = Vec::from_iter(queued_bodies(replica, &self.outbox).filter(|(_, it)| is_evacuation(it)));
+        let evacuations = Vec::from_iter(queued_evacuations(replica, &self.outbox));
         if evacuations.is_empty() || self.interest.is_device() {
             // An evacuation that has passed them all still waits for their headers.
             let is_owed = |&id: &CommandId| self.outbox.is_queued(Class::Orders, Key::Command(id, Part::Header));
@@ -151,7 +155,7 @@ impl Exchange {
                 && !self.interest.tops().iter().copied().all(covers)
                 && later.any(|(_, evacuation)| !covers(evacuation.header.target))
         };
-        let passed = Vec::from_iter(queued_bodies(replica, &self.outbox).filter(can_be_passed));
+        let passed = Vec::from_iter(bodies(replica, self.outbox.queued(Class::Orders)).filter(can_be_passed));
         let bodies = passed.iter().filter_map(|(_, entry)| entry.standing());
         if bodies.map(|body| BODY_BYTES + body.text.len()).sum::<usize>() < PASSED_BYTES_MIN {
             return;
