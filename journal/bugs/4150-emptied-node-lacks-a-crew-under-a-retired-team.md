@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 4150: An emptied node of another division does not list a crew that serves under a retired team
 
@@ -19,7 +19,11 @@ It showed in 4 of 4 runs, on `3804d2d4`, `7d14ccc3` and `bb5fd7d8`. The first ha
 No roster, summary or roll call was wrong. The posts and the crew's own division listed it, and the radio still accepted a move to it. So did every node list a crew that had been moved out of a retired team.
 
 ## Cause
-It is not traced. Our guess is that a retired team's addition is not sent to other divisions, so the crew has no place there.
+The addition and the retirement of an added team count as history, which other divisions are not sent. But a crew that serves under that team has no place without them.
+A node that held them kept them, so only one that had lost its disk, or had dropped them before it heard of the crew, showed it.
+
+## Fix
+The changes of every unit above such a crew go to every node, with those of other divisions (`Surroundings::above_stranded`). It costs two records on each link while the doubt `needs_parent` lasts.
 
 ## Test
-None.
+`units::conflicts::every_node_lists_a_crew_that_serves_under_a_retired_team_that_was_added`, which fails without the fix. It has emptied nodes, and a cut so long that others have forgotten the team.

@@ -31,6 +31,8 @@ pub struct Surroundings<'a> {
     devices: IdSet,
     /// The enrolled radios that its roll calls name.
     named: IdSet,
+    /// The serving units whose parents are retired, and all that give them their places.
+    above_stranded: IdSet,
     gone: Gone,
 }
 
@@ -48,6 +50,7 @@ impl Interest {
             divisions: IdSet::union(held().map(|unit| tree.units_in(unit)).chain(beside)),
             devices: IdSet::union(at_home.chain(self.served().cloned())),
             named: IdSet::default(),
+            above_stranded: tree.with_all_ever_above(tree.stranded()),
             gone: Gone::default(),
         }
     }
@@ -157,7 +160,8 @@ impl Surroundings<'_> {
             Some(Nearness::Division)
         } else {
             let is_named = change.retirees().is_some_and(|retirees| retirees.devices.meets(&self.named));
-            (is_named || !self.tree.is_spent(change)).then_some(Nearness::Far)
+            (is_named || !self.tree.is_spent(change) || change.changes_any(&self.above_stranded))
+                .then_some(Nearness::Far)
         }
     }
 

@@ -139,6 +139,30 @@ fn a_unit_that_is_added_under_a_retired_one_stays_and_needs_a_parent() {
     assert_alarm_until(&mut cluster, "needs_parent", "Hotshots", transfer("Hotshots", STRIKE));
 }
 
+/// Bug 4150. In the longer cut, the other divisions forget the retired team before they hear of its crew.
+#[test]
+fn every_node_lists_a_crew_that_serves_under_a_retired_team_that_was_added() {
+    for cut_for in [20 * SECOND, 25 * MINUTE] {
+        let mut cluster = Cluster::changing("2x1x1x1", true, &[], 1);
+        cluster.call("ic", addition("Team 9", "d1")).unwrap();
+        cluster.expect("ic2 has the team", |cluster| parent_at(cluster, "ic2", "Team 9").is_some());
+        cluster.cut("ic2");
+        cluster.call("ic2", addition("Hotshots", "Team 9")).unwrap();
+        cluster.call("ic", retirement("Team 9", true)).unwrap();
+        cluster.run_for(cut_for);
+        cluster.heal();
+        cluster.expect("ic has the crew", |cluster| parent_at(cluster, "ic", "Hotshots").is_some());
+        let units = units_at(&mut cluster, "ic").units;
+        let far = ["d2", "d2-s1-c1-u1"];
+        cluster.expect("all have it", |cluster| far.iter().all(|node| units_at(cluster, node).units == units));
+        for node in far {
+            cluster.restart(node, StartDisk::Empty);
+            cluster.run_for(MINUTE);
+            assert_eq!(units_at(&mut cluster, node).units, units, "{node}");
+        }
+    }
+}
+
 #[test]
 fn two_units_of_one_name_both_stand_and_an_order_to_that_name_awaits_both() {
     let crew_of = |radio| vec![addition("Hotshots", STRIKE), enrolment(newcomer(radio, "Hotshots"))];
