@@ -46,7 +46,7 @@ In [2381455](1583-2381455.toml) and [2381548](1583-2381548.toml), the old chain'
 | --- | --- | --- |
 | 1744184, 1747035, 1748538 | A radio gave the doubt `maybe_unseen` with no restart | Not traced. The first two are on links of 9.6 kbps, where a closer date may take over the 5 s that a radio waits. In the last two, its crew had started under 2 s before the order |
 | 1744184 | A roll call named a radio that was no target, on an overloaded link | Not traced. It looks like [1580](1580-roll-call-names-an-unheard-leaver.md) |
-| 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Not traced. Four other draws of that scenario don't show it |
+| 1745863 | Nine readings from a crew's outage of 49 s never came whole, on half-duplex 9.6 kbps after a crew-mate's flood | Fixed: see [below](#readings-that-never-came-whole) |
 | 1750347 | At the check, a division had a radio in doubt for its notice, and `ic` did not name it | Not traced |
 
 Each was played again in its first draw at `3804d2d4`, where none was wrong, and in four more at `578d68a4`. We did not check that the seeds still draw the scenarios that first failed.
@@ -55,7 +55,15 @@ Each was played again in its first draw at `3804d2d4`, where none was wrong, and
 | --- | --- |
 | 1747035, 1748538, 1750347 | none |
 | [1744184](1583-1744184.toml) | all: a roll call names a radio that was no target |
-| [1745863](1583-1745863.toml) | two: the same nine readings never come whole. [A patch](../open-seeds.patch) has an expected failure for it, which has not been run |
+| [1745863](1583-1745863.toml) | two: the same nine readings never come whole. That is now fixed |
+
+At `32c7234d`, a redraw of 1744184 still named two radios that were no targets as `left`. We did not trace it. [1580](1580-roll-call-names-an-unheard-leaver.md) has the expected failure for that symptom.
+
+## Readings that never came whole
+
+In 1745863 a radio's backfill waited for its comparison, which a mate's 500 maydays drew out past the 180 s for which whole events are kept.
+Once backfill has waited 60 s for a comparison on a live way up, no event is now dropped for its age until 60 s after that ends. The cap on their bytes is as it was.
+Redraws 2 and 4 showed it before, and none of 1 to 4 does now. `readings::an_outage_is_filled_in_though_a_flood_draws_out_the_comparison_that_follows` fails without the fix.
 
 ## Two radios with one name
 

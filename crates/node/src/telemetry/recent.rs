@@ -19,6 +19,8 @@ const HEAD_BYTES: usize = 2;
 const RUN_TEXT_BYTES_MAX: usize = 512;
 /// How far behind whole events can be on nets that have room for them.
 const ON_NETS_FOR: Time = 45 * SECOND;
+/// The part of [`Recent::KEPT_FOR`] in which to drain what an outage has held back.
+const DRAINED_WITHIN: Time = 60 * SECOND;
 
 /// A track, and the number of an event divided by `BLOCK_EVENTS`.
 type BlockId = (TrackId, u32);
@@ -46,6 +48,9 @@ pub struct Recent {
     bytes_max: usize,
     /// When the way up last worked before an outage, and until when the events of about that time are kept.
     outage: Option<(Time, Time)>,
+    /// Since when backfill has waited for a comparison on the way up, and until when nothing is too old for that reason.
+    held_up_since: Option<Time>,
+    kept_until: Time,
     pub peaks: AllPeaks,
 }
 
@@ -62,6 +67,8 @@ impl Recent {
             bytes: 0,
             bytes_max,
             outage: None,
+            held_up_since: None,
+            kept_until: Time::MIN,
             peaks: AllPeaks::default(),
         }
     }
@@ -96,10 +103,18 @@ impl Recent {
         self.outage = Some((self.outage.map_or(since, |(first, _)| first), now + Self::KEPT_FOR));
     }
 
+    /// At each tick. A flood can draw out a comparison for minutes, and the time to drain an outage begins only after it.
+    pub fn note_backfill(&mut self, now: Time, is_held_up: bool) {
+        self.held_up_since = is_held_up.then(|| self.held_up_since.unwrap_or(now));
+        if self.held_up_since.is_some_and(|since| now - since > DRAINED_WITHIN) {
+            self.kept_until = now + DRAINED_WITHIN;
+        }
+    }
+
     pub fn drop_old(&mut self, now: Time) {
         self.outage.take_if(|&mut (_, until)| until < now);
         while let Some(&(at, id)) = self.queue.first()
-            && (now - at > Self::KEPT_FOR || self.bytes > self.bytes_max)
+            && ((now - at > Self::KEPT_FOR && now > self.kept_until) || self.bytes > self.bytes_max)
         {
             self.queue.pop_first();
             let block = &self.blocks[&id];

@@ -271,3 +271,24 @@ fn a_range_says_that_its_worst_is_only_a_bound_after_many_falling_gusts() {
     assert_eq!((last.first, last.last, last.whole), (12, 12, false));
     assert!(last.worst["wind_kph"] > 99.0 && last.is_worst_a_bound(), "{last:?}");
 }
+
+/// Bug 1583. Backfill waits for the radio's comparison, and that for its mate's maydays.
+#[test]
+fn an_outage_is_filled_in_though_a_flood_draws_out_the_comparison_that_follows() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.change_uplink(DEVICE, LinkOverride { kbps: Some(4.0), ..LinkOverride::default() });
+    for call in 0..500u32 {
+        let text: String = (0..200).map(|place| char::from(b'!' + ((call + place * place) % 90) as u8)).collect();
+        cluster.at(MATE).emit(critical("mayday", &text));
+    }
+    cluster.run_for(150 * SECOND);
+    cluster.kill(CREW);
+    (0..9).for_each(|gust| _ = cluster.at(DEVICE).emit(reading("wind_kph", gust.into())));
+    cluster.run_for(45 * SECOND);
+    cluster.start(CREW, StartDisk::Kept);
+    let whole =
+        |cluster: &mut Cluster| ["telemetry_whole", "telemetry_filled_in"].map(|it| cluster.at(CREW).counter(it));
+    let began = cluster.now();
+    assert!(cluster.run_until(20 * MINUTE, |cluster| whole(cluster).iter().sum::<u64>() == 9));
+    assert!(cluster.now() - began > 3 * MINUTE, "the comparison was too short to show anything");
+}
