@@ -210,8 +210,10 @@ impl Replicating<'_> {
         if self.replica.maydays.is_cleared(id) == Some(true) {
             return;
         }
-        if let Some(event) = event.filter(is_mayday) {
-            self.raise_mayday(id, Call { event, witness: None }, None);
+        // One that is open already is saved, and its event may have left memory.
+        if let Some(event) = event.filter(is_mayday)
+            && self.raise_mayday(id, Call { event, witness: None }, None)
+        {
             self.save_mayday_row(Row::Mayday(id));
         }
         self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, Cue::SideChanged));
