@@ -45,7 +45,21 @@ impl Replicating<'_> {
     pub(super) fn ask_after_moving_callers(&mut self) {
         let maydays = &self.replica.maydays;
         let moving = maydays.callers().filter(|&caller| self.is_being_moved(caller) && self.is_stray(caller));
-        let ids = self.newest_maydays(moving.flat_map(|caller| maydays.open_of(caller)));
+        self.ask_after(&self.newest_maydays(moving.flat_map(|caller| maydays.open_of(caller))));
+    }
+
+    /// A node that asks after a caller may lack the times by which this one knows that the caller was not left behind. Only a later
+    /// card ends its doubt, and that does not come here unasked either.
+    pub(in crate::sync) fn pass_on_question(&mut self, caller: NodeId, from: NodeId) {
+        let is_ours_to_ask = !self.is_device && !self.is_from_above(Some(from)) && self.is_stray(caller);
+        if let Some(id) =
+            self.replica.maydays.newest_of(caller).filter(|_| is_ours_to_ask && !self.is_being_moved(caller))
+        {
+            self.ask_after(&[id]);
+        }
+    }
+
+    fn ask_after(&mut self, ids: &[EventId]) {
         for upstream in Vec::from_iter(self.peers.live_upstreams().map(|(id, _)| id)) {
             ids.iter().for_each(|&id| self.repair(upstream, Key::Mayday(id)));
             for caller in ids.iter().map(|id| id.device()) {

@@ -161,6 +161,7 @@ impl Replicating<'_> {
         if self.incident.tree.is_unit(peer) && self.is_unnamed_newcomer(device) {
             self.replica.await_name(device, self.now);
         }
+        self.pass_on_question(device, peer);
         let Some(exchange) = self.peers.exchange_mut(peer) else { return };
         if self.incident.tree.is_unit(device) {
             let changes = self.incident.tree.changes_to_start_in(device);

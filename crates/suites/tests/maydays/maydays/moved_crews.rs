@@ -164,3 +164,47 @@ fn a_clearing_reaches_an_old_team_mate_that_has_yet_to_acknowledge_the_mayday() 
         assert_eq!(cluster.at(mate).counter("held_maydays"), 0, "seed {seed}");
     }
 }
+
+/// Bug 4063. The units can tell by their clocks that the caller joined the crew after its move, and so ask nothing. A radio can't.
+#[test]
+fn an_old_team_mate_learns_where_a_caller_went_who_joined_a_crew_during_its_move() {
+    let (caller, mate) = ("d2-s2-c1-u1", "d1-s1-c2-u1");
+    let mut cluster = Cluster::changing("2x2x2x2", false, &[], 1);
+    cluster.run_until_ready();
+    cluster.walk(caller, "d1-s1-c2");
+    cluster.at(caller).call(place("d1-s1-c2")).unwrap();
+    cluster.at(caller).emit(critical("mayday", "Broken leg"));
+    cluster.expect("the mate has it", |cluster| list(cluster, mate).total == 1);
+    cluster.kill("d2-s1");
+    cluster.relink(CREW, "d2-s1");
+    cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
+    cluster.run_for(30 * SECOND);
+    cluster.walk(caller, CREW);
+    cluster.at(caller).call(place(CREW)).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.walk(caller, "d2-s2-c2");
+    cluster.cut(caller);
+    cluster.at(caller).call(place("d2-s2-c2")).unwrap();
+    cluster.start("d2-s1", StartDisk::Kept);
+    cluster.run_for(90 * SECOND);
+    let shown = |cluster: &mut Cluster, node| {
+        let maydays = list(cluster, node);
+        (maydays.total, maydays.stale)
+    };
+    assert_eq!([STRIKE, mate].map(|node| shown(&mut cluster, node)), [(0, false), (1, true)]);
+
+    cluster.heal();
+    cluster.expect("the mate's list is settled", |cluster| shown(cluster, mate) == (0, false));
+}
+
+/// No word of either can come, so the doubt is right.
+#[test]
+fn a_caller_whose_moved_crew_went_home_unheard_is_in_doubt_until_that_is_retired_as_gone() {
+    let (mut cluster, _) = moved_without_the_caller(CREW, "d2-s1", None);
+    cluster.switch_off(CREW);
+    cluster.call("ic", retirement(CREW, false)).unwrap();
+    cluster.run_for(2 * MINUTE);
+    assert!(list(&mut cluster, "d1").stale);
+    cluster.call("ic", retirement(CREW, true)).unwrap();
+    expect_lists(&mut cluster, [0, 1]);
+}
