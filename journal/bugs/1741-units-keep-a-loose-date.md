@@ -35,4 +35,4 @@ In [91004466](1741-91004466.toml) the radio's own link was down, so another crew
 of the team while the radio's own link is down, and the seed passes. `another_crews_broken_uplink_leaves_an_order_unseen_only_by_a_radio_that_has_turned_to_that_crew` has the cases that stay wrong.
 
 [93000840](1741-93000840.toml) is still wrong, and the checker is right to say so. The crew that serves the radio has a working ring link to the issuer, and so could have had the age.
-It showed in 17 of 20 redraws at `578d68a4`. [A patch](../open-seeds.patch) has an expected failure for it, which has not been run.
+It showed in 17 of 20 redraws at `578d68a4`. `open_seeds::open_a_cancelled_order_that_a_radio_has_carried_brings_no_needless_doubt` plays it. Two seeds of [4063](4063-five-wrong-seeds-on-links.md#the-needless-doubts) have the same cause.

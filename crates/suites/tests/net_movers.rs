@@ -131,3 +131,22 @@ fn open_no_reply_is_partial_after_a_quiet_minute_on_nets_that_fade() {
         assert_eq!(examples.iter().find(|it| it.contains("still partial")), None, "bug 2320, seed {seed}");
     }
 }
+
+/// A crew may not hear a mover's knock for over a minute. The checker then takes a true roll call to have left it out.
+#[test]
+#[should_panic(expected = "bug 6404")]
+fn open_movers_among_crowded_narrowband_nets_have_each_order_within_a_minute() {
+    let text = "shape = '1x1x3x18'
+        duration_s = 90
+        startup_s = 180
+        net = { tiers = ['crew', 'strike'], kbps = 12, loss = 0.25, key_up_ms = 120, hidden = 0.6 }
+        load = { skew = 1.0, commands_per_min = 1, moves_per_h = 0 }
+        step = [
+            { at_s = 10, every_s = 7, times = 11, do = 'move', nodes = { tier = 'device', count = 6 }, to = 'any' },
+            { at_s = 11, every_s = 14, times = 4, do = 'command', nodes = 'ic' },
+        ]";
+    for seed in 1..=3 {
+        let report = run(&Scenario { seed, ..text.parse().unwrap() }, &Options::default()).unwrap();
+        assert_eq!(report.promises[&Promise::Delivered].examples.first(), None, "bug 6404, seed {seed}");
+    }
+}

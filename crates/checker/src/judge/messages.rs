@@ -105,9 +105,12 @@ impl<'a> Case<'a> {
         let may_be_mate = truth.tree.is_device(node) && self.goes_to_devices();
         if read.is_final {
             let is_owed = is_above || node == self.to || (may_be_mate && truth.placements.ends_in(node, self.to));
-            // A message is not signed, so no one believes a mate about it.
-            let can_pass_it_on = |holder| holder == call.node || truth.tree.is_unit(holder);
-            let survives = holders.iter().any(|&(holder, _, until)| until == NEVER && can_pass_it_on(holder));
+            // A message is not signed, so no one believes a mate about it, or a radio that has replaced its sender.
+            let losses = &truth.facts.faults.of(call.node).losses;
+            let is_replaced_by = |at| losses.iter().any(|it| it.is_new_radio && (call.sent..=at).contains(&it.started));
+            let can_pass_it_on =
+                |holder, at| truth.tree.is_unit(holder) || (holder == call.node && !is_replaced_by(at));
+            let survives = holders.iter().any(|&(holder, from, until)| until == NEVER && can_pass_it_on(holder, from));
             findings.check_settled(Promise::Critical, !(is_owed && survives), || self.what(read, "ended without"));
         } else if is_above || (may_be_mate && stays_in(node, self.to) && stays_in(call.node, self.to)) {
             let from = call.done.max(truth.facts.faults.of(node).last_start(read.at).unwrap_or(0));

@@ -6,7 +6,9 @@ use echelon_api::EventClass;
 use echelon_incident::NodeId;
 
 use super::currency;
+use super::wholeness::may_have_left_unheard;
 use crate::facts::Write;
+use crate::facts::maydays::List;
 use crate::findings::Findings;
 use crate::report::Promise;
 use crate::spans::NEVER;
@@ -25,8 +27,10 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         ("maydays", facts.maydays.lists.iter().map(|list| (list.read, list.unit, !list.stale)).collect()),
     ];
     for (what, reads) in &kinds {
-        for &(read, unit, is_current) in reads {
-            currency::judge(truth, what, (read, unit), is_current, findings);
+        for (place, &(read, unit, is_current)) in reads.iter().enumerate() {
+            if is_current || *what != "maydays" || !has_unplaceable_caller(truth, &facts.maydays.lists[place]) {
+                currency::judge(truth, what, (read, unit), is_current, findings);
+            }
         }
     }
     for list in facts.commands.lists.iter().filter(|list| !list.stale) {
@@ -95,4 +99,19 @@ fn judge_put_off(truth: &Truth, findings: &mut Findings) {
             format!("{issuer} at {sent} was catching up for an order to {target}, which had always been its own")
         });
     }
+}
+
+/// An old chain lists a moved crew's caller as stale until that crew has heard it again. If both went home without a word of their
+/// retirement, only a clearing or a retirement as gone can end that.
+fn has_unplaceable_caller(truth: &Truth, list: &List) -> bool {
+    let is_unplaceable = |caller: NodeId| {
+        let gone = truth.facts.faults.of(caller).gone.filter(|&gone| gone <= list.read.at);
+        let has_moved_unheard =
+            |crew: NodeId| !truth.chains().transfers(crew).is_empty() && may_have_left_unheard(truth, crew);
+        gone.is_some_and(|gone| {
+            may_have_left_unheard(truth, caller)
+                && truth.placements.of(caller).crews_at(gone).iter().any(|&it| has_moved_unheard(it))
+        })
+    };
+    list.open.iter().any(|&(id, _)| is_unplaceable(truth.facts.maydays.all[id.0 as usize].device))
 }

@@ -104,9 +104,14 @@ impl Truth<'_> {
         if order.issue.command.kind != CommandKind::Evacuate || placement.is_fixed {
             return Vec::new();
         }
-        let mut entries = self.facts.inboxes[device.0 as usize].appearances.iter();
-        let taken = entries.find(|entry| entry.id == order.id && !entry.was_unsaved);
-        let confirmed = taken.map_or(NEVER, |entry| self.heard_by(device, order.issuer, entry.seen));
+        // The receipt of a radio that was replaced before a move does not stand for the new one.
+        let is_confirmed_by = |made: Micros| {
+            let losses = self.facts.faults.of(device).losses.iter();
+            let fitted = losses.filter(|it| it.is_new_radio && it.started <= made).map(|it| it.started).max();
+            let mut entries = self.facts.inboxes[device.0 as usize].appearances.iter();
+            let taken = entries.find(|entry| entry.id == order.id && !entry.was_unsaved && Some(entry.seen) >= fitted);
+            taken.is_some_and(|entry| self.heard_by(device, order.issuer, entry.seen) <= made)
+        };
         let mut losses = self.facts.faults.of(order.issuer).losses.iter().map(|loss| loss.started);
         let refilled = losses.rfind(|&at| at <= order.done).unwrap_or(0);
         let took_it_out = |part: &Order, moved: &Transfer| {
@@ -121,7 +126,7 @@ impl Truth<'_> {
                 order.sent <= self.heard_by(crew, order.issuer, saved.max(refilled))
                     && there.iter().any(|(came, left)| came <= saved && made <= self.heard_by(device, crew, left))
             };
-            made < confirmed
+            !is_confirmed_by(made)
                 && self.tree.tier(order.within) < self.tree.tier(moved.unit)
                 && !(is_kept_by(self.reach(part)) && is_kept_by(self.tree.scope(order.within)))
                 && placement.units.iter().filter(|&&unit| self.tree.is_crew(unit)).any(took_it_along)

@@ -122,3 +122,33 @@ fn a_roll_call_may_await_a_crew_whose_old_team_has_moved_into_the_target_until_i
         assert!(!report.has_wrong(), "bug 3420, seed {seed}: {report}");
     }
 }
+
+/// The checker once called each of these wrong, under any draw.
+#[test]
+fn the_checker_accepts_what_only_a_replaced_radio_or_a_crew_that_has_gone_could_settle() {
+    let scenarios = [
+        include_str!("../../../../journal/bugs/4063-replaced-sender.toml"),
+        include_str!("../../../../journal/bugs/4063-stolen-order-follows.toml"),
+        include_str!("../../../../journal/bugs/6403-caller-gone-unheard.toml"),
+    ];
+    for text in scenarios {
+        let report = run(&text.parse().unwrap(), &Options::default()).unwrap();
+        assert!(!report.has_wrong(), "{text}{report}");
+    }
+}
+
+/// For a fault that many draws of a scenario's losses show.
+fn assert_shows_in_no_draw(draws: u32, symptom: &str, text: &str) {
+    (1..=draws).for_each(|redraw| assert_shows_in_none_of(1, symptom, &format!("redraw = {redraw}\n{text}")));
+}
+
+/// It shows in 17 draws of 20.
+#[test]
+#[should_panic(expected = "had the doubt maybe_unseen")]
+fn open_a_cancelled_order_that_a_radio_has_carried_brings_no_needless_doubt() {
+    assert_shows_in_no_draw(
+        32,
+        "had the doubt maybe_unseen",
+        include_str!("../../../../journal/bugs/1741-93000840.toml"),
+    );
+}

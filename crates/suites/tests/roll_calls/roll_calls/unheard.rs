@@ -175,3 +175,27 @@ fn a_radio_that_joins_after_the_departure_is_spared_through_any_restart_whether_
         }
     }
 }
+
+/// A crew-mate holds the last copy of the card, and drops it when its emptied crew lacks it.
+#[test]
+#[should_panic(expected = "bug 5001")]
+fn open_no_roll_call_is_whole_without_a_radio_whose_move_only_a_crew_mate_recalls() {
+    let (mut cluster, walker) = (settled(1), WALKERS[1]);
+    cluster.walk(walker, CREW);
+    let (names, beyond_the_ridge) = (all_nodes(&cluster), [CREW, DEVICE, walker]);
+    let others = names.iter().map(String::as_str).filter(|name| !beyond_the_ridge.contains(name));
+    cluster.partition([&beyond_the_ridge, &Vec::from_iter(others)]);
+    cluster.call(walker, place(CREW)).unwrap();
+    cluster.run_for(30 * SECOND);
+    let roster = body_of!(Roster)(cluster.call(DEVICE, Request::Roster(unit(CREW))).unwrap());
+    assert!(roster.members.iter().any(|it| it.device == walker));
+
+    cluster.kill(walker);
+    cluster.restart(CREW, StartDisk::Empty);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    let id = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.run_for(MINUTE);
+    let names_it = |roll: RollCall| format!("{roll:?}").contains(walker);
+    assert!(whole_roll_call(&mut cluster, STRIKE, &id).is_none_or(names_it), "bug 5001");
+}
