@@ -41,7 +41,7 @@ pub struct Args {
     /// Change the route of every seed's evacuations, and add a few
     #[arg(long, conflicts_with = "RunArgs")]
     pub routes: bool,
-    /// Add an evacuation to every seed, with answers and accounts of who is safe
+    /// Add an evacuation to every seed, with answers and accounts of who is safe. With --routes, also rivals, removals, revocations and thefts
     #[arg(long, conflicts_with = "RunArgs")]
     pub answers: bool,
     /// Add orders that leaders give from their own radios to every seed
@@ -86,6 +86,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let draw = |seed| if args.extras { swarm::with_extras(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.leaders { swarm::with_leaders(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.routes { swarm::with_routes(seed, &draw(seed)) } else { draw(seed) };
+    let draw = |seed| if args.routes && args.answers { swarm::with_setbacks(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.nets { swarm::on_nets(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.radios { swarm::with_radios(seed, &draw(seed)) } else { draw(seed) };
     let draw = |seed| if args.reach { swarm::with_reach(seed, &draw(seed)) } else { draw(seed) };

@@ -74,6 +74,15 @@ impl Draft {
         self.text
     }
 
+    /// A step's unit may have been retired by then, or its leader may lead another unit.
+    pub(super) fn add_if_valid(&mut self, add: impl FnOnce(&mut Self)) {
+        let before = self.text.len();
+        add(self);
+        if self.text.parse::<Scenario>().is_err() {
+            self.text.truncate(before);
+        }
+    }
+
     pub(super) fn key(&mut self, key: &str, value: impl Display) {
         writeln!(self.text, "{key} = {value}").expect("a string takes any text");
     }

@@ -19,27 +19,18 @@ pub fn with_leaders(seed: u64, text: &str) -> String {
         let tier = draft.pick(&[Tier::Division, Tier::Strike, Tier::Crew]);
         let unit = NodeId(draft.rng.random_range(draft.tree.ids_below(NodeId::IC, tier)));
         let (leader, kind) = (draft.device(unit), draft.pick(&["evacuate", "evacuate", "notice"]));
-        add_if_valid(&mut draft, |draft| {
+        draft.add_if_valid(|draft| {
             draft.begin_step(at_s, "command");
             draft.command(unit, kind);
             draft.word("by", &draft.tree.name(leader));
             draft.nodes(tier);
         });
     }
-    add_if_valid(&mut draft, ask_while_cut_off);
+    draft.add_if_valid(ask_while_cut_off);
     for step in plain.steps.iter().filter(|step| matches!(step.deed, Deed::Account(_))).take(3) {
-        add_if_valid(&mut draft, |draft| account_amid_an_unable(draft, step.at_s));
+        draft.add_if_valid(|draft| account_amid_an_unable(draft, step.at_s));
     }
     draft.finish()
-}
-
-/// A step's unit may have been retired by then, or its leader may lead another unit.
-fn add_if_valid(draft: &mut Draft, add: impl FnOnce(&mut Draft)) {
-    let before = draft.text.len();
-    add(draft);
-    if draft.text.parse::<Scenario>().is_err() {
-        draft.text.truncate(before);
-    }
 }
 
 /// A leader, who may be cut off, accounts for someone who answers `unable` at about that time, and may then move.

@@ -15,6 +15,7 @@ mod roll_calls;
 mod routes;
 mod season;
 mod season_plots;
+mod setbacks;
 mod troubles;
 
 use std::num::NonZeroUsize;
@@ -34,6 +35,7 @@ pub use reach::with_reach;
 pub use routes::with_routes;
 pub use season::Novelty;
 use serde::Serialize;
+pub use setbacks::with_setbacks;
 pub use troubles::{scenario_text, scenario_text_with};
 
 use crate::play::cores;
