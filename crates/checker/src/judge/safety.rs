@@ -1,5 +1,7 @@
 //! That no one is shown as safe or accounted for who is not, that those who are come to be shown so, and how long answers take.
 
+mod good_news;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
@@ -68,6 +70,9 @@ impl Shown {
     }
 }
 
+/// How a device was shown, by the places of the reads.
+type Stretches = Vec<(Range<usize>, Shown)>;
+
 /// One device, in one node's roll calls of one order.
 struct Case<'a> {
     truth: &'a Truth<'a>,
@@ -77,8 +82,7 @@ struct Case<'a> {
     calls: &'a Calls<'a>,
     elsewhere: Vec<(Call, Setback)>,
     rolls: &'a [Roll],
-    /// How it was shown, by the places of the reads in `rolls`.
-    stretches: Vec<(Range<usize>, Shown)>,
+    stretches: Stretches,
     has_called_mayday: bool,
 }
 
@@ -95,14 +99,18 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     let (callers, no_calls) = (callers(truth), Calls::default());
     let mut waits = BTreeMap::<&str, [Waits; 2]>::new();
     for (&(id, reader), rolls) in &commands.rolls {
-        let Some(order) = truth.orders.get(id).filter(|_| rolls.iter().any(|roll| roll.safety.is_some())) else {
+        let Some(order) = truth.orders.get(id) else { continue };
+        let has_safety = rolls.iter().any(|roll| roll.safety.is_some());
+        if !has_safety && truth.orders.other_routes(order).next().is_none() {
             continue;
-        };
+        }
         let mut details = HashMap::<&str, Vec<_>>::new();
         for (roll, safety) in rolls.iter().filter_map(|roll| Some((roll, roll.safety.as_ref()?))) {
             safety.details.iter().for_each(|shown| details.entry(&shown.device).or_default().push((roll, shown)));
         }
-        for (device, stretches) in replay(truth, order, rolls, findings) {
+        let shown = replay(truth, order, rolls, findings);
+        good_news::judge_roll(truth, (order, reader), rolls, &shown, findings);
+        for (device, stretches) in shown.into_iter().filter(|_| has_safety) {
             let others = truth.orders.other_routes(order).filter_map(|other| calls.get(&(other.id, device)));
             let elsewhere = others.flat_map(Calls::setbacks).collect();
             let (calls, has_called_mayday) = (calls.get(&(id, device)).unwrap_or(&no_calls), callers.contains(&device));
@@ -110,6 +118,8 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
             case.judge_causes(findings);
             case.judge_answers(findings);
             case.judge_accounts(findings);
+            case.judge_setbacks_elsewhere(findings);
+            case.judge_revivals(findings);
             case.judge_maydays(findings);
             case.judge_new_radios(findings);
             for (roll, shown) in details.get(&*truth.name(device)).into_iter().flatten() {
@@ -134,13 +144,8 @@ fn callers(truth: &Truth) -> BTreeSet<NodeId> {
 }
 
 /// Checks that each read has every target in exactly one of the three lists.
-fn replay(
-    truth: &Truth,
-    order: &Order,
-    rolls: &[Roll],
-    findings: &mut Findings,
-) -> BTreeMap<NodeId, Vec<(Range<usize>, Shown)>> {
-    let (mut all, mut totals) = (BTreeMap::<NodeId, Vec<(Range<usize>, Shown)>>::new(), [0i64; RollList::COUNT]);
+fn replay(truth: &Truth, order: &Order, rolls: &[Roll], findings: &mut Findings) -> BTreeMap<NodeId, Stretches> {
+    let (mut all, mut totals) = (BTreeMap::<NodeId, Stretches>::new(), [0i64; RollList::COUNT]);
     for (place, roll) in rolls.iter().enumerate() {
         let changes = || roll.changes.iter().chain(roll.safety.iter().flat_map(|safety| &safety.changes));
         for &(device, list, sign) in changes() {
@@ -156,9 +161,7 @@ fn replay(
         let Some(safety) = &roll.safety else { continue };
         let three = [RollList::Safe, RollList::Accounted, RollList::NotSafe];
         let [safe, accounted, not_safe] = three.map(|list| totals[list as usize] as u64);
-        // A replaced order gets the lists of a cancellation once its evacuation is over.
-        let is_over = roll.state == CommandState::Cancelled
-            || order.replace_sent.max(order.cancel_sent.min(order.may_lapse)) <= roll.read.at;
+        let is_over = roll.state == CommandState::Cancelled || order.may_list_as_cancelled(roll.read.at);
         let is_misplaced = |&&(device, ..): &&(NodeId, RollList, i8)| {
             let shown = all[&device].last().expect("it has been shown").1;
             let count = |lists: [RollList; 3]| lists.map(|list| shown.0[list as usize]).iter().sum::<i8>();

@@ -64,7 +64,7 @@ impl Truth<'_> {
     }
 
     /// When a client first saw one in its inbox. Or else [`NEVER`].
-    pub(super) fn showed_other_route_from(&self, order: &Order, device: NodeId) -> Micros {
+    pub fn showed_other_route_from(&self, order: &Order, device: NodeId) -> Micros {
         let entries = &self.facts.inboxes[device.0 as usize].appearances;
         let shown = self.orders.other_routes(order).filter_map(|other| entries.iter().find(|it| it.id == other.id));
         shown.map(|entry| entry.earliest).min().unwrap_or(NEVER)

@@ -80,6 +80,11 @@ impl Order<'_> {
         self.ended_by_call().min(self.expiry.0)
     }
 
+    /// A route that has been replaced, or withdrawn for a rival, may have the lists of a cancellation without its state saying so.
+    pub fn may_list_as_cancelled(&self, at: Micros) -> bool {
+        (self.replace_sent <= at || self.has_rival) && self.cancel_sent.min(self.may_lapse) <= at
+    }
+
     /// The first call that may have cancelled or replaced it.
     pub fn ended_by_call(&self) -> Micros {
         self.cancel_sent.min(self.replace_sent)

@@ -11,6 +11,7 @@ mod deadlines;
 mod deputy;
 mod files;
 mod following;
+mod good_news;
 mod maydays;
 mod measures;
 mod messages;

@@ -3,7 +3,7 @@
 use echelon_incident::NodeId;
 
 use super::Replay;
-use crate::facts::commands::Roll;
+use crate::facts::commands::{Id, Roll};
 use crate::findings::Findings;
 use crate::history::RollList;
 use crate::report::Promise;
@@ -35,7 +35,9 @@ impl Replay<'_> {
             let lacks_proof =
                 || truth.seemed_bound(order, device).touches(order.sent.saturating_sub(AGE_ERROR_MAX), at);
             let is_known = applied > 0
-                || (self.was_named(roll, device) && !self.was_retired_and_no_target(roll, device))
+                || (self.was_named(roll, device)
+                    && !self.was_retired_and_no_target(roll, device)
+                    && !self.may_be_borrowed(device))
                 || (self.was_in(RollList::Maybe, roll, device) && lacks_proof())
                 || (self.is_whole(roll) && self.was_listed(device));
             findings.check(Promise::TrueAcknowledgments, !is_known || self.may_have_saved(roll, device), || {
@@ -51,6 +53,15 @@ impl Replay<'_> {
         }
     }
 
+    /// A route names those who are only on other routes' rolls until it is cancelled. It then awaits only a working radio that has shown one.
+    fn may_be_borrowed(&self, device: NodeId) -> bool {
+        let (truth, order) = (self.truth, self.order);
+        let is_revoked = truth.placements.of(device).revoked.touches(order.sent, order.cancel_sent);
+        (is_revoked || truth.showed_other_route_from(order, device) > order.cancel_sent)
+            && !truth.surely_bound(order, device).touches(order.done, order.cancel_sent)
+            && truth.may_be_on_other_roll(order, device, order.cancel_sent)
+    }
+
     /// An issuer on an empty disk names radios by the founding roster. It learns only later of one that had left its target before
     /// the issue, and has been retired.
     fn was_retired_and_no_target(&self, roll: &Roll, device: NodeId) -> bool {
@@ -61,18 +72,25 @@ impl Replay<'_> {
             && (until < order.sent || !truth.may_take(order, device).touches(order.sent, until))
     }
 
+    /// The orders whose cancellation ends it. If a theft voids a route that was called off, the one that it replaced is left as cancelled.
+    fn enders(&self) -> impl Iterator<Item = Id> {
+        let routes = self.truth.orders.other_routes(self.order);
+        let voided = routes.filter(|other| other.call.is_stolen && other.issue.replaces.contains(&self.order.id));
+        voided.map(|other| other.id).chain([self.order.id])
+    }
+
     /// Whether the device can have saved the cancellation, and news of that can have come back.
     fn may_have_saved(&self, roll: &Roll, device: NodeId) -> bool {
         let (truth, order) = (self.truth, self.order);
         let spoke = truth.news(device, roll.read.node, roll.read.at);
-        let mut calls = truth.facts.commands.cancels.iter().filter(|cancel| cancel.value == order.id);
+        let mut calls = truth.facts.commands.cancels.iter().filter(|it| self.enders().any(|id| id == it.value));
         calls.any(|cancel| truth.may_have_word(cancel.call, device, spoke))
     }
 
     /// Whoever has been shown the command, on any disk, is shown its cancellation before that is confirmed.
     fn may_have_told_holder(&self, roll: &Roll, device: NodeId) -> bool {
         let key = (self.order.id, device);
-        let shown = self.deeds.cancelled.get(&key);
+        let shown = self.enders().filter_map(|id| self.deeds.cancelled.get(&(id, device))).min_by_key(|it| it.seen);
         // It may have shown the cancellation and lost its disk before any client looked.
         let unseen = self.order.cancel_sent..=shown.map_or(NEVER, |entry| entry.seen);
         !self.deeds.taken.contains_key(&key)

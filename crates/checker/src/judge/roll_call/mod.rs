@@ -241,10 +241,7 @@ impl<'a> Replay<'a> {
                 self.named_as_current.extend((!naming.stale).then_some(device));
             }
         }
-        // Its state does not say whether its lists are those of a cancellation, which it gets once its evacuation is over.
-        let has_other_route = order.replace_sent <= roll.read.at || order.has_rival;
-        let may_be_over = order.cancel_sent.min(order.may_lapse) <= roll.read.at;
-        if has_other_route && may_be_over && roll.state != CommandState::Cancelled {
+        if order.may_list_as_cancelled(roll.read.at) && roll.state != CommandState::Cancelled {
             (self.is_complete, self.last) = (false, Some(roll));
             return;
         }
