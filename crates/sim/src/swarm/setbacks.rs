@@ -74,7 +74,8 @@ fn bad_news(draft: &mut Draft, at_s: f64, device: NodeId) {
         }
         Some(reply) => {
             answer(draft, at_s, device, reply);
-            if goes_on {
+            // A history goes by names, so it can't follow one that is retired and then given to a new radio.
+            if goes_on && !draft.text.contains("do = \"retire\"") {
                 draft.step_on(at_s + 1.5, "replace", &[device]);
                 draft.some(&[("revoked_for_s", &["5", "40"])], 0.8);
             }
