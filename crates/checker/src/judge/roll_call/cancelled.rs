@@ -81,7 +81,7 @@ impl Replay<'_> {
 
     /// Whether the device can have saved the cancellation, and news of that can have come back.
     fn may_have_saved(&self, roll: &Roll, device: NodeId) -> bool {
-        let (truth, order) = (self.truth, self.order);
+        let truth = self.truth;
         let spoke = truth.news(device, roll.read.node, roll.read.at);
         let mut calls = truth.facts.commands.cancels.iter().filter(|it| self.enders().any(|id| id == it.value));
         calls.any(|cancel| truth.may_have_word(cancel.call, device, spoke))
