@@ -41,7 +41,10 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Who is safe](who-is-safe.md)
 - [False "safe", leaders' turns and crossed routes](false-safe.md)
 - [Changing an evacuation's route](changed-routes.md)
+- [An evacuation is one thing](one-evacuation.md)
+- [How an answer that has waited is put in order](conditional-answers.md)
 - [Leaders on foot](leaders.md)
+- [A leader's request is the leader's](a-leaders-request.md)
 
 ## Maydays and events
 
@@ -181,6 +184,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A review of the tests that changed with repeaters, found ways and crew-mates](review-of-reach.md)
 - [A review of the tests that changed with revocation lists, unheard radios and the shorter manual](review-of-the-proof.md)
 - [Running the checks side by side](ci.md)
+- [Every short story of an evacuation](short-stories.md)
+- [Panics that rest on a size](panics.md)
 - [What departures, void records and the sources of fixes cost](cost-of-the-three-designs.md)
 - [A quicker loop from an edit to a test, and a quicker simulator](test-loop.md)
 - [A test bench for a tree that changes](changing-tree-bench.md)
