@@ -34,6 +34,18 @@ class TheftTest(GatewayCase):
         self.report_theft()
         handset.expect_chat("may still hold")
 
+    def test_a_route_that_a_thief_has_changed_stands_again(self) -> None:
+        handset = self.in_contact()
+        order = self.order("evacuate", TEAM, "South road", "--node", TEAM)
+        first = handset.expect_chat("EVACUATE: South road")
+        eventually(lambda: self.read("orders")["commands"])
+        self.part_from_command()
+        self.order("evacuate", "--replaces", order, "Into the canyon", "--node", TEAM)
+        handset.expect_chat("Into the canyon")
+        self.report_theft()
+        again = handset.expect_chat("EVACUATE: South road")
+        self.assertNotEqual(attributes(first, "detail/__chat"), attributes(again, "detail/__chat"))
+
     def test_a_mayday_that_a_thief_cleared_is_open_again_until_it_is_cleared_again(self) -> None:
         handset = self.in_contact()
         handset.send(handset.alert("Trapped"))

@@ -154,10 +154,10 @@ pub fn place(position: Option<Position>) -> String {
 }
 
 /// The cells for where a device last was, and how long ago.
-pub fn last_position(lat: Option<f64>, lon: Option<f64>, age_ms: Option<u64>) -> [String; 2] {
+pub fn last_position(lat: Option<f64>, lon: Option<f64>, age_ms: Option<u64>, lack: &str) -> [String; 2] {
     match lat.zip(lon) {
         Some((lat, lon)) => [place(Some(Position { lat, lon })), age(age_ms)],
-        None => ["none".to_owned(), String::new()],
+        None => [lack.to_owned(), String::new()],
     }
 }
 

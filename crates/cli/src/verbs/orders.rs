@@ -144,6 +144,9 @@ pub struct OrdersArgs {
     /// Also list recent orders that were cancelled, have expired or were replaced
     #[arg(long, conflicts_with = "id")]
     all: bool,
+    /// On a leader's radio, if the roll call is abridged: give positions and reasons from this name on
+    #[arg(long, value_name = "NAME", requires = "id", conflicts_with = "wait")]
+    from: Option<String>,
     #[command(flatten)]
     wait: WaitArgs,
     #[command(flatten)]
@@ -156,7 +159,7 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
     let session = args.session.open()?;
     match args.id {
         Some(id) if args.wait.is_asked() => return roll_call::follow(&session, &id, args.wait.goal(), &args.wait),
-        Some(id) => session.show(&roll_call::read(&session, &id, args.stale.query())?, |roll_call| {
+        Some(id) => session.show(&roll_call::read(&session, &id, args.stale.query(), args.from)?, |roll_call| {
             list(slice::from_ref(&roll_call.command))?;
             line("")?;
             roll_call::report(roll_call, &session.status()?)

@@ -61,9 +61,9 @@ fn ask(session: &Session, id: &str, query: RollCallQuery) -> Result<RollCall> {
 }
 
 /// Asks for no more than will be printed.
-pub fn read(session: &Session, id: &str, stale: Option<Stale>) -> Result<RollCall> {
+pub fn read(session: &Session, id: &str, stale: Option<Stale>, from: Option<String>) -> Result<RollCall> {
     let (names, last_seen) = if session.json { (Some(true), None) } else { (None, Some(true)) };
-    let query = RollCallQuery { names, last_seen, stale, ..RollCallQuery::default() };
+    let query = RollCallQuery { names, last_seen, stale, from, ..RollCallQuery::default() };
     match ask(session, id, query.clone())? {
         // Their positions' ages and their answers come only with the names.
         RollCall { outside: Some(1..), outside_age_ms: None, .. }
@@ -347,7 +347,11 @@ fn report_for(goal: Goal, roll_call: &RollCall, status: &Status) -> Result<()> {
     if let Some(whole_on) = roll_call.partial.as_ref().and_then(|partial| partial.whole_on.as_ref()) {
         let is_answering =
             |unit: &&String| roll_call.partial.iter().all(|partial| !partial.out_of_reach.contains(unit));
-        let counted = status.leads.first().filter(is_answering).unwrap_or(&status.node);
+        // Of those in its own chain, the highest has the others.
+        let own = Vec::from_iter(status.chain.iter().map(|up| &up.unit).filter(|unit| status.leads.contains(unit)));
+        let is_outermost = |unit: &&String| !own.iter().rev().skip(1).any(|within| within == unit);
+        let led = Vec::from_iter(status.leads.iter().filter(is_outermost).filter(is_answering).cloned());
+        let counted = if led.is_empty() { status.node.clone() } else { led.join(" and ") };
         line(format_args!("This counts only {counted}; the whole roll call is on {whole_on}."))?;
     }
     lines(roll_call.via.iter().map(|(carrier, names)| format!("Reached via {carrier}: {}.", few_of(names))))?;
@@ -355,7 +359,7 @@ fn report_for(goal: Goal, roll_call: &RollCall, status: &Status) -> Result<()> {
         line("")?;
         line(format_args!("{title} ({}):", names.len()))?;
         match &roll_call.last_seen {
-            Some(seen) => table(HEAD, names.iter().map(|&(name, at)| row(name, seen, at)))?,
+            Some(seen) => table(HEAD, names.iter().map(|&(name, at)| row(name, seen, at, safety::lack(roll_call))))?,
             None => lines(names.iter().map(|&(name, _)| name.to_owned()))?,
         }
     }
@@ -394,9 +398,9 @@ fn few_of(names: &[String]) -> String {
 }
 
 /// Only the name, for a device that is not below the node.
-fn row<'a>(name: &'a str, seen: &'a LastSeen, at: usize) -> [Cow<'a, str>; 5] {
+fn row<'a>(name: &'a str, seen: &'a LastSeen, at: usize, lack: &str) -> [Cow<'a, str>; 5] {
     let Some(crew) = seen.crew[at] else { return [name, "", "", "", ""].map(Cow::from) };
-    let [position, since] = last_position(seen.lat[at], seen.lon[at], seen.age_ms[at]).map(Cow::from);
+    let [position, since] = last_position(seen.lat[at], seen.lon[at], seen.age_ms[at], lack).map(Cow::from);
     let via = seen.via.get(at).into_iter().flatten().next().map(|carrier| format!("via {carrier}").into());
     let present = via.unwrap_or_else(|| yes_or_no(seen.present[at]).into());
     [name.into(), (&seen.crews[crew as usize]).into(), present, position, since]

@@ -113,6 +113,11 @@ fn is_in_trouble(row: &NotSafe) -> bool {
     matches!(row.why, WhyNotSafe::Mayday | WhyNotSafe::Silent)
 }
 
+/// What stands for a position that the roll call lacks. One that came by radio may have had no room for it.
+pub fn lack(roll_call: &RollCall) -> &'static str {
+    if roll_call.command.doubts.iter().any(|doubt| doubt.code == "abridged") { "not here" } else { "none" }
+}
+
 /// `None` unless it is an evacuation's.
 pub fn counts(roll_call: &RollCall) -> Option<String> {
     let (safe, accounted, not_safe) = (roll_call.safe?, roll_call.accounted.as_ref()?, roll_call.not_safe.as_ref()?);
@@ -131,8 +136,12 @@ pub fn list(roll_call: &RollCall, lists_all: bool) -> Result<()> {
     let not_safe = Vec::from_iter(roll_call.not_safe.iter().flatten().filter(|row| lists_all || is_in_trouble(row)));
     if !not_safe.is_empty() {
         let row = |row: &&NotSafe| {
-            let [at, since] =
-                last_position(row.position.map(|at| at.lat), row.position.map(|at| at.lon), row.position_age_ms);
+            let [at, since] = last_position(
+                row.position.map(|at| at.lat),
+                row.position.map(|at| at.lon),
+                row.position_age_ms,
+                lack(roll_call),
+            );
             let silent = row.silent_ms.map(|ms| age(Some(ms))).unwrap_or_default();
             [row.device.clone(), in_words(row.why).into(), silent, row.crew.clone().unwrap_or_default(), at, since]
         };
@@ -151,7 +160,8 @@ pub fn list(roll_call: &RollCall, lists_all: bool) -> Result<()> {
     }
     if let Some(answers) = roll_call.safe_answers.as_ref().filter(|all| !all.is_empty()) {
         let row = |SafeAnswer { device, text, people, position, age_ms }: &SafeAnswer| {
-            let [at, since] = last_position(position.map(|at| at.lat), position.map(|at| at.lon), *age_ms);
+            let [at, since] =
+                last_position(position.map(|at| at.lat), position.map(|at| at.lon), *age_ms, lack(roll_call));
             let since = if position.is_some() { since } else { age(*age_ms) };
             [device.clone(), people.map(|count| count.to_string()).unwrap_or_default(), at, since, text.clone()]
         };

@@ -168,6 +168,12 @@ impl Book {
         }
     }
 
+    /// For one that was seen to end.
+    pub fn take_again(&mut self, command: Command) {
+        self.orders.retain(|order| order.command.id != command.id);
+        self.orders.push(Order { spell: rand::random(), ..command.into() });
+    }
+
     pub fn set_unheld(&mut self, id: &str, is_unheld: bool) {
         self.orders.iter_mut().filter(|order| order.command.id == id).for_each(|order| order.is_unheld = is_unheld);
     }

@@ -98,6 +98,16 @@ impl<'a> States<'a> {
             && next.iter().all(|order| book.find(&order.id).is_none())
     }
 
+    /// Whether a route that was seen to be replaced stands again, as what replaced it was a thief's. An old disk would show the same,
+    /// but for a replacement that it has and that replaces nothing.
+    fn has_returned(&self, order: &Command, book: &Book) -> bool {
+        let Some(Order { command: seen, .. }) = book.find(&order.id) else { return false };
+        let is_void = |new: &Command| seen.replaced_by.contains(&new.id) && !new.replaces.contains(&order.id);
+        (seen.state, order.state) == (CommandState::Replaced, CommandState::Standing)
+            && order.replaced_by.is_empty()
+            && (self.sight.rules_out_lost_orders() || self.listed.iter().any(is_void))
+    }
+
     /// Whether a move has parted this node from an order that was for it.
     async fn has_left(&self, gateway: &Gateway, status: &Status, order: &Command) -> Result<bool, CallError> {
         if !chains::is_former(status, order) {
@@ -152,6 +162,9 @@ impl<'a> States<'a> {
         let mut result = Ok(());
         for order in Vec::from_iter(book.orders.iter().filter(|order| order.stands() || order.is_left).cloned()) {
             result = self.review(order, &mut book, gateway, status).await.and(result);
+        }
+        for order in Vec::from_iter(self.listed.iter().filter(|order| self.has_returned(order, &book))) {
+            book.take_again(order.clone());
         }
         // A doubt about an order's end can come at any time after it.
         for ended in self.listed.iter().filter(|order| order.state != CommandState::Standing) {

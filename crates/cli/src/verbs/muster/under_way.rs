@@ -32,7 +32,7 @@ pub fn moves_under_way(session: &Session, present: &Present) -> Result<BoundFor>
         let devices = match present.device(&command.target) {
             // Most of a season's have been obeyed, and need no roll call.
             Some(member) if member.crew == to && !by_issuer.contains_key(&member.device) => continue,
-            _ => roll_call::read(session, &command.id, Some(Stale::Ok))
+            _ => roll_call::read(session, &command.id, Some(Stale::Ok), None)
                 .map(|roll| [roll.pending, roll.moving].concat())?,
         };
         let order = Order { to, age_ms };
