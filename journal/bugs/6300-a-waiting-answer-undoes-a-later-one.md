@@ -18,7 +18,7 @@ Models testing from outside, with scripted handsets and in Chromium. The phone's
 The node took every answer as new. Each client guessed for itself, by reads before its write, and each guess had holes.
 
 ## Fix
-[One conditional write](../conditional-answers.md), in `writer/conditions`. The verb, the phone and the gateway say when and where an answer was given and what they had seen, and their own rules are gone.
+[One conditional write](../conditional-answers.md), in `writer/conditions`. The verb, the phone and the gateway say when and where an answer was given and what they had seen, and their own rules are gone. A tester found that the first version let a waiting `safe` outlast a later `unable` to another evacuation.
 
 The gateway dates a chat by the handset's clock. A change of shift that came over 2 s late is refused unless the node's own is older.
 

@@ -16,7 +16,7 @@ Models that followed the manual, scripted handsets and used the pages.
 3. The zone's field was filled in, even when it was folded shut.
 
 ## Fix
-1. `views/holders.rs` gives the old radio's position while it has a mayday open, or until the spare answers the evacuation in which it was issued. The roll call has the doubt `maybe_without_spare`. `nearest --to` goes by a mayday first.
+1. `views/holders.rs` gives the old radio's position while it has a mayday open, or until the spare answers the evacuation in which it was issued, or the person is accounted for. The first version lacked that last end, and a tester froze a spare that the order was not for. The roll call has the doubt `maybe_without_spare`. `nearest --to` goes by a mayday first, and then by the same rule.
 2. A gateway's source has its port. One whose memory has calls from an earlier release keeps the old source. [6321](6321-two-gateways-share-a-radios-position.md) is what is left.
 3. The zone is dropped unless a box is ticked.
 

@@ -14,7 +14,7 @@ Models that tried published perimeters, and the shell's wildcards.
 Rings were filled by the even-odd rule, and the bounds were those of the first ring. The check for stray words knew only names.
 
 ## Fix
-Each ring is filled by itself, with all that it goes round. It is a hole only if it lies in a part. The non-zero rule alone would not do, as a track that turns back winds its middle zero times. A word that is a file is refused.
+Each ring is filled by itself, with all that it goes round. It is a hole only if it lies in a part, and what of it sticks out is covered: the first version went by 32 of its points, and a tester drew a finger between two. The non-zero rule alone would not do, as a track that turns back winds its middle zero times. A word that is a file is refused.
 
 ## Test
 The tests in `outline.rs`, and `interop/test_order_words.py`.

@@ -68,4 +68,7 @@ fn no_verb_covers_an_unable_unseen_or_takes_an_old_route_or_a_spare_for_the_pres
     incident.stop(MATE, Signal::KILL);
     incident.ok(&format!("enrol {MATE} --replace"));
     assert_eq!(incident.json(&format!("nearest --to {MATE}"))["devices"][0]["distance_m"], 334);
+    let mayday = incident.json("maydays")["maydays"][0]["id"].as_str().unwrap().to_owned();
+    incident.ok(&format!("clear {mayday} over"));
+    assert_eq!(incident.json(&format!("nearest --to {MATE}"))["devices"][0]["distance_m"], 334);
 }

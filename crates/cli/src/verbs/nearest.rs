@@ -58,14 +58,24 @@ fn locate(session: &Session, device: &str) -> Result<(String, Position)> {
         }
         return Ok((call.device.clone(), at));
     }
-    let found = found
-        .pop()
+    // These have the old radio's, while a spare may not have reached its holder. A radio's lack its crew-mates.
+    let query = UnitQuery { unit: None, stale: Some(Stale::Ok) };
+    let people = call!(session, Request::Whereabouts(query) => Whereabouts)?.devices;
+    let of_person = name::matching(device, people.name.iter().map(String::as_str).enumerate()).pop().map(|row| {
+        let at = people.lat[row].zip(people.lon[row]).map(|(lat, lon)| Position { lat, lon });
+        at.map(|at| (people.name[row].clone(), at, people.age_ms[row]))
+    });
+    let of_radio = found.pop().map(|found| {
+        let [lon, lat] = found.geometry.coordinates;
+        (found.properties.device.clone(), Position { lat, lon }, found.properties.age_ms)
+    });
+    let (name, at, age_ms) = of_person
+        .unwrap_or(of_radio)
         .with_context(|| format!("this node has no position of a device named {device:?}; give --position"))?;
     if !session.json {
-        line(format_args!("From the last position of {device}, whose age is {}.", age(found.properties.age_ms)))?;
+        line(format_args!("From the last position of {device}, whose age is {}.", age(age_ms)))?;
     }
-    let [lon, lat] = found.geometry.coordinates;
-    Ok((found.properties.device.clone(), Position { lat, lon }))
+    Ok((name, at))
 }
 
 fn row(it: &Nearby) -> [String; 7] {

@@ -15,7 +15,7 @@ impl View<'_> {
     }
 
     /// `None` unless its holder is sought by an earlier radio: that has a mayday open, or was replaced during an evacuation which
-    /// the spare has not answered. A call from the spare shows that they have it.
+    /// the spare has not answered, and in which no one has accounted for them. A call from the spare shows that they have it.
     fn fix_before_spare(&self, device: NodeId) -> Option<Option<Fix>> {
         let (replica, maydays) = (self.replica, &self.replica.maydays);
         let earlier = Vec::from_iter(replica.amendments.with_replaced(device).filter(|&radio| radio != device));
@@ -30,19 +30,24 @@ impl View<'_> {
         let was_on = |route: &CommandId, radio| {
             [Receipts::LISTED, Receipts::APPLIED].iter().any(|&rung| replica.has_receipt(*route, rung, radio))
         };
-        let evacuations = replica.evacuations_in_force().map(|(id, entry)| [entry.replaces(), &[id]].concat());
         let mut sought = None;
-        for routes in evacuations {
+        for (id, entry) in replica.evacuations_in_force() {
+            let routes = [entry.replaces(), &[id]].concat();
             let Some(first) = earlier.iter().position(|&radio| routes.iter().any(|route| was_on(route, radio))) else {
                 continue;
             };
             if routes.iter().any(|route| has_answered(route, device)) {
                 return None;
             }
+            if !self.accounts(id, &replica.answers_of(id), &IdSet::of(device.0)).is_empty() {
+                continue;
+            }
             let held = earlier[first..].iter().rfind(|&&radio| routes.iter().any(|route| has_answered(route, radio)));
             sought = sought.or(Some(*held.unwrap_or(&earlier[first])));
         }
-        sought.map(|radio| replica.location(radio).map(|seen| seen.fix))
+        // A unit that the old radio was never in knows only the spare.
+        let (radio, fix) = sought.map(|radio| (radio, replica.location(radio).map(|seen| seen.fix)))?;
+        (fix.is_some() || self.is_below(radio)).then_some(fix)
     }
 
     /// For the roll call of an evacuation. `earlier_radios` are those of its targets.

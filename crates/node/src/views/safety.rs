@@ -108,7 +108,12 @@ impl View<'_> {
     }
 
     /// For each of these devices that has one, the account that holds.
-    fn accounts<'a>(&self, id: CommandId, answers: &'a Answers, devices: &IdSet) -> Vec<(NodeId, &'a Account)> {
+    pub(super) fn accounts<'a>(
+        &self,
+        id: CommandId,
+        answers: &'a Answers,
+        devices: &IdSet,
+    ) -> Vec<(NodeId, &'a Account)> {
         let (replica, mut naming) = (self.replica, BTreeMap::<NodeId, Vec<&Account>>::new());
         let given = answers.own.accounts().iter().filter(|it| !it.is_removal && !replica.is_account_void(id, it));
         for account in given.map(|account| &**account).chain(answers.removals()) {

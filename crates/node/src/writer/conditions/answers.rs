@@ -88,6 +88,7 @@ impl Drafting<'_> {
         let since = (self.later_answer(draft, id, answer, given, span)).or_else(|| {
             (answer.reply != Answer::Unable && self.may_have_called_since(span)).then(|| "a MAYDAY is open".into())
         });
+        let since = since.or_else(|| is_safe.then(|| self.later_unable_elsewhere(draft, id, span)).flatten());
         let why = match since {
             Some(what) => format!("the radio has said something else since, or may have: {what}"),
             None if is_safe && self.may_have_gone_in_since(draft, id, span) => {
@@ -125,6 +126,19 @@ impl Drafting<'_> {
         let is_in_order = is_repeat || given.seen == mark || (may_follow && !standing.is_after(span));
         let reason = if reason.is_empty() { String::new() } else { format!(", with the reason \"{reason}\"") };
         (!is_in_order).then(|| format!("{word} stands{reason}"))
+    }
+
+    /// An "unable" to any evacuation ends a "safe" that was given before it.
+    fn later_unable_elsewhere(&self, draft: &Draft, id: CommandId, span: Span) -> Option<String> {
+        let first = self.own_answers(id, &draft.receipts).first;
+        let may_be_later = |&other: &CommandId| {
+            let answers = self.own_answers(other, &draft.receipts);
+            answers.first != first
+                && answers.all.values().any(|(verdict, _)| *verdict == Verdict::Unable)
+                && !span.is_after(self.span_of_standing(&answers))
+        };
+        let other = self.replica.evacuations_in_force().map(|(other, _)| other).find(may_be_later)?;
+        Some(format!("UNABLE stands for {}", self.command_name(other)))
     }
 
     fn may_have_called_since(&self, span: Span) -> bool {

@@ -157,6 +157,18 @@ fn an_answer_to_an_old_route_is_put_in_order_with_those_to_the_new_and_names_tha
     expect_overtaken(deliver(&mut cluster, &new, &on_new), "UNABLE stands");
 }
 
+#[test]
+fn a_safe_that_has_waited_is_taken_only_if_it_followed_an_unable_to_another_evacuation() {
+    let (mut cluster, id) = ordered("1x1x1x1", evacuation("ic"));
+    let before = tap(&mut cluster, Safe);
+    let other = cluster.at(CREW).issue(evacuation(CREW));
+    cluster.run_for(20 * SECOND);
+    unable_because(&mut cluster, &other, "Cut off");
+    expect_overtaken(deliver(&mut cluster, &id, &before), &other);
+    let after = tap(&mut cluster, Safe);
+    deliver(&mut cluster, &id, &after).unwrap();
+}
+
 fn unable_because(cluster: &mut Cluster, id: &str, why: &str) {
     let answer = NewAnswer { text: Some(why.to_owned()), ..Answer::Unable.into() };
     cluster.call(DEVICE, Request::Answer { id: id.to_owned(), answer, key: None }).unwrap();

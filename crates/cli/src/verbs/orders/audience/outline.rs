@@ -249,6 +249,17 @@ mod tests {
     }
 
     #[test]
+    fn what_sticks_out_of_a_part_is_covered_though_its_ring_is_mostly_a_hole() {
+        let circle = |radius: f64| {
+            let turns = (0..400).map(|step| std::f64::consts::TAU * f64::from(step) / 400.0);
+            Vec::from_iter(turns.map(|turn| [-120.9 + radius * turn.cos(), 39.1 + radius * turn.sin()]))
+        };
+        let (mut hole, tip) = (circle(0.03), [-120.862, 39.138]);
+        hole.splice(49..51, [[-120.8615, 39.137], [-120.863, 39.1385]]);
+        assert_eq!(covers(vec![circle(0.04), hole], &[[tip[0] - 0.001, tip[1] - 0.001]]), [true]);
+    }
+
+    #[test]
     fn what_cannot_be_an_area_is_refused_however_many_points_it_has() {
         let refusal = |point: fn(f64) -> [f64; 2]| {
             let ring = (0..100).map(|place| point(f64::from(place))).collect();

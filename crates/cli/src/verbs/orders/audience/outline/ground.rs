@@ -49,7 +49,8 @@ pub fn of(polygon: &Polygon) -> MultiPolygon {
     }
     let parts = rings.iter().enumerate().filter(|(_, ring)| ring.hole_of.is_none()).map(|(place, part)| {
         let holes = rings.iter().filter(|ring| ring.hole_of == Some(place)).map(|hole| &hole.inside);
-        part.inside.difference(&unary_union(holes))
+        // Whatever of a hole sticks out between its samples is ground too.
+        part.inside.xor(&unary_union(holes))
     });
     unary_union(&Vec::from_iter(parts))
 }
