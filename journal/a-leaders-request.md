@@ -32,6 +32,9 @@ In the simulator, at 20 kbps and 30% loss, three links from the relay of a divis
 | The same with 101 radios on | never | 4.3 to 7.3 s |
 | A new mayday among 400, from its call, while the roll call is read without a pause; 20 calls | over 150 s | 3.1 to 6.6 s |
 
+On real processes behind emulated links, with 12 of that division's nodes running and five tries of each, the roll call took 2.4 to 5.5 s by the API and 2.9 to 4.4 s by `orders`.
+A new mayday among 400 took 2.6 to 5.5 s from its call by the API, and `maydays` printed it in 2.2 to 4.2 s.
+
 The first try missed the 10 s for a mayday. Its read waited out the rests that roll calls had earned, so a first page now waits only for its own kind.
 
 We also tried other classes for reads, with those 20 maydays:

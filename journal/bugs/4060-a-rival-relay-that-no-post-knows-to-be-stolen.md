@@ -19,4 +19,4 @@ No node can tell which of them is in the right hands. The alarm asks a person to
 None. The bench could follow the alarm, as it does for two radios with one name. The checker must then take the relay that has lost for one that is cut off.
 
 ## Test
-None.
+`open_the_later_of_two_running_rival_relays_is_served` in `tree/units/open.rs`.

@@ -14,5 +14,7 @@ In each, the radio or its crew moved to another division within seconds of the r
 ## Fix
 Once the radio knows that it no longer leads the unit, it refuses each write that has not left it. One that has left goes on by way of the post, and the relay says what became of it.
 
+Seed 750119 now passes. In the other two the refusal comes after the client's 10 s. It is in the radio's status, where the checker does not look, so that still calls them late.
+
 ## Test
 `a_request_is_given_or_refused_when_its_leader_leaves_the_division` in `orders/leaders/lanes.rs`.

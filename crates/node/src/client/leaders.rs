@@ -1,5 +1,7 @@
 //! Who leads a unit, and which of a leader's calls its relay answers.
 
+use std::collections::BTreeSet;
+
 use echelon_api::{ApiError, CommandKind, ErrorCode, Request};
 use echelon_crdt::{Answers, fingerprint};
 use echelon_incident::{Act, LEADERS_MAX, NodeId};
@@ -61,8 +63,15 @@ impl Lookup<'_> {
                 let (read_at, crews) =
                     (self.relays_of_roll_call(&led, id), account.names.iter().map(|name| unit(name)));
                 let is_issuers = self.lowest_over(&led, [issuer(id)]);
-                let chosen = is_issuers.or(self.lowest_over(&read_at, crews.clone())).or(self.lowest_over(&led, crews));
-                chosen.or(read_at.first().copied())
+                let over_all = self.lowest_over(&read_at, crews.clone()).or(self.lowest_over(&led, crews.clone()));
+                let each = Option::<BTreeSet<_>>::from_iter(crews.map(|crew| self.lowest_over(&read_at, [crew])));
+                if let Some(units) = each.filter(|units| units.len() > 1 && is_issuers.or(over_all).is_none()) {
+                    let units = Vec::from_iter(units.into_iter().map(|unit| self.name(unit))).join(" and ");
+                    let message =
+                        format!("these are of {units}, which have a relay each; give one account for each unit");
+                    return Err(bad_request(message + ". Nothing was sent"));
+                }
+                is_issuers.or(over_all).or(read_at.first().copied())
             }
             Request::Commands(query) | Request::Tallies(query) => {
                 self.lowest_over(&led, [query.unit.as_deref().and_then(unit)])
@@ -103,7 +112,7 @@ impl Lookup<'_> {
     /// There is no mark while an account would have nothing to override.
     pub fn setback_mark(&self, known: &Answers) -> Option<SetbackMark> {
         let unables = Vec::from_iter(known.unables_of(known.radios_set_back().iter().map(NodeId)));
-        let removals = std::collections::BTreeSet::from_iter(known.removals().map(|it| it.id()));
+        let removals = BTreeSet::from_iter(known.removals().map(|it| it.id()));
         (!unables.is_empty() || !removals.is_empty()).then(|| fingerprint(&(unables, removals)))
     }
 

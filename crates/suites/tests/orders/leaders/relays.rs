@@ -67,6 +67,9 @@ fn the_leader_of_two_crews_counts_both_and_accounts_in_each() {
     assert_eq!((call.targets, call.applied, call.accepted, call.safe), (4, 4, 1, Some(1)));
     assert_eq!((&call.unable[..], call.not_safe.unwrap().len()), (&[NEXT.to_owned()][..], 3));
     assert_eq!(call.partial.unwrap().whole_on.as_deref(), Some("ic"));
+    let both = NewAccount { names: vec![DEVICE.into(), NEXT.into()], text: "by voice".into(), ..NewAccount::default() };
+    let refusal = ask(&mut cluster, Request::Account { id: id.clone(), account: both, key: None }).unwrap_err();
+    assert!(refusal.message.contains("one account for each unit"), "{refusal:?}");
     for name in [DEVICE, NEXT] {
         ask(&mut cluster, account(&id, name, false)).unwrap();
     }

@@ -58,3 +58,18 @@ fn a_revoked_caller_who_worked_for_ic() {
     cluster.start_new(FAR, &key);
     assert_outlasts_a_lost_disk(cluster, FAR, |cluster| revoke(cluster, FAR));
 }
+
+#[test]
+#[should_panic(expected = "bug 6207")]
+fn open_the_other_critical_events_of_a_division_that_has_gone_home() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+    let id = cluster.at(FAR).emit_critical("Snag down across the road");
+    cluster.expect("ic has it", |it| it.at("ic").has_critical(&id));
+    cluster.call("ic", retirement("d2", true)).unwrap();
+    cluster.run_for(5 * SECOND);
+    ["d2", "d2-s1", "d2-s1-c1", FAR].into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(MINUTE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_for(2 * MINUTE);
+    assert!(cluster.at("ic").has_critical(&id), "bug 6207");
+}

@@ -46,3 +46,14 @@ fn the_checker_accepts_a_mayday_that_is_reopened_beside_its_stolen_notice() {
         assert_kept("2117", Promise::Critical, "after its clearing", &text);
     }
 }
+
+/// Both relays must claim the unit, which goes by the losses.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "bug 4060")]
+fn open_the_later_of_two_running_rival_relays_is_served() {
+    for redraw in 0..12 {
+        let text = format!("redraw = {redraw}\n{}", include_str!("../../../../../journal/bugs/4060-700029.toml"));
+        assert_kept("4060", Promise::CaughtUp, "was still catching up", &text);
+    }
+}
