@@ -63,6 +63,8 @@ fn ask(session: &Session, id: &str, query: RollCallQuery) -> Result<RollCall> {
 /// Asks for no more than will be printed.
 pub fn read(session: &Session, id: &str, stale: Option<Stale>, from: Option<String>) -> Result<RollCall> {
     let (names, last_seen) = if session.json { (Some(true), None) } else { (None, Some(true)) };
+    // On a leader's radio the names cost little, and a second read would take seconds.
+    let names = if names.is_none() && !session.status()?.leads.is_empty() { Some(true) } else { names };
     let query = RollCallQuery { names, last_seen, stale, from, ..RollCallQuery::default() };
     match ask(session, id, query.clone())? {
         // Their positions' ages and their answers come only with the names.
