@@ -18,7 +18,10 @@ Each route had its own answers. `unable_before` looked at other routes only whil
 `Answers` (`crdt/src/safety/answers.rs`) applies the rule for one order to all routes; see [the decision](../one-evacuation.md). A removal counts from any unit. A mayday counts over all of a person's radios. Only starts that were unable can fill the list of setbacks.
 A radio that says `unable` to one evacuation says it on each other where it is safe. A thief's route stays linked to its evacuation, and a swept route keeps its receipts while another is in force.
 
+A tester of this fix found that a fix in the area was not held against a route that a thief had replaced. It now is, and no withdrawal passes for an answer that follows an `unable`.
+
 ## What is left
+An older release numbered each route's answers from 1. So its "unable, safe, and then unable on a rival" left the same records as "unable on a rival, and then safe" does now, and the person stays safe through the upgrade.
 After 255 starts that each said `unable`, that person can't be made safe on that order. An account on another evacuation is [6010](6010-an-account-outlasts-unable-on-another-evacuation.md).
 
 ## Cost

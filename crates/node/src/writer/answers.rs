@@ -100,12 +100,31 @@ impl Writing<'_> {
         })
     }
 
+    /// The orders to areas on which a "safe" of this device's may count, now or once a replacement has proved void. One that an answer to
+    /// another route has ended needs no withdrawal, which would pass for a later answer.
+    fn routes_to_keep_out_of(&self) -> Vec<CommandId> {
+        let (replica, me) = (&*self.sync.replica, self.sync.me);
+        let has_said_safe = |id| replica.receipts.get(&id).is_some_and(|all| all.has_said_safe(me));
+        let is_unended = |id| {
+            let answers = replica.answers_of(id);
+            answers.verdict(me) == answers.own.verdict(me)
+        };
+        let may_return = |id| {
+            let is_safe = |route| replica.answers_of(route).verdict(me) == Some(Verdict::Safe);
+            replica.routes().goes_on(id) && !replica.routes().in_force(id).any(is_safe)
+        };
+        let all = replica.orders_to_areas().filter(|&(id, ..)| self.sync.is_device && has_said_safe(id));
+        let all = all.filter(|&(id, entry, _)| replica.is_in_force(id, entry) || may_return(id));
+        all.map(|(id, ..)| id).filter(|&id| is_unended(id)).collect()
+    }
+
     /// For each new measured fix, and at every tick, as a lost disk's "safe" may have come back since the last fix. The withdrawal does
     /// not wait for the disk, as it is the safe side.
     pub(super) fn withdraw_safe_if_belied(&mut self, fix: Option<&GivenFix>) {
+        let routes = self.routes_to_keep_out_of();
         let (replica, me, fixes) = (&*self.sync.replica, self.sync.me, &mut self.own.fixes);
         let (bare, mut belied, mut judged) = (Safe::default(), Vec::new(), BTreeSet::new());
-        for (id, entry) in self.sync.is_device.then(|| replica.evacuations_in_force()).into_iter().flatten() {
+        for (id, entry) in routes.into_iter().map(|id| (id, &replica.commands()[&id])) {
             let Some((area, receipts)) = entry.area().zip(replica.receipts.get(&id)) else { continue };
             let said = receipts.said(me).filter(|said| !said.is_first());
             // Its details may have been lost with the disk, and a start that is ready has had all that there are.

@@ -150,6 +150,30 @@ fn a_radio_whose_revocation_is_void_is_outside_only_while_it_is_heard() {
 }
 
 #[test]
+fn a_return_into_the_area_while_a_thiefs_route_stands_ends_safe_on_the_true_one() {
+    let (mut cluster, old) = evacuated("1x1x1x1", STRIKE, NewCommand { target: STRIKE.into(), ..drainage() });
+    stay_at(&mut cluster, OUTSIDE, 3);
+    say(&mut cluster, DEVICE, &old, Answer::Safe, "");
+    cluster.cut("d1");
+    let false_route = cluster.at("d1").issue(change(&[&old]));
+    cluster.expect_delivery(DEVICE, &false_route);
+    stay_at(&mut cluster, INSIDE, 3);
+    replace_stolen(&mut cluster, "d1");
+    assert_eq!(not_safe(&mut cluster, &old).len(), 1);
+}
+
+#[test]
+fn a_fix_in_the_area_does_not_pass_for_an_answer_that_follows_an_unable() {
+    let (mut cluster, old) = evacuated("1x1x1x1", "ic", drainage());
+    let [one, other] = rivals_of(&mut cluster, &old);
+    stay_at(&mut cluster, OUTSIDE, 3);
+    say(&mut cluster, DEVICE, &one, Answer::Safe, "");
+    say(&mut cluster, DEVICE, &other, Answer::Unable, "");
+    stay_at(&mut cluster, INSIDE, 10);
+    assert_eq!(not_safe(&mut cluster, &one), [(DEVICE.to_owned(), WhyNotSafe::Unable)]);
+}
+
+#[test]
 fn someone_who_has_left_the_area_by_one_rival_gets_the_other() {
     let mut cluster = Cluster::changing("1x1x1x1", true, &[], 1);
     stay_at(&mut cluster, OUTSIDE, 20);
