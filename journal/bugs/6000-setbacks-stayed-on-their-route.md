@@ -16,7 +16,7 @@ Each route had its own answers. `unable_before` looked at other routes only whil
 
 ## Fix
 `Answers` (`crdt/src/safety/answers.rs`) applies the rule for one order to all routes; see [the decision](../one-evacuation.md). A removal counts from any unit. A mayday counts over all of a person's radios. Only starts that were unable can fill the list of setbacks.
-A radio that says `unable` to one evacuation says it on each other where it is safe. A thief's route stays linked to its evacuation, and a swept route keeps its receipts while another is in force.
+A radio that says `unable` to one evacuation says it on the others too. A thief's route stays linked to its evacuation, and a swept route keeps its receipts while another is in force.
 
 A tester of this fix found that a fix in the area was not held against a route that a thief had replaced. It now is, and no withdrawal passes for an answer that follows an `unable`.
 

@@ -209,3 +209,46 @@ fn any_number_of_starts_that_each_accept_leaves_a_person_able_to_be_safe() {
         expect_why(&mut cluster, "ic", &id, why);
     }
 }
+
+#[test]
+fn an_unable_ends_an_account_on_an_earlier_evacuation_and_leaves_a_later_one_unanswered() {
+    let (mut cluster, first) = evacuated("1x1x1x1", "ic", evacuation("ic"));
+    account_for(&mut cluster, DEVICE, &first);
+    let [second, third] = [(); 2].map(|()| {
+        let id = cluster.at("d1").evacuate("d1");
+        cluster.run_for(10 * SECOND);
+        id
+    });
+    say(&mut cluster, DEVICE, &second, Unable, "The zone is burning");
+    expect_why(&mut cluster, "ic", &first, Some(WhyNotSafe::Unable));
+    expect_why(&mut cluster, "ic", &third, Some(WhyNotSafe::NoAnswer));
+}
+
+#[test]
+fn an_old_disks_unable_to_a_later_evacuation_ends_safe_on_the_earlier() {
+    let (mut cluster, first) = evacuated("1x1x1x1", "ic", evacuation("ic"));
+    let later = cluster.at("d1").evacuate("d1");
+    cluster.run_for(MINUTE);
+    let disk = cluster.snapshot(DEVICE);
+    say(&mut cluster, DEVICE, &first, Safe, "");
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, disk);
+    say(&mut cluster, DEVICE, &later, Unable, "");
+    cluster.heal();
+    expect_why(&mut cluster, "ic", &first, Some(WhyNotSafe::Unable));
+}
+
+#[test]
+fn one_lost_disk_drops_no_unable_of_a_division_that_has_gone_home() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &id);
+    say(&mut cluster, DEVICE, &id, Unable, "Trapped");
+    [DEVICE, CREW, STRIKE, "d1"].into_iter().for_each(|node| cluster.kill(node));
+    cluster.call("ic", retirement("d1", true)).unwrap();
+    cluster.run_for(MINUTE);
+    assert_eq!(not_safe(&mut cluster, &id).len(), 2);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(not_safe(&mut cluster, &id).len(), 2);
+}
