@@ -14,7 +14,7 @@ use super::tokens::put_token;
 use crate::{Disk, DiskError, Write};
 
 /// Each version only adds variants, tables and the ends of rows to the one before, so all are read alike.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 
 /// `G`, `H` and `U` are taken: older disks have rows there that nothing reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
