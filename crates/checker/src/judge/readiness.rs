@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use echelon_api::EventClass;
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Tier};
 
 use super::currency;
 use super::wholeness::may_have_left_unheard;
@@ -14,6 +14,7 @@ use crate::report::Promise;
 use crate::spans::NEVER;
 use crate::time::Secs;
 use crate::truth::Truth;
+use crate::truth::chains::Transfer;
 
 pub fn judge(truth: &Truth, findings: &mut Findings) {
     let (facts, pictures) = (truth.facts, &truth.facts.pictures);
@@ -101,17 +102,21 @@ fn judge_put_off(truth: &Truth, findings: &mut Findings) {
     }
 }
 
-/// An old chain lists a moved crew's caller as stale until that crew has heard it again. If both went home without a word of their
-/// retirement, only a clearing or a retirement as gone can end that.
+/// An old chain lists a moved crew's caller as stale until that crew has heard it again. If both went home before that, without a
+/// word of their retirement, only a clearing or a retirement as gone can end it. Any other list must be current.
 fn has_unplaceable_caller(truth: &Truth, list: &List) -> bool {
+    let (chains, reader) = (truth.chains(), list.read.node);
+    let own_team = || truth.placements.lineage(reader).find(|&unit| truth.tree.tier(unit) <= Tier::Strike);
+    let Some(scope) = list.unit.or_else(own_team).filter(|_| !truth.tree.is_post(reader)) else { return false };
+    let leaves_scope =
+        |moved: &Transfer| chains.ever_above(moved.from).contains(&scope) && !truth.tree.contains(scope, moved.to);
     let is_unplaceable = |caller: NodeId| {
-        let gone = truth.facts.faults.of(caller).gone.filter(|&gone| gone <= list.read.at);
-        let has_moved_unheard =
-            |crew: NodeId| !truth.chains().transfers(crew).is_empty() && may_have_left_unheard(truth, crew);
-        gone.is_some_and(|gone| {
-            may_have_left_unheard(truth, caller)
-                && truth.placements.of(caller).crews_at(gone).iter().any(|&it| has_moved_unheard(it))
-        })
+        let Some(gone) = truth.facts.faults.of(caller).gone.filter(|&gone| gone <= list.read.at) else { return false };
+        let has_left_unheard = |&crew: &NodeId| {
+            let mut moves = chains.ever_above(crew).into_iter().flat_map(|unit| chains.transfers(unit));
+            may_have_left_unheard(truth, crew) && moves.any(|it| leaves_scope(it) && truth.saved_for(it, caller) > gone)
+        };
+        may_have_left_unheard(truth, caller) && truth.placements.of(caller).crews_at(gone).iter().any(has_left_unheard)
     };
     list.open.iter().any(|&(id, _)| is_unplaceable(truth.facts.maydays.all[id.0 as usize].device))
 }

@@ -152,3 +152,24 @@ fn open_a_cancelled_order_that_a_radio_has_carried_brings_no_needless_doubt() {
         include_str!("../../../../journal/bugs/1741-93000840.toml"),
     );
 }
+
+/// Bug 6403. One node's lists of maydays at a time are made stale, and only the old chain's are excused.
+#[test]
+fn a_caller_who_has_gone_unheard_excuses_no_stale_list_on_a_post_or_in_the_new_chain() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let scenario = include_str!("../../../../journal/bugs/6403-caller-gone-unheard.toml").parse().unwrap();
+    run(&scenario, &Options { history: Some(file.path().into()), ..Options::default() }).unwrap();
+    let history = std::fs::read_to_string(file.path()).unwrap();
+    let is_blamed = |node: &str| {
+        let make_stale = |line: &str| {
+            let is_its_list =
+                line.contains(&format!(r#""read":{{"node":"{node}","#)) && line.contains(r#""maydays":{"#);
+            if is_its_list { line.replace(r#""stale":false"#, r#""stale":true"#) } else { line.to_owned() }
+        };
+        std::fs::write(file.path(), Vec::from_iter(history.lines().map(make_stale)).join("\n")).unwrap();
+        let report = echelon_checker::check_file(file.path()).unwrap();
+        let mut examples = report.promises.values().flat_map(|verdict| &verdict.examples);
+        examples.any(|it| it.starts_with(&format!("{node} at")) && it.contains("still catching up, by its maydays"))
+    };
+    assert_eq!(["ic", "d2", "d2-s1", "d1", "d1-s1"].map(is_blamed), [true, true, true, false, false]);
+}
