@@ -19,4 +19,4 @@ Both use `Order::may_list_as_cancelled`. The three lists must still add up to th
 None.
 
 ## Test
-The seed above.
+`a_route_that_is_withdrawn_for_a_rival_may_have_the_lists_of_a_cancellation` in `crates/checker/tests/histories/good_news.rs`.

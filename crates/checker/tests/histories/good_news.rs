@@ -102,3 +102,18 @@ fn whoever_has_had_the_old_route_must_be_on_the_roll_of_the_new() {
         assert_eq!(is_blamed(&history, "whom it had shown with a route"), list.is_empty());
     }
 }
+
+#[test]
+fn a_route_that_is_withdrawn_for_a_rival_may_have_the_lists_of_a_cancellation() {
+    for is_withdrawn in [false, true] {
+        let (mut history, [_, new]) = with_changed_route();
+        history.issue(s(93), &entry(Applied, "rival"), WITNESS, 3600);
+        if let (Request::Issue { command, .. }, _) = history.write_at(s(93)) {
+            command.replaces = vec!["old".into()];
+        }
+        is_withdrawn.then(|| call(&mut history, 100, "ic", json!({"cancel": {"id": "new"}})));
+        show(&mut history, 105, &new, "not_safe");
+        crate::alter!(history, "ic", s(105)..=s(105), RollCall(roll) => roll.pending.push(WITNESS.into()));
+        assert_eq!(is_blamed(&history, "1 not safe of 1"), !is_withdrawn);
+    }
+}

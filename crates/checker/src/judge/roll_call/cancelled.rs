@@ -56,9 +56,11 @@ impl Replay<'_> {
     /// A route names those who are only on other routes' rolls until it is cancelled. It then awaits only a working radio that has shown one.
     fn may_be_borrowed(&self, device: NodeId) -> bool {
         let (truth, order) = (self.truth, self.order);
-        let is_revoked = truth.placements.of(device).revoked.touches(order.sent, order.cancel_sent);
-        (is_revoked || truth.showed_other_route_from(order, device) > order.cancel_sent)
-            && !truth.surely_bound(order, device).touches(order.done, order.cancel_sent)
+        let is_revoked = truth.placements.of(device).revoked.covers(order.sent, order.cancel_sent);
+        let is_unbound = !truth.maybe_bound(order, device).touches(order.sent, order.cancel_sent)
+            && truth.showed_other_route_from(order, device) > order.cancel_sent;
+        (is_revoked || is_unbound)
+            && !self.deeds.taken.contains_key(&(order.id, device))
             && truth.may_be_on_other_roll(order, device, order.cancel_sent)
     }
 
