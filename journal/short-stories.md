@@ -44,6 +44,7 @@ Two steps also showed a kind that no one had reported: a radio that has moved, a
 The table has five faults, as its first two stories share one. Each is planted in `scripts/planted_bugs.toml`, and then fails a story. The one that needs a card also fails `Account`, `UnitMoves`, `RadioMoves`, `CrewRemoves`.
 
 On the first version of the new rule, three steps showed one fault, in nine stories. An issuer that lacks a leaver's card did not count a crew's account, which the posts did.
+The stories of four steps have been played only as the sample that the tests play.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 Status: open
 
-# 6102: Wrong results that are left of 1,000 fresh seeds with routes, answers and leaders
+# 6102: Wrong results that are left of 2,000 fresh seeds with routes, answers and leaders
 
 ## Found by
 `echelon sim --swarm 66000001..66001000 --audiences --extras --routes --answers --leaders`, on the first version of the rule for evacuations. Of those seeds 22 were wrong, and 23 late.
@@ -15,7 +15,7 @@ Status: open
 | 66000906 | The scenario gave a new radio a name that had just been retired, which a history by names can't follow |
 
 ## Open
-None has a test, as any change to the node draws these seeds' losses afresh.
+None has a test yet. `6102/` has each one's scenario, though any change to the node draws its losses afresh.
 
 | seeds | result | what is known |
 | --- | --- | --- |
@@ -27,3 +27,20 @@ None has a test, as any change to the node draws these seeds' losses afresh.
 
 Of the late ones, eight are a needless repeat of an evacuation, as in 66000091, and are not traced. Six are a leader's request that seems neither given nor refused. In those that were read, its radio's status
 has it as refused, after the client had stopped waiting, and the checker does not read that.
+
+## The next 1,000
+
+Seeds 66001001 to 66002000, after those mends: 16 were wrong, and 26 late. Only 66001929 is traced. There the checker was at fault, and is mended: a clearing overtook the radio's word
+that it was calling, so a true `safe` counted, lapsed and counted again. The table gives the first example of each of the others.
+
+| seeds | result |
+| --- | --- |
+| 66001203, 66001918, 66001953 | A list ends without a mayday. **Trace these first**, with 66000075 |
+| 66001104, 66001340 | A radio ends without a message |
+| 66001136, 66001203, 66001341 | A leader's order "which no client issued", as in 66000328. The first and the last also have a repeat with no reason, and the last an `unable` that no one said on that order |
+| 66001709 | A crew's notice reaches no one, and no unit lists it. It looks like 66000355 |
+| 66001088, 66001927 | A radio takes an order from a relay that it knew was stolen |
+| 66001151, 66001459 | A cancelled evacuation does not await a radio that can't have confirmed that |
+| 66001371 | A division never catches up |
+| 66001422 | A notice is repeated after its issuer's later order |
+| 66001047 | A roll call names a radio by its code |

@@ -56,7 +56,9 @@ impl Case<'_> {
             };
             let clearings = maydays.clearings.iter().filter(|it| maydays.get(it.value).device == self.device);
             rises[usize::from(is_safe)] += 1;
-            let has_cause = rises[usize::from(is_safe)] <= news + clearings.filter(|it| it.call.sent <= at).count();
+            // A clearing may overtake the radio's word that it is calling. Its `safe` then counts again once it has heard of that.
+            let clearings = clearings.filter(|it| it.call.sent <= at).count() * (1 + usize::from(is_safe));
+            let has_cause = rises[usize::from(is_safe)] <= news + clearings;
             findings.check(Promise::TrueAcknowledgments, has_cause, || {
                 self.what(roll, "as safe or accounted for again, with no new answer, account or clearing")
             });
