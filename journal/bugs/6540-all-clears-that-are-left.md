@@ -20,4 +20,4 @@ One more errs on the safe side: after 255 starts that each said `unable`, that p
 None yet.
 
 ## Test
-None.
+`open_bugs::records::open_an_unable_to_an_earlier_evacuation_ends_an_account_on_a_later_one` has the first. The others have none.

@@ -1,4 +1,4 @@
-//! What is lost, or grows, as units move and go home.
+//! Records that are lost, grow, or outlast their truth.
 
 use super::*;
 
@@ -49,4 +49,21 @@ fn open_a_message_does_not_grow_with_the_crews_that_have_left_its_unit() {
     }
     let at_last = largest_record_of_a_message(&mut cluster);
     assert!(at_last < at_first + 120, "bug 3284: from {at_first} B to {at_last} B");
+}
+
+#[test]
+#[should_panic(expected = "bug 6540")]
+fn open_an_unable_to_an_earlier_evacuation_ends_an_account_on_a_later_one() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let earlier = cluster.at("d1").evacuate("d1");
+    cluster.expect_delivery(DEVICE, &earlier);
+    let later = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &later);
+    let account = NewAccount { names: vec![DEVICE.to_owned()], text: "by voice".to_owned(), ..NewAccount::default() };
+    cluster.call("ic", Request::Account { id: later.clone(), account, key: None }).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.call(DEVICE, answer(&earlier, Answer::Unable)).unwrap();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&earlier).unable, [DEVICE]);
+    assert_eq!(cluster.at("ic").roll_call(&later).not_safe.unwrap().len(), 1, "bug 6540");
 }
