@@ -2,7 +2,7 @@
 
 use echelon_sim::swarm::{
     bad_link_text, departure_text, on_nets, scenario_text, scenario_text_with, try_seeds, with_answers, with_audiences,
-    with_extras, with_leaders, with_radios, with_reach, with_routes,
+    with_extras, with_leaders, with_radios, with_reach, with_routes, with_setbacks,
 };
 
 use crate::{assert_no_fault, once_failed};
@@ -49,6 +49,11 @@ fn with_changed_routes() {
 #[test]
 fn with_answers_and_accounts() {
     assert_no_fault(1..=3, drawn_with(&[with_answers]));
+}
+
+#[test]
+fn with_rivals_removals_revocations_and_thefts() {
+    assert_no_fault(1..=3, drawn_with(&[with_answers, with_routes, with_setbacks]));
 }
 
 #[test]
