@@ -15,7 +15,7 @@ Status: open
 | 66000906 | The scenario gave a new radio a name that had just been retired, which a history by names can't follow |
 
 ## Open
-None has a test yet. `6102/` has each one's scenario, though any change to the node draws its losses afresh.
+Only the lists that lack a mayday have a test, `open_bugs::scenarios::open_no_list_ends_without_a_mayday_after_thefts`. `6102/` has each one's scenario, though any change to the node draws its losses afresh.
 
 | seeds | result | what is known |
 | --- | --- | --- |

@@ -62,3 +62,23 @@ fn open_a_message_reaches_a_whole_team_in_a_minute_on_sound_links() {
     let text = include_str!("../../../../journal/bugs/5034-110001070.toml");
     assert_never_says("5034", Promise::Critical, "lacked the message", draws(text));
 }
+
+/// The swarm's long quiet period rules out what is only late.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "bug 6102")]
+fn open_no_list_ends_without_a_mayday_after_thefts() {
+    let texts = [
+        include_str!("../../../../journal/bugs/6102/66001918.toml"),
+        include_str!("../../../../journal/bugs/6102/66001953.toml"),
+        include_str!("../../../../journal/bugs/6102/66001203.toml"),
+        include_str!("../../../../journal/bugs/6102/66000075.toml"),
+    ];
+    for (redraw, text) in (0..16).flat_map(|redraw| texts.map(|text| (redraw, text))) {
+        let scenario = Scenario { redraw, ..format!("quiet_s = 300\n{text}").parse().unwrap() };
+        let report = run(&scenario, &Options::default()).unwrap();
+        let mut examples = report.promises.values().flat_map(|verdict| &verdict.examples);
+        let found = examples.find(|example| example.contains("ended without the mayday"));
+        assert_eq!(found, None, "bug 6102, seed {}, draw {redraw}", scenario.seed);
+    }
+}
