@@ -26,7 +26,6 @@ fn every_short_story_keeps_the_rule() {
 }
 
 #[test]
-#[ignore = "slow"]
 fn a_sample_of_the_stories_of_four_steps_keeps_the_rule() {
     assert_all_right(all_of_length(4).step_by(1999));
 }
