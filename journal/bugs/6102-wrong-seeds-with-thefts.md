@@ -44,3 +44,8 @@ that it was calling, so a true `safe` counted, lapsed and counted again. The tab
 | 66001371 | A division never catches up |
 | 66001422 | A notice is repeated after its issuer's later order |
 | 66001047 | A roll call names a radio by its code |
+
+## Are they new?
+
+Twelve of the saved scenarios were played once each on `32c7234d`, with its own checker. Eight are wrong there too: 66000075, 66001918 and 66001953 lack a mayday, 66000406, 66001340 and 66001371 a message, and 66001088 and 66001927 take a thief's order.
+So most are older than the rule for evacuations, and show now because the swarm draws more thefts. The other four pass there, on other draws: 66001104, 66001151, 66001203 and 66001459.

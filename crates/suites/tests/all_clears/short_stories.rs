@@ -71,3 +71,10 @@ fn no_compaction_revives_the_account_of_a_visitor_who_has_left() {
 fn no_theft_revives_an_account() {
     assert_right(OneOrder, &[Account, CrewRemoves, Theft]);
 }
+
+/// Bug 6005.
+#[test]
+#[should_panic(expected = "d1 has the person as not safe")]
+fn open_a_rivals_issuer_takes_an_account_from_a_movers_new_crew() {
+    assert_right(Rivals, &[UnitMoves, RadioMoves, CrewAccounts]);
+}

@@ -8,11 +8,11 @@ const INSIDE: f64 = -900.0;
 const OUTSIDE: f64 = 5_000.0;
 const AWAY: &str = "d2-s1-c1";
 
-/// `DEVICE` has said "safe" on an order of `d1`, and has then joined a crew of `d2`.
-fn safe_and_gone() -> (Cluster, String) {
+/// `DEVICE` has said "safe" on an order for `d1`, and has then joined a crew of `d2`.
+fn safe_and_gone(issuer: &str) -> (Cluster, String) {
     let mut cluster = Cluster::changing("2x1x1x1", true, &[], 1);
     cluster.run_for(20 * SECOND);
-    let id = cluster.at("d1").issue(NewCommand { target: "d1".into(), ..drainage() });
+    let id = cluster.at(issuer).issue(NewCommand { target: "d1".into(), ..drainage() });
     cluster.expect_delivery(DEVICE, &id);
     cluster.at(DEVICE).emit(north(OUTSIDE));
     cluster.call(DEVICE, safe_at(&id, "Zone 3", None)).unwrap();
@@ -58,7 +58,7 @@ fn a_fix_that_comes_late_ends_safe_unless_it_is_from_before_the_answer() {
 #[test]
 fn a_radio_that_has_left_the_issuers_division_and_lost_its_disk_still_withdraws_safe() {
     for lost in [&[DEVICE][..], &[DEVICE, AWAY, "d2-s1", "d2"]] {
-        let (mut cluster, id) = safe_and_gone();
+        let (mut cluster, id) = safe_and_gone("d1");
         let safe_on_issuer = |cluster: &mut Cluster| read(cluster, "d1", &id).unwrap().safe;
         lost.iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
         cluster.run_for(MINUTE);
@@ -103,9 +103,9 @@ fn a_repeat_of_a_fix_from_the_way_out_is_no_return() {
     assert!(!tally(&mut cluster, DEVICE).withdrawn);
 }
 
-#[test]
-fn the_issuer_hears_of_a_leavers_return_though_its_radio_dies_before_it_has_the_order_back() {
-    let (mut cluster, id) = safe_and_gone();
+/// It goes back in while it and its new crew are cut off on empty disks, and then dies.
+fn return_unheard(issuer: &str) -> (Cluster, String) {
+    let (mut cluster, id) = safe_and_gone(issuer);
     cluster.partition([&["ic", "ic2", "d2", "d2-s1"], &[AWAY, DEVICE]]);
     [AWAY, DEVICE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
     cluster.call(DEVICE, place(AWAY)).unwrap();
@@ -116,5 +116,20 @@ fn the_issuer_hears_of_a_leavers_return_though_its_radio_dies_before_it_has_the_
     cluster.kill(DEVICE);
     assert_eq!(read(&mut cluster, "d1", &id).unwrap().safe, Some(1));
     cluster.heal();
+    (cluster, id)
+}
+
+#[test]
+fn the_issuer_hears_of_a_leavers_return_though_its_radio_dies_before_it_has_the_order_back() {
+    let (mut cluster, id) = return_unheard("d1");
     cluster.expect("the issuer has heard", |it| read(it, "d1", &id).unwrap().safe == Some(0));
+}
+
+#[test]
+#[should_panic(expected = "bug 6211")]
+fn open_so_does_the_target_of_a_posts_order() {
+    let (mut cluster, id) = return_unheard("ic");
+    cluster.expect("the issuer has heard", |it| read(it, "ic", &id).unwrap().safe == Some(0));
+    cluster.run_for(MINUTE);
+    assert_eq!(read(&mut cluster, "d1", &id).unwrap().safe, Some(0), "bug 6211");
 }

@@ -1,6 +1,6 @@
 //! With no deputy, one lost disk of `ic` loses no one who has left the roster in trouble.
 
-use echelon_api::{Answer, NewDevice};
+use echelon_api::{Answer, NewAccount, NewDevice};
 
 use super::*;
 
@@ -72,4 +72,54 @@ fn open_the_other_critical_events_of_a_division_that_has_gone_home() {
     cluster.restart("ic", StartDisk::Empty);
     cluster.run_for(2 * MINUTE);
     assert!(cluster.at("ic").has_critical(&id), "bug 6207");
+}
+
+/// `d2` goes home, and `ic` then loses its disk. Gives whether `ic` has the device as not safe, before that loss and after.
+fn is_not_safe_around_a_lost_disk(cluster: &mut Cluster, id: &str, device: &str) -> [bool; 2] {
+    cluster.call("ic", retirement("d2", true)).unwrap();
+    cluster.run_for(5 * SECOND);
+    ["d2", "d2-s1", "d2-s1-c1"].into_iter().for_each(|unit| cluster.kill(unit));
+    cluster.run_for(30 * SECOND);
+    let is_not_safe =
+        |cluster: &mut Cluster| cluster.at("ic").roll_call(id).not_safe.iter().flatten().any(|it| it.device == device);
+    let before = is_not_safe(cluster);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_for(2 * MINUTE);
+    [before, is_not_safe(cluster)]
+}
+
+#[test]
+#[should_panic(expected = "bug 6210")]
+fn open_a_revoked_visitor_of_a_division_that_has_gone_home() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+    cluster.walk(DEVICE, "d2-s1-c1");
+    cluster.call(DEVICE, place("d2-s1-c1")).unwrap();
+    cluster.run_for(MINUTE);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &id);
+    let mayday = cluster.at(DEVICE).emit(critical("mayday", "Trapped"));
+    cluster.run_for(20 * SECOND);
+    cluster.kill(DEVICE);
+    revoke(&mut cluster, DEVICE);
+    expect_open(&mut cluster, &["ic"], &[&mayday]);
+    let [before, after] = is_not_safe_around_a_lost_disk(&mut cluster, &id, DEVICE);
+    assert!(before);
+    assert!(after && list(&mut cluster, "ic").total == 1, "bug 6210");
+}
+
+#[test]
+#[should_panic(expected = "bug 6210")]
+fn open_the_removal_of_an_account_for_someone_whose_division_has_gone_home() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(FAR, &id);
+    for (names, remove) in [(vec![DEVICE.into(), FAR.into()], false), (vec![FAR.into()], true)] {
+        let account = NewAccount { names, text: "by voice".into(), remove, ..NewAccount::default() };
+        cluster.call("ic", Request::Account { id: id.clone(), account, key: None }).unwrap();
+        cluster.run_for(20 * SECOND);
+    }
+    cluster.kill(FAR);
+    let [before, after] = is_not_safe_around_a_lost_disk(&mut cluster, &id, FAR);
+    assert!(before);
+    assert!(after, "bug 6210");
 }
