@@ -1,6 +1,6 @@
 //! With no deputy, one lost disk of `ic` loses no one who has left the roster in trouble.
 
-use echelon_api::{Answer, NewAccount, NewDevice};
+use echelon_api::{Answer, EventClass, EventsQuery, NewAccount, NewDevice};
 
 use super::*;
 
@@ -122,4 +122,24 @@ fn open_the_removal_of_an_account_for_someone_whose_division_has_gone_home() {
     let [before, after] = is_not_safe_around_a_lost_disk(&mut cluster, &id, FAR);
     assert!(before);
     assert!(after, "bug 6210");
+}
+
+#[test]
+#[should_panic(expected = "bug 6212")]
+fn open_a_division_keeps_listing_the_readings_of_a_crew_whose_new_division_has_gone_home() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+    let has_readings = |cluster: &mut Cluster| {
+        let query =
+            EventsQuery { class: Some(EventClass::Telemetry), origin: Some(DEVICE.into()), ..EventsQuery::default() };
+        let Ok(Reply::Events(page)) = cluster.call("d1", Request::Events(query)) else { panic!("no page") };
+        !page.events.is_empty()
+    };
+    cluster.at(DEVICE).emit(fix(39.0));
+    cluster.expect("d1 has it", has_readings);
+    cluster.call("ic", transfer("d1-s1-c1", "d2-s1")).unwrap();
+    cluster.run_for(20 * SECOND);
+    assert!(has_readings(&mut cluster));
+    cluster.call("ic", retirement("d2", true)).unwrap();
+    cluster.run_for(20 * SECOND);
+    assert!(has_readings(&mut cluster), "bug 6212");
 }
