@@ -183,6 +183,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Testing bridges, repeaters and strays](reach-bench.md)
 - [A review of the tests that changed with repeaters, found ways and crew-mates](review-of-reach.md)
 - [A review of the tests that changed with revocation lists, unheard radios and the shorter manual](review-of-the-proof.md)
+- [A review of the tests that changed with evacuations, leaders and CI](review-of-evacuations-and-ci.md)
 - [Running the checks side by side](ci.md)
 - [Every short story of an evacuation](short-stories.md)
 - [Panics that rest on a size](panics.md)

@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # 6210: Witnesses keep neither a revoked visitor nor a removed account
 
@@ -18,7 +18,7 @@ By reading. `gone_with_their_relays` takes those whose home is in the unit, and 
 `wants_account` does not ask `keeps_for_ic`. So a witness keeps the account for the sake of its own radio, and no one keeps the removal.
 
 ## Fix
-None has been tried.
+A witness now keeps the removals of those whom it keeps for `ic`, at one record each. No fix has been tried for the visitor.
 
 ## Test
-In `units::last_holder`: `open_a_revoked_visitor_of_a_division_that_has_gone_home` and `open_the_removal_of_an_account_for_someone_whose_division_has_gone_home`.
+In `units::last_holder`: `open_a_revoked_visitor_of_a_division_that_has_gone_home` and `the_removal_of_an_account_for_someone_whose_division_has_gone_home`.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 6211: Only a route's issuer hears that a leaver has gone back in
 
@@ -13,7 +13,7 @@ The post has them as `inside`. Their old division has them as safe, with no doub
 By reading. `tell_issuers_of_returns` records a setback only if that route's issuer is not above the crew. The target, and the issuers of the other routes, hold the roll call too.
 
 ## Fix
-None has been tried. Ask that of every unit that holds the roll call.
+The crew now asks that of every unit that holds the roll call. It costs one record for each such return.
 
 ## Test
-`safety::returns::open_so_does_the_target_of_a_posts_order`.
+`safety::returns::so_does_the_target_of_a_posts_order`. A post's change of the route has no test of its own.

@@ -12,10 +12,13 @@ use crate::signing::Statement;
 pub const ACCOUNTS_MAX: usize = 1_000;
 
 impl Interest {
-    /// No device shows one.
+    /// No device shows one. A witness may hold an account for the sake of one name, so it needs the removals of the others.
     pub fn wants_account(&self, replica: &Replica, id: CommandId, account: &Account) -> bool {
         let radios = || replica.with_heirs(account.devices.clone());
-        !self.is_device() && (self.holds_roll_call(replica, id) || self.served().any(|served| served.meets(&radios())))
+        !self.is_device()
+            && (self.holds_roll_call(replica, id)
+                || self.served().any(|served| served.meets(&radios()))
+                || (account.is_removal && !self.keeps_for_ic(replica, &account.devices).is_empty()))
     }
 
     /// Whether that side holds a roll call which would count the device as safe or accounted for, but for a mayday. It needs those wherever

@@ -95,6 +95,7 @@ impl Replica {
             && !tree.is_post(self.me)
             && !crews().any(|crew| tree.contains(self.me, crew))
             && (crews().any(|crew| tree.share_a_machine(crew, tree.top()))
-                || !self.gone_with_their_relays(&IdSet::of(device.0)).is_empty())
+                || (!self.gone_with_their_relays(&IdSet::of(device.0)).is_empty()
+                    && !crews().any(|crew| tree.has_ever_commanded(self.me, crew))))
     }
 }

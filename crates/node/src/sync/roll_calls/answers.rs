@@ -39,10 +39,10 @@ impl Replicating<'_> {
         let is_last = held.as_ref().is_none_or(|held| joined.outranks(held) && !only_tells_of_mayday(held));
         if joined.safe().is_some() && matches!(now, Some(Verdict::Accepted | Verdict::Unable)) {
             let fact = || Fact::Answer { id, is_unable: now == Some(Verdict::Unable), text: String::new() };
-            (now != verdict).then(|| self.saver.note(self.now, device, fact));
+            (now != verdict).then(|| self.note_of(device, fact));
         } else if is_last {
             let is_details = held.is_none() && verdict == Some(Verdict::Safe);
-            self.saver.note(self.now, device, || Fact::of_answer(id, &joined, is_details));
+            self.note_of(device, || Fact::of_answer(id, &joined, is_details));
         }
         self.spread_answer(id, device, &joined, Some(from));
         if device == self.me && joined.safe().is_some() {

@@ -36,7 +36,9 @@ impl Replicating<'_> {
         }
         self.replica.receipts.entry(id).or_default().add(rung, &new);
         self.changes.push_back(Change::Receipts { rung });
-        self.saver.note_receipts(self.now, self.replica, id, rung, &new);
+        let kept = self.route.interest.keeps_for_ic(self.replica, &new);
+        let hidden = kept.iter().filter(|&radio| self.replica.has_only_witnessed(NodeId(radio))).collect();
+        self.saver.note_receipts(self.now, self.replica, id, rung, &new.minus(&hidden));
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);
         if let Some(recorder) = self.saver.units_recorder().filter(|_| rung == Receipts::FINDINGS) {

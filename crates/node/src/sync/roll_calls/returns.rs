@@ -1,5 +1,5 @@
 //! A radio that has lost its disk may go back into an area, and die before it has its "safe" back. The units above it see that from its
-//! position. An issuer that it has left gets no position, so its crew records a setback for the start that gave the fix.
+//! position. An issuer or a target that it has left gets no position, so its crew records a setback for the start that gave the fix.
 
 use echelon_crdt::{Said, Setback, Verdict};
 use echelon_incident::NodeId;
@@ -14,7 +14,9 @@ impl Replicating<'_> {
             return;
         }
         for (id, entry, area) in replica.orders_to_areas() {
-            let is_elsewhere = !replica.tree().may_command(id.issuer(), self.me);
+            let target = Some(entry.header.target).filter(|&target| replica.tree().is_unit(target));
+            let mut holders = replica.routes().evacuations.issuers(id).chain(target);
+            let is_elsewhere = holders.any(|unit| !replica.tree().may_command(unit, self.me));
             let Some(radios) = replica.may_return_into(id, entry).filter(|_| is_elsewhere) else { continue };
             let (receipts, area) = (&replica.receipts[&id], area.on_ground());
             let with_setback = |radio| {

@@ -126,8 +126,7 @@ fn the_issuer_hears_of_a_leavers_return_though_its_radio_dies_before_it_has_the_
 }
 
 #[test]
-#[should_panic(expected = "bug 6211")]
-fn open_so_does_the_target_of_a_posts_order() {
+fn so_does_the_target_of_a_posts_order() {
     let (mut cluster, id) = return_unheard("ic");
     cluster.expect("the issuer has heard", |it| read(it, "ic", &id).unwrap().safe == Some(0));
     cluster.run_for(MINUTE);

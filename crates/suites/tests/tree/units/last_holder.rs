@@ -1,6 +1,6 @@
 //! With no deputy, one lost disk of `ic` loses no one who has left the roster in trouble.
 
-use echelon_api::{Answer, EventClass, EventsQuery, NewAccount, NewDevice};
+use echelon_api::{Answer, EventClass, EventsQuery, NewAccount, NewDevice, RecordQuery, body_of};
 
 use super::*;
 
@@ -108,8 +108,7 @@ fn open_a_revoked_visitor_of_a_division_that_has_gone_home() {
 }
 
 #[test]
-#[should_panic(expected = "bug 6210")]
-fn open_the_removal_of_an_account_for_someone_whose_division_has_gone_home() {
+fn the_removal_of_an_account_for_someone_whose_division_has_gone_home() {
     let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
     let id = cluster.at("ic").evacuate("ic");
     cluster.expect_delivery(FAR, &id);
@@ -125,8 +124,7 @@ fn open_the_removal_of_an_account_for_someone_whose_division_has_gone_home() {
 }
 
 #[test]
-#[should_panic(expected = "bug 6212")]
-fn open_a_division_keeps_listing_the_readings_of_a_crew_whose_new_division_has_gone_home() {
+fn a_division_keeps_listing_the_readings_of_a_crew_whose_new_division_has_gone_home() {
     let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
     let has_readings = |cluster: &mut Cluster| {
         let query =
@@ -142,4 +140,21 @@ fn open_a_division_keeps_listing_the_readings_of_a_crew_whose_new_division_has_g
     cluster.call("ic", retirement("d2", true)).unwrap();
     cluster.run_for(20 * SECOND);
     assert!(has_readings(&mut cluster), "bug 6212");
+}
+
+#[test]
+fn a_witness_notes_nothing_of_them_in_its_record() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[], 1);
+    // So that no receipt of `d2` passes through `d1` on its way.
+    cluster.sever(|lower, upper| lower.starts_with("d2") != upper.starts_with("d2") && upper != "ic");
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(FAR, &id);
+    cluster.call(FAR, answer(&id, Answer::Unable)).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.call("ic", retirement("d2", true)).unwrap();
+    cluster.run_for(MINUTE);
+    let query = RecordQuery { id: Some(id), ..RecordQuery::default() };
+    let lines = cluster.call("d1", Request::Record(query)).map(body_of!(Record)).unwrap().lines;
+    let has_line_of = |device: &str| lines.iter().any(|line| line.device.as_deref() == Some(device));
+    assert!(has_line_of(DEVICE) && !has_line_of(FAR), "bug 6212: {lines:?}");
 }
