@@ -22,3 +22,7 @@ An `accepted` on another evacuation becomes `unable`, and an earlier one's alarm
 
 ## Test
 `an_unable_ends_an_account_on_an_earlier_evacuation_and_leaves_a_later_one_unanswered` and `an_old_disks_unable_to_a_later_evacuation_ends_safe_on_the_earlier`.
+
+## A fault of the fix
+It went by ages alone, which are loose. So an `unable` also answered an order that its issuer had given just afterwards, and silenced that one's alarm. `tallies_put_standing_evacuations_first_and_give_a_device_only_its_own` showed it.
+Within one issuer's start, the numbers now decide. Two issuers' orders still go by their ages, so two that were given within moments of each other can be taken in the wrong order.

@@ -47,9 +47,14 @@ impl Drafting<'_> {
         let is_same = |other| {
             twins.iter().any(|&it| it == other || replica.routes().evacuations.others(it).any(|it| it == other))
         };
+        // Ages are loose, but numbers are exact.
+        let is_earlier = |other: CommandId| match other.stream == id.stream {
+            true => other.number < id.number,
+            false => issued_by(other) <= issued_by(id),
+        };
         let is_due = |&other: &CommandId| {
             let is_answered = || replica.answers_with(other, &draft.receipts).own.verdict(self.me).is_some();
-            !is_same(other) && (is_answered() || (self.own.inbox.has(other) && issued_by(other) <= issued_by(id)))
+            !is_same(other) && (is_answered() || (self.own.inbox.has(other) && is_earlier(other)))
         };
         let others = Vec::from_iter(replica.evacuations_in_force().map(|(id, _)| id).filter(is_due));
         others.into_iter().for_each(|other| self.draft_said(draft, other, unable));
