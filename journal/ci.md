@@ -113,3 +113,10 @@ The tests of the checker, the node and the other crates that use no clock moved 
 ### A wrong guess
 
 We took the dependence of `test-build` on `clippy` for needless, and removed it. Both lock the same folder, so one waited anyway. The tests now go first, as they have the longest single job.
+
+### The first runs
+
+From a fresh clone of `fa251e61`, beside a little other work, the release was built after 4:50 and the tests after 14:14. The quick tests in virtual time take 47 minutes of CPU.
+
+The slow tests take 9 to 11 minutes on 32 cores. All passed on `2e33c8f6`. On `880cbcab` the short stories were raised to three steps, and one of those failed ([6005](bugs/6005-a-rivals-issuer-misses-an-account.md)). The rest passed.
+On `2e33c8f6` the seven scenarios with large divisions kept every promise on the seed 20270110, as did the shift change in which a division had panicked.
