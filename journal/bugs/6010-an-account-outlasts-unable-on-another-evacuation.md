@@ -1,4 +1,4 @@
-Status: fixed
+Status: open
 
 # 6010: An account outlasts an `unable` to another evacuation
 
@@ -11,18 +11,18 @@ Someone was accounted for on one evacuation, and then answered `unable` to a lat
 ## Cause
 The first fix ended only a `safe` that the radio held. A radio is not sent accounts, and no other node orders the records of two evacuations.
 
-## Fix
-The radio gives that `unable` on every other evacuation in force that it has answered, or that is earlier. A rule for readers alone would lapse with the later order's sweep, and differ on an issuer that lacks that order.
+## A fix that is held back
+In [the patch](../unable-on-earlier-evacuations.patch), the radio gives that `unable` on every other evacuation in force that it has answered, or that is earlier. A rule for readers alone would lapse with the later order's sweep, and differ on an issuer that lacks that order.
+It made both tests below pass. But it turned three right checks red, so it was taken out again:
 
-## What is left
-An account on a later evacuation that the person has yet to answer stands. To answer that for them would silence its alarm.
+| check | why |
+| --- | --- |
+| The audit | It names people as unable on orders that they never answered so, 67 times in one run, and takes away their `accepted`. That is against promise 7 |
+| `tallies_put_standing_evacuations_first_and_give_a_device_only_its_own` | It went by ages, which are loose, so it answered a later order and silenced its alarm. The patch now goes by one issuer's numbers, which mends this |
+| `a_safe_that_has_waited_is_taken_only_if_it_followed_an_unable_to_another_evacuation` | The refusal no longer named the other evacuation |
 
-## Cost
-An `accepted` on another evacuation becomes `unable`, and an earlier one's alarm ends. The checker allows such an answer on any evacuation that had been given.
+## What to try
+A setback that ends `safe` and accounts, and is no answer. It could go on later evacuations too, as it would silence no alarm. A `safe` that had waited is already refused.
 
 ## Test
-`an_unable_ends_an_account_on_an_earlier_evacuation_and_leaves_a_later_one_unanswered` and `an_old_disks_unable_to_a_later_evacuation_ends_safe_on_the_earlier`.
-
-## A fault of the fix
-It went by ages alone, which are loose. So an `unable` also answered an order that its issuer had given just afterwards, and silenced that one's alarm. `tallies_put_standing_evacuations_first_and_give_a_device_only_its_own` showed it.
-Within one issuer's start, the numbers now decide. Two issuers' orders still go by their ages, so two that were given within moments of each other can be taken in the wrong order.
+`open_an_unable_ends_an_account_on_an_earlier_evacuation_and_leaves_a_later_one_unanswered` and `open_an_old_disks_unable_to_a_later_evacuation_ends_safe_on_the_earlier`.

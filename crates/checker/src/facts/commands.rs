@@ -172,14 +172,9 @@ impl Commands {
         })
     }
 
-    /// A radio whose holder says `unable` to an evacuation says so too on the others that it has answered, or that are earlier. A history
-    /// doesn't say which it holds, so each such answer may or may not have been given.
+    /// A radio whose holder says `unable` takes back their `safe` on every other evacuation that it holds. A history doesn't say which
+    /// those are, so each such answer may or may not have been given.
     pub fn spread_unables(&mut self) {
-        let evacuations = self.issues.iter().filter(|it| it.value.command.kind == api::CommandKind::Evacuate);
-        let evacuations = BTreeMap::from_iter(evacuations.filter_map(|Write { call, value, .. }| {
-            let id = value.id.or(value.thiefs_id)?;
-            Some((id, (call.sent, *value.replaces.first().unwrap_or(&id))))
-        }));
         let mut said_safe = BTreeMap::<NodeId, BTreeSet<Id>>::new();
         for write in std::mem::take(&mut self.answers) {
             let (call, (id, answer)) = (write.call, write.value.clone());
@@ -190,15 +185,7 @@ impl Commands {
                 Answer::Safe => _ = orders.insert(id),
                 Answer::Accepted => {}
                 Answer::Unable => {
-                    let first = evacuations.get(&id).map(|&(_, first)| first);
-                    // An order whose id no reply gave may be an evacuation.
-                    let is_other_kind = first.is_none() && self.issues.iter().any(|it| it.value.id == Some(id));
-                    let given = evacuations
-                        .iter()
-                        .filter(|&(_, &(sent, of))| !is_other_kind && sent <= call.done && Some(of) != first);
-                    let others = BTreeSet::from_iter(given.map(|(other, _)| other).chain(orders.iter()));
-                    let (call, others) =
-                        (Call { fate: Fate::Unknown, ..call }, others.into_iter().filter(|&&it| it != id));
+                    let (call, others) = (Call { fate: Fate::Unknown, ..call }, orders.iter().filter(|&&it| it != id));
                     self.answers.extend(others.map(|&other| Write { call, value: (other, answer.clone()) }));
                 }
             }

@@ -32,32 +32,22 @@ impl Drafting<'_> {
             )));
         }
         let twins = self.replica.twins(id).map(|(twin, _)| twin).filter(|&twin| self.own.inbox.has(twin));
-        twins.chain([id]).for_each(|id| self.draft_said(draft, id, answer));
+        let orders = Vec::from_iter(twins.chain([id]));
+        orders.iter().for_each(|&id| self.draft_said(draft, id, answer));
         if *reply == Answer::Unable && self.replica.commands()[&id].is_evacuation() {
-            self.draft_unable_on_others(draft, id, answer);
+            self.draft_end_of_safe_elsewhere(draft, &orders, answer);
         }
         Ok(Answered::new(self.command_name(id), *reply))
     }
 
-    /// Someone who can't leave by one evacuation is neither safe nor accounted for on another. Only their radio knows which came last,
-    /// and it may lack an account, or a lost disk's "safe". A later order that they have yet to answer keeps its alarm.
-    fn draft_unable_on_others(&self, draft: &mut Draft, id: CommandId, unable: &NewAnswer) {
-        let (replica, issued_by) = (self.replica, |id| self.replica.issued_by(id, self.now));
-        let twins = Vec::from_iter(replica.twins(id).map(|(twin, _)| twin).chain([id]));
-        let is_same = |other| {
-            twins.iter().any(|&it| it == other || replica.routes().evacuations.others(it).any(|it| it == other))
+    /// Someone who can't leave by one evacuation is not safe from any other. Only their radio knows which answer came last.
+    fn draft_end_of_safe_elsewhere(&self, draft: &mut Draft, answered: &[CommandId], unable: &NewAnswer) {
+        let is_safe = |&id: &CommandId| {
+            let verdict = self.replica.answers_with(id, &draft.receipts).verdict(self.me);
+            !answered.contains(&id) && matches!(verdict, Some(Verdict::Safe | Verdict::SafeButCalling))
         };
-        // Ages are loose, but numbers are exact.
-        let is_earlier = |other: CommandId| match other.stream == id.stream {
-            true => other.number < id.number,
-            false => issued_by(other) <= issued_by(id),
-        };
-        let is_due = |&other: &CommandId| {
-            let is_answered = || replica.answers_with(other, &draft.receipts).own.verdict(self.me).is_some();
-            !is_same(other) && (is_answered() || (self.own.inbox.has(other) && is_earlier(other)))
-        };
-        let others = Vec::from_iter(replica.evacuations_in_force().map(|(id, _)| id).filter(is_due));
-        others.into_iter().for_each(|other| self.draft_said(draft, other, unable));
+        let safe = Vec::from_iter(self.replica.evacuations_in_force().map(|(id, _)| id).filter(is_safe));
+        safe.into_iter().for_each(|id| self.draft_said(draft, id, unable));
     }
 
     /// At least, so that nothing that is dated by it looks fresher than it is. `None` if this node does not know the order's age.

@@ -211,7 +211,8 @@ fn any_number_of_starts_that_each_accept_leaves_a_person_able_to_be_safe() {
 }
 
 #[test]
-fn an_unable_ends_an_account_on_an_earlier_evacuation_and_leaves_a_later_one_unanswered() {
+#[should_panic(expected = "bug 6010")]
+fn open_an_unable_ends_an_account_on_an_earlier_evacuation_and_leaves_a_later_one_unanswered() {
     let (mut cluster, first) = evacuated("1x1x1x1", "ic", evacuation("ic"));
     account_for(&mut cluster, DEVICE, &first);
     let [second, third] = [(); 2].map(|()| {
@@ -220,12 +221,14 @@ fn an_unable_ends_an_account_on_an_earlier_evacuation_and_leaves_a_later_one_una
         id
     });
     say(&mut cluster, DEVICE, &second, Unable, "The zone is burning");
-    expect_why(&mut cluster, "ic", &first, Some(WhyNotSafe::Unable));
+    cluster.run_for(MINUTE);
+    assert_eq!(not_safe(&mut cluster, &first), [(DEVICE.to_owned(), WhyNotSafe::Unable)], "bug 6010");
     expect_why(&mut cluster, "ic", &third, Some(WhyNotSafe::NoAnswer));
 }
 
 #[test]
-fn an_old_disks_unable_to_a_later_evacuation_ends_safe_on_the_earlier() {
+#[should_panic(expected = "bug 6010")]
+fn open_an_old_disks_unable_to_a_later_evacuation_ends_safe_on_the_earlier() {
     let (mut cluster, first) = evacuated("1x1x1x1", "ic", evacuation("ic"));
     let later = cluster.at("d1").evacuate("d1");
     cluster.run_for(MINUTE);
@@ -235,7 +238,8 @@ fn an_old_disks_unable_to_a_later_evacuation_ends_safe_on_the_earlier() {
     cluster.restart(DEVICE, disk);
     say(&mut cluster, DEVICE, &later, Unable, "");
     cluster.heal();
-    expect_why(&mut cluster, "ic", &first, Some(WhyNotSafe::Unable));
+    cluster.run_for(MINUTE);
+    assert_eq!(not_safe(&mut cluster, &first), [(DEVICE.to_owned(), WhyNotSafe::Unable)], "bug 6010");
 }
 
 #[test]
