@@ -15,10 +15,9 @@ impl Interest {
     /// No device shows one. A witness may hold an account for the sake of one name, so it needs the removals of the others.
     pub fn wants_account(&self, replica: &Replica, id: CommandId, account: &Account) -> bool {
         let radios = || replica.with_heirs(account.devices.clone());
-        !self.is_device()
-            && (self.holds_roll_call(replica, id)
-                || self.served().any(|served| served.meets(&radios()))
-                || (account.is_removal && !self.keeps_for_ic(replica, &account.devices).is_empty()))
+        let is_its = || self.holds_roll_call(replica, id) || self.served().any(|served| served.meets(&radios()));
+        let is_kept = || account.is_removal && !self.keeps_for_ic(replica, &account.devices).is_empty();
+        !self.is_device() && (is_its() || is_kept())
     }
 
     /// Whether that side holds a roll call which would count the device as safe or accounted for, but for a mayday. It needs those wherever
